@@ -9,7 +9,7 @@ could not mend that, since its date was now before "the last revoke". Reading `i
 | option | |
 | --- | --- |
 | Nowhere: compare dates with receipts | What 0.2.0 did. On page 2, "this withdraws the live grant" and "this is some other, old Consent" look the same. |
-| The time at which each grant was made | A withdrawal that is exported on Monday and loaded on Wednesday loses to its own first version, loaded on Tuesday. A deletion also names no patient. |
+| Only the time at which each grant was made | A withdrawal that is exported on Monday and loaded on Wednesday loses to its own first version, loaded on Tuesday. A deletion also names no patient. |
 | A state file beside the command | A second operator and the FHIR server would not see it, and losing it would bring the faults back in silence. |
 | Records in the log, with compare-and-set | Chosen. The log stores an opaque value under a key and knows nothing of FHIR. |
 
@@ -67,9 +67,38 @@ each of two more seeds, so I broke the code on purpose to see whether the tests 
 A second reading of the result found what the model could not, since it knows each app by one name. A permit that gave both a reference and
 an identifier was missed by a denial that gave only the reference, so the record now keeps both.
 
-## What is still undecidable
-The log does not date its grants. A withdrawal or denial of 2019 that is loaded for the first time therefore ends a grant that was made
-through the API today. It might equally be the withdrawal of the very Consent for which that grant was made, so the revoke was preferred.
+## An old record against a grant by other means
+The log did not date its grants, so a denial of 2019 that was loaded for the first time ended a grant that the API had made today. Nothing that was stored could bound that time
+from above. A ticket's stamp counts revokes, a grant is no event in the history, and the log's entries are compacted. An earlier revoke gives only a lower bound, for a grant that was given again.
+
+| option | |
+| --- | --- |
+| Always revoke | It loses the data under a valid grant for good, with exit 0. |
+| Refuse whenever the grant is not a Consent's own | It needs no change to the log, but yesterday's withdrawal of last year's grant is refused too, and that is the ordinary case. |
+| Date each grant, and let the later of the two win | A grant that was loaded on Tuesday from an old system beats Monday's withdrawal, and access stays live in silence. |
+| **Date each grant, revoke if the Consent is the later, and otherwise name it** | Chosen. It adds 7 bytes to a grant's row, before compression. |
+
+Only the first and the last were built. The time is in listings and not in lookups, so no reply on a hot path grows. Rows of 0.2.0 are not rewritten: the head keeps the time of the first request
+that this release ordered. Entries of 0.2.0 record nothing when they are replayed, so all nodes have the same rows.
+
+I first looked only at denials and withdrawals, and there were two more ways to the same loss. An old permit on one page took the grant over, and its old withdrawal on the next page then ended it as
+its own. An old permit's end also shortened the grant. So a claim now says whether the grant is the Consents' own, shared or disputed. A dispute is stored, because the second run would otherwise take
+the Consent for one that it had applied, and exit with 0.
+
+A test also caught that a run for another Consent timed a disputed withdrawal again, by its newest version alone, and revoked. A dispute now stands unless the Consent gains a time that it lacked.
+
+With 20,000 grants from a grant file, one command ended the 10,000 that had newer withdrawals and named the 10,000 that had older denials. It took 21 s, and 13 s to name them again, on a machine at a load
+of about 50. On a cluster that 0.2.0 had filled, a denial from after the upgrade ended its grant, and one from before was named.
+
+`--overrule` is the remedy for many Consents at once, since messages quote no identifier that could be passed to `revoke`. It is off by default because a revoke cannot be undone.
+
+## Restamped copies and missing pages
+Comparing a copy with the newest version alone missed a copy of any earlier one. The record now keeps a 32-bit digest of what each version said, and a repeat that is new only by its date is left out.
+Its date is not recorded either, or loading it again with `meta` would find nothing new. The price is that a patient who really decides the same thing twice, in a source without `meta`, is refused
+by name. A restamped copy of a version that was never loaded still cannot be told from a decision.
+
+A withdrawal on one page and its replacement on the next cost the grant its tickets. Refusing every incomplete export would stop pages that only grant, so only the revokes of live grants are put off.
+Only a missing last page is noticed. Pages that are loaded backwards, or an export that is split into files without links, look like decisions that were made one after the other.
 
 ## Grant files
 A batch's reply now gives each grant's end, so a row that kept an earlier end is named at no extra call. Looking every row up first would

@@ -41,7 +41,10 @@ class ConsentIT extends OnLocalCluster {
     run(0, "", permit("ed"));
     String denial =
         permit("di").replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
-    String[] lines = {denial, permit("ed").replace("active", "inactive")};
+    assertThat(run(4, "", denial.replace("di-diary", "di-old")).err())
+        .contains("line 1: it would end", "--overrule");
+    assertThat(live("di")).hasSize(2);
+    String[] lines = {datedNow(denial), permit("ed").replace("active", "inactive")};
     assertThat(run(0, " --dry-run", lines).out())
         .contains(
             "Would revoke patient 'di', every app, every scope, and end 2 live grants.",
@@ -69,7 +72,10 @@ class ConsentIT extends OnLocalCluster {
     run(0, "", withdrawn);
     assertThat(run(4, "", active).err()).contains("line 1: it is not granted");
     assertThat(live("ann")).isEmpty();
-    run(0, "", active.replace("2026-03-01T09:00:00Z", Instant.now().toString()));
+    assertThat(run(4, "", datedNow(active)).err())
+        .contains("line 1: it repeats an earlier version");
+    assertThat(live("ann")).isEmpty();
+    run(0, " --overrule", datedNow(active));
     assertThat(live("ann")).containsExactly("diary");
   }
 
@@ -81,12 +87,16 @@ class ConsentIT extends OnLocalCluster {
             .replace("bob-diary", "no")
             .replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
     String earlier = permit("bob").replace("diary", "coach").replace("2026-03", "2026-02");
-    assertThat(run(4, "", earlier, permit("bob").replace("2026-03", "2026-04"), denial).err())
+    assertThat(
+            run(4, " --overrule", earlier, permit("bob").replace("2026-03", "2026-04"), denial)
+                .err())
         .contains("line 1: another Consent that is not older denies it");
     assertThat(live("bob")).containsExactly("diary");
     run(0, "", denial);
     assertThat(live("bob")).containsExactly("diary");
-    run(0, "", denial.replace("2026-03", "2026-05"));
+    run(4, "", denial.replace("2026-03", "2026-05"));
+    assertThat(live("bob")).containsExactly("diary");
+    run(0, "", denial.replace("2026-03", "2026-05").replace("\"no\"", "\"again\""));
     assertThat(live("bob")).isEmpty();
   }
 
@@ -110,8 +120,13 @@ class ConsentIT extends OnLocalCluster {
     run(0, "", inactive);
     run(4, "", active);
     assertThat(live("fay")).isEmpty();
-    run(0, "", active.replace("2026-03", "2026-04"));
+    run(4, "", active.replace("2026-03", "2026-04"));
+    run(0, " --overrule", active.replace("2026-03", "2026-04"));
     assertThat(live("fay")).containsExactly("diary");
+  }
+
+  private static String datedNow(String consent) {
+    return consent.replace("2026-03-01T09:00:00Z", Instant.now().toString());
   }
 
   private static String permit(String patient) {

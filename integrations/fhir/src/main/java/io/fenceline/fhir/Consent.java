@@ -135,12 +135,9 @@ record Consent(
         .replacing(this, now);
   }
 
-  /** A copy whose only news is its {@code dateTime} may have been stamped by an export. */
-  Consent unlessRestamped(Consent known) {
-    boolean same = permits.equals(known.permits) && denials.isEmpty();
-    return same && version.follows(known.version) && !version.followsByMeta(known.version)
-        ? new Consent(id, patient, version, provisional, known.decided, permits, withdrawn, denials)
-        : this;
+  /** A digest of what it says, whatever its dates. A collision only has a version refused. */
+  int fingerprint() {
+    return RecordStore.digest(List.of(id, permits, withdrawn, denials));
   }
 
   private List<Permit> sharedPermits(Consent other, boolean mayExtend) {

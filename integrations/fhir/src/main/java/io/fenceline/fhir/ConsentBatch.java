@@ -23,6 +23,8 @@ public final class ConsentBatch {
   private final ConsentReader reader;
   private final Outcome outcome;
   private final List<Given> versions = new ArrayList<>();
+  private boolean hasEarlierPage;
+  private boolean hasLastPage;
 
   /** Dates without a time are taken to be in the clock's zone. */
   public ConsentBatch(Clock clock, Outcome outcome) {
@@ -41,6 +43,7 @@ public final class ConsentBatch {
       refuse(place, "Bundle.entry must be a list");
       return;
     }
+    notePage(resource);
     for (int i = 0; i < entries.size(); i++) {
       String entryPlace = place + ", entry " + (i + 1);
       try {
@@ -55,10 +58,27 @@ public final class ConsentBatch {
    * Brings the log in line with all that was added, or only reports what that would change.
    *
    * @param mayExtend whether these Consents are newer than any end that a live grant has
+   * @param overrule whether they are newer than whatever they cannot be ordered against
    */
-  public void apply(FencelineClient client, boolean dryRun, boolean mayExtend, Executor threads) {
+  public void apply(
+      FencelineClient client,
+      boolean dryRun,
+      boolean mayExtend,
+      boolean overrule,
+      Executor threads) {
     Reconciler.Mode mode = dryRun ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
-    new Reconciler(client, mode, id -> mayExtend, outcome).run(versions, threads);
+    boolean lacksPages = hasEarlierPage && !hasLastPage && !overrule;
+    Standing standing = new Standing(id -> mayExtend, id -> overrule, lacksPages);
+    new Reconciler(client, mode, standing, outcome).run(versions, threads);
+  }
+
+  /** A server's link to a page need not equal that page's link to itself, so none are matched. */
+  private void notePage(JsonNode bundle) {
+    boolean hasNext = bundle.path("link").findValuesAsText("relation").contains("next");
+    hasEarlierPage |= hasNext;
+    hasLastPage |=
+        !hasNext
+            && (bundle.has("link") || bundle.path("type").asText().matches("searchset|history"));
   }
 
   private void addEntry(String place, Element entry) {

@@ -31,6 +31,15 @@ record IdRecord(
         .anyMatch(known -> known != null && known.followsByMeta(version));
   }
 
+  /** Whether it goes back to a patient, or to being a draft, by its date alone. */
+  boolean mayBeRestamped(Consent version) {
+    Version nameless = version.provisional() ? suspended : emptied;
+    Version named = version.patient().isEmpty() ? nameless : patients.get(version.patient());
+    return named != null
+        && patients.values().stream()
+            .anyMatch(other -> other.follows(named) && version.version().followsOnlyByDate(other));
+  }
+
   IdRecord with(Consent consent) {
     Version version = consent.version();
     if (!consent.patient().isEmpty()) {

@@ -12,6 +12,8 @@ public interface Outcome {
   enum Kind {
     /** It cannot be done as the Consent says. */
     REFUSED,
+    /** It takes away a grant that was made by other means, and perhaps later. That stays live. */
+    DISPUTED,
     /** The log turned a grant down, at one of its limits. */
     FAILED,
     /** The Consent is applied, but a live grant suggests that it may not do what was meant. */

@@ -3,9 +3,12 @@ package io.fenceline.fhir;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -16,26 +19,40 @@ import java.util.TreeSet;
  * @param consents the newest version of each, by id
  * @param provisional for some, a still newer version that can only take away
  * @param claims one for each grant that any version has named or denied
+ * @param said the {@linkplain Consent#fingerprint fingerprint} of every version so far
  */
 record PatientRecord(
-    Map<String, Consent> consents, Map<String, Consent> provisional, List<Claim> claims) {
-  static final PatientRecord EMPTY = new PatientRecord(Map.of(), Map.of(), List.of());
+    Map<String, Consent> consents,
+    Map<String, Consent> provisional,
+    List<Claim> claims,
+    SortedSet<Integer> said) {
+  static final PatientRecord EMPTY =
+      new PatientRecord(Map.of(), Map.of(), List.of(), new TreeSet<>());
+
+  enum Hold {
+    /** It is to be revoked unless a Consent gives it. */
+    OWN,
+    /** It was made by other means, and a Consent gives it too. */
+    SHARED,
+    /** It was made by other means, and a Consent that may be the older takes it away. */
+    DISPUTED
+  }
 
   /**
    * The Consents' hold on a grant. It is stored before the grant or revoke that it leads to, so
    * that the next run finishes whatever was interrupted.
    *
-   * @param epoch in this epoch the grant is to be revoked unless a Consent gives it. A later one
-   *     was begun by someone else's decision, and is left alone.
+   * @param epoch the one that the hold is on. A later one was begun by someone else's decision, and
+   *     is left alone.
    * @param ends every end that a Consent has named for it, to tell them from ends set by others
    */
-  record Claim(Target target, int epoch, SortedSet<Instant> ends) {
+  record Claim(Target target, int epoch, Hold hold, SortedSet<Instant> ends) {
     static Claim none(Target target) {
-      return new Claim(target, -1, new TreeSet<>());
+      return new Claim(target, -1, Hold.OWN, new TreeSet<>());
     }
 
-    Claim in(int claimed) {
-      return new Claim(target, claimed, ends);
+    Claim in(int claimed, Hold how) {
+      return new Claim(target, claimed, how, ends);
     }
 
     Claim with(Consent.Permit permit) {
@@ -43,33 +60,62 @@ record PatientRecord(
       if (permit.ends() != null) {
         all.add(permit.ends());
       }
-      return new Claim(target, epoch, all);
+      return new Claim(target, epoch, hold, all);
     }
   }
 
+  /**
+   * The versions that say what an earlier one said, and are new only by their {@code dateTime}.
+   * Each may be a new decision, or an old copy that an export has stamped.
+   *
+   * @param versions oldest first
+   */
+  Set<Consent> restamped(List<Consent> versions, Standing standing) {
+    Set<Integer> before = new HashSet<>(said);
+    Map<String, Version> newest = new HashMap<>();
+    consents.forEach((id, known) -> newest.put(id, known.version()));
+    Set<Consent> copies = new HashSet<>();
+    for (Consent version : versions.stream().filter(one -> !one.provisional()).toList()) {
+      Version known = newest.get(version.id());
+      if (!before.add(version.fingerprint())
+          && known != null
+          && version.version().followsOnlyByDate(known)
+          && !standing.overrules().test(version.id())) {
+        copies.add(version);
+      } else {
+        newest.merge(version.id(), version.version(), Version::latest);
+      }
+    }
+    return copies;
+  }
+
   /** The record once it has seen these versions, each of which has an id. */
-  PatientRecord with(List<Consent> versions, Reconciler.MayExtend mayExtend, Instant now) {
+  PatientRecord with(List<Consent> versions, Standing standing, Instant now) {
     Map<Target, Claim> claimed = claimsByTarget();
+    SortedSet<Integer> allSaid = new TreeSet<>(said);
     for (Consent version : versions) {
+      if (!version.provisional()) {
+        allSaid.add(version.fingerprint());
+      }
       version.withdrawn().forEach(target -> claimed.computeIfAbsent(target, Claim::none));
       for (Consent.Permit permit : version.permits()) {
         Target target = permit.target();
         claimed.put(target, claimed.getOrDefault(target, Claim.none(target)).with(permit));
       }
     }
-    Map<String, Consent> firm = merged(consents, newest(versions, false, now), mayExtend, now);
-    Map<String, Consent> limits = merged(provisional, newest(versions, true, now), mayExtend, now);
+    Map<String, Consent> firm = merged(consents, newest(versions, false, now), standing, now);
+    Map<String, Consent> limits = merged(provisional, newest(versions, true, now), standing, now);
     for (Consent consent : firm.values()) {
       limits.computeIfPresent(
           consent.id(), (id, limit) -> limit.version().follows(consent.version()) ? limit : null);
     }
-    return new PatientRecord(firm, limits, List.copyOf(claimed.values()));
+    return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid);
   }
 
   /** A backup may lack a withdrawal, so nothing in it gives access until it is read again. */
   PatientRecord afterRestore(Instant now) {
     List<Consent> all = consents.values().stream().map(Consent::asProvisional).toList();
-    return new PatientRecord(Map.of(), provisional, claims).with(all, id -> false, now);
+    return new PatientRecord(Map.of(), provisional, claims, said).with(all, Standing.NONE, now);
   }
 
   /** What counts now. A Consent with a provisional version appears twice. */
@@ -104,16 +150,10 @@ record PatientRecord(
   }
 
   private static Map<String, Consent> merged(
-      Map<String, Consent> known,
-      Map<String, Consent> given,
-      Reconciler.MayExtend mayExtend,
-      Instant now) {
+      Map<String, Consent> known, Map<String, Consent> given, Standing standing, Instant now) {
     Map<String, Consent> all = new TreeMap<>(known);
     given.forEach((id, version) ->
-        all.merge(
-            id,
-            version,
-            (old, next) -> old.merge(next.unlessRestamped(old), mayExtend.test(id), now)));
+        all.merge(id, version, (old, next) -> old.merge(next, standing.mayExtend().test(id), now)));
     return all;
   }
 }

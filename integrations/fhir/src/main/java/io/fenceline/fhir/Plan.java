@@ -1,6 +1,7 @@
 package io.fenceline.fhir;
 
 import static io.fenceline.client.FencelineClient.await;
+import static io.fenceline.fhir.Outcome.Kind.DISPUTED;
 import static io.fenceline.fhir.Outcome.Kind.DOUBTFUL;
 import static io.fenceline.fhir.Outcome.Kind.REFUSED;
 import static io.fenceline.fhir.Outcome.Kind.REVIVED;
@@ -12,8 +13,10 @@ import io.fenceline.client.ListedGrant;
 import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.fhir.Outcome.Unmet;
 import io.fenceline.fhir.PatientRecord.Claim;
+import io.fenceline.fhir.PatientRecord.Hold;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,16 +36,14 @@ import org.jspecify.annotations.Nullable;
  * <p>A grant is <i>wanted</i> if a permit in force gives it, and that permit was decided after
  * every denial of it and after every revoke that did not come from a Consent. A grant that is
  * {@link Claim claimed} in its present epoch is revoked unless it is wanted. A withdrawal or a
- * denial claims the live grants that it names once, when it is first seen, so that reading it again
- * cannot end a grant that someone has made since.
+ * denial meets the live grants that it names when it is first seen, so that reading it again cannot
+ * end a grant that someone has made since. It claims those that are older than itself, and disputes
+ * the others on every run until one of the two gives way.
  */
 final class Plan {
-  /**
-   * A patient's record before and after some versions are added.
-   *
-   * @param given those versions, oldest first
-   */
-  record Change(String patient, PatientRecord before, PatientRecord after, List<Given> given) {}
+  static final String RESTAMPED =
+      "it repeats an earlier version under a new Consent.dateTime, so it may be an old copy, and"
+          + " changes nothing; if it is a new decision, give it meta.lastUpdated or use --overrule";
 
   private record Wanted(Consent consent, Permit permit) {}
 
@@ -61,12 +62,14 @@ final class Plan {
   private final FencelineClient client;
   private final RevokeHistory history;
   private final Change change;
+  private final Standing standing;
   private final Instant now;
   private final List<Consent> inEffect;
   private final Map<Target, GrantState> states = new HashMap<>();
   private final Map<String, Given> newestGiven = new HashMap<>();
   private final Set<Restriction> seen = new HashSet<>();
   private final Map<Target, Wanted> wanted = new LinkedHashMap<>();
+  private final Map<Target, List<Consent>> disputes = new LinkedHashMap<>();
   private @Nullable List<ListedGrant> listed;
 
   /** Takes the state of every grant that the record has a claim for. */
@@ -74,34 +77,39 @@ final class Plan {
       FencelineClient client,
       Change change,
       Map<Target, GrantState> lookedUp,
-      Reconciler.MayExtend mayExtend,
+      Standing standing,
       Instant now) {
     this.client = client;
     this.history = new RevokeHistory(client);
     this.change = change;
+    this.standing = standing;
     this.now = now;
-    inEffect = change.after.inEffect(now);
-    claims = change.after.claimsByTarget();
+    inEffect = change.after().inEffect(now);
+    claims = change.after().claimsByTarget();
     claims.keySet().forEach(target -> states.put(target, lookedUp.get(target)));
-    change.given.forEach(given -> newestGiven.put(given.consent().id(), given));
-    for (Consent known : change.before.inEffect(now)) {
+    change.given().forEach(given -> newestGiven.put(given.consent().id(), given));
+    for (Consent known : change.before().inEffect(now)) {
       known.withdrawn().forEach(target -> seen.add(withdrawal(known, target)));
       known.denials().forEach(denial -> seen.add(denial(known, denial)));
     }
     inEffect.forEach(consent -> consent.permits().forEach(permit -> weigh(consent, permit)));
-    wanted.values().forEach(one -> planGrant(one, mayExtend.test(one.consent.id())));
+    wanted.values().forEach(this::planGrant);
     for (Consent consent : inEffect) {
       consent.withdrawn().forEach(target -> planWithdrawal(consent, target));
       consent.denials().forEach(denial -> planDenial(consent, denial));
     }
     claims.values().forEach(this::revokeUnlessWanted);
-    change.given.forEach(this::explain);
+    disputes.forEach((target, by) -> by.forEach(consent -> reportDispute(consent, target)));
+    if (standing.lacksPages()) {
+      putOffRevokes();
+    }
+    change.given().forEach(this::explain);
   }
 
   /** The place of a version that names this grant, or else of any. */
   String placeOf(Target grant) {
     Wanted by = wanted.get(grant);
-    Given first = change.given.get(0);
+    Given first = change.given().get(0);
     return (by == null ? first : newestGiven.getOrDefault(by.consent.id(), first)).place();
   }
 
@@ -118,7 +126,7 @@ final class Plan {
           target,
           new Wanted(consent, permit),
           (a, b) -> a.permit.endsBefore(b.permit.ends()) ? b : a);
-    } else if (!isLive(target) || claim(target).epoch() == state(target).epoch()) {
+    } else if (!isLive(target) || isClaimed(target)) {
       report(
           consent,
           REFUSED,
@@ -134,19 +142,32 @@ final class Plan {
         .flatMap(other -> other.denials().stream());
   }
 
-  private void planGrant(Wanted one, boolean mayExtend) {
+  private void planGrant(Wanted one) {
     Target target = one.permit.target();
     GrantState state = state(target);
     Instant ends = state.ends();
     Grant grant = new Grant(target, state.epoch()).until(one.permit.ends());
-    claimNow(target);
+    hold(target, !isLive(target) || isClaimed(target) ? Hold.OWN : Hold.SHARED);
     doubtLookalikes(one.consent, target);
     if (!isLive(target)) {
       grants.add(grant);
     } else if (one.permit.endsBefore(ends)) {
-      earlierEnds.add(grant);
+      List<Consent> ending =
+          inEffect.stream()
+              .filter(any ->
+                  any.permit(target)
+                      .filter(permit -> permit.isInForce(now) && permit.endsBefore(ends))
+                      .isPresent())
+              .toList();
+      if (isClaimed(target)
+          || ending.stream().anyMatch(by -> prevails(by, by.version().changedAt(), target))) {
+        hold(target, Hold.OWN);
+        earlierEnds.add(grant);
+      } else {
+        disputes.put(target, new ArrayList<>(ending));
+      }
     } else if (ends != null && !ends.equals(grant.ends())) {
-      if (mayExtend || claim(target).ends().contains(ends)) {
+      if (standing.mayExtend().test(one.consent.id()) || claim(target).ends().contains(ends)) {
         grants.add(grant.extending(ends));
       } else {
         report(one.consent, REFUSED, target, "the grant keeps its earlier end, " + ends);
@@ -155,17 +176,18 @@ final class Plan {
   }
 
   private void planWithdrawal(Consent consent, Target target) {
-    if (!seen.add(withdrawal(consent, target)) || wanted.containsKey(target)) {
+    if (wanted.containsKey(target)) {
       return;
     }
+    boolean isNew = seen.add(withdrawal(consent, target)) || change.withdrawsAnew(consent, target);
     if (isLive(target)) {
-      claimUnlessNewer(consent, target);
-    } else if (target.app().contains("/")) {
+      contest(consent, change.withdrawnAt(consent, target), target, isNew);
+    } else if (target.app().contains("/") && (isNew || hasOpenClaims())) {
       // Release 0.2.0 took a reference to a version for an app's name.
       liveGrants().stream()
           .filter(live -> References.versionless(live.app()).equals(target.app()))
           .filter(live -> live.scope().equals(target.scope()))
-          .forEach(live -> claimUnlessNewer(consent, live));
+          .forEach(live -> contest(consent, change.withdrawnAt(consent, target), live, isNew));
     }
   }
 
@@ -178,15 +200,15 @@ final class Plan {
       if (!denial.touches(live) || wanted.containsKey(live)) {
         continue;
       }
-      if (isNew && denial.covers(live)) {
-        claimUnlessNewer(consent, live);
+      if (denial.covers(live)) {
+        contest(consent, consent.version().decidedAt(), live, isNew);
       }
       if (!denial.covers(live) && (isNew || !isClaimed(live))) {
         String why =
             "Consent.provision.class is denied, but a live grant gives more than that type";
         String then = isClaimed(live) ? ", and ends whole" : "; deny the app, or revoke that grant";
         report(consent, REFUSED, null, why + then);
-      } else if (!isClaimed(live)) {
+      } else if (!isClaimed(live) && !isOpen(live)) {
         report(consent, DOUBTFUL, null, "a grant that it denies was made later, and stays live");
       }
     }
@@ -198,7 +220,7 @@ final class Plan {
 
   /** One revoke of the app or the patient also stops a grant request that is still on its way. */
   private void revokeWhole(Denial denial) {
-    Target whole = new Target(change.patient, denial.app(), "");
+    Target whole = new Target(change.patient(), denial.app(), "");
     List<Target> ended =
         liveGrants().stream().filter(live -> RevokeHistory.covers(whole, live)).toList();
     if (denial.type().isEmpty()
@@ -213,7 +235,7 @@ final class Plan {
 
   /** A denial under another name than the grant's would end nothing, and seem to have worked. */
   private void doubtNames(Consent consent, Denial denial, boolean isNew) {
-    Target other = new Target("Patient/" + change.patient, "", "");
+    Target other = new Target("Patient/" + change.patient(), "", "");
     if (await(client.grantsOf(other)).stream()
         .anyMatch(grant -> grant.live() && denial.touches(grant.target()))) {
       String why = "a grant that it denies is live under the patient's id with Patient/ before it";
@@ -265,11 +287,17 @@ final class Plan {
   /** Says why a version that is not out of date does not get what it permits. */
   private void explain(Given given) {
     Consent version = given.consent();
-    Consent kept = change.after.consents().get(version.id());
+    Consent kept = change.after().consents().get(version.id());
     if (kept == null || kept.version().follows(version.version())) {
       return;
     }
-    Consent known = change.before.consents().get(version.id());
+    if (change.restamped().contains(version)) {
+      if (wouldMatter(version)) {
+        unmet.add(new Unmet(given.place(), REFUSED, null, RESTAMPED));
+      }
+      return;
+    }
+    Consent known = change.before().consents().get(version.id());
     for (Permit permit : version.permits()) {
       Target target = permit.target();
       Permit granted = kept.permit(target).orElse(null);
@@ -291,6 +319,18 @@ final class Plan {
     }
   }
 
+  /** Whether a copy that was left out differs from what counts, or takes away what stays. */
+  private boolean wouldMatter(Consent copy) {
+    Consent counts =
+        inEffect.stream().filter(one -> one.id().equals(copy.id())).findFirst().orElseThrow();
+    return !counts.permits().equals(copy.permits())
+        || !counts.denials().containsAll(copy.denials())
+        || (copy.denials().isEmpty() && !counts.denials().isEmpty())
+        || copy.withdrawn().stream()
+            .anyMatch(one -> isLive(one) && !isClaimed(one) && !wanted.containsKey(one))
+        || copy.denials().stream().anyMatch(one -> wanted.keySet().stream().anyMatch(one::touches));
+  }
+
   private boolean revives(Consent version, Consent known, Target grant) {
     Instant withdrawn = known.version().updated();
     return known.withdrawn().contains(grant)
@@ -300,19 +340,80 @@ final class Plan {
   }
 
   /** A grant that has been revoked since this version was written, and is live, is the newer. */
-  private void claimUnlessNewer(Consent consent, Target live) {
+  private void contest(Consent consent, Instant decided, Target live, boolean isNew) {
+    if (isClaimed(live) || (!isNew && !isOpen(live))) {
+      return;
+    }
     Instant written = consent.version().updated();
-    if (written == null || state(live).epoch() == 0 || !history.wasRevokedSince(live, written)) {
-      claimNow(live);
+    if (written != null && state(live).epoch() > 0 && history.wasRevokedSince(live, written)) {
+      return;
+    }
+    // The earlier versions that dated it may not be at hand again.
+    boolean timedBefore = !isNew && change.keepsDispute(consent, live);
+    if (prevails(consent, timedBefore ? Instant.EPOCH : decided, live)) {
+      hold(live, Hold.OWN);
+    } else {
+      hold(live, Hold.DISPUTED);
+      disputes.computeIfAbsent(live, none -> new ArrayList<>()).add(consent);
     }
   }
 
-  private void claimNow(Target grant) {
-    claims.put(grant, claim(grant).in(state(grant).epoch()));
+  /**
+   * Whether a decision is known to be newer than a grant that was made by other means. One that was
+   * made later may still rest on an older consent, so the opposite is never known from the times.
+   */
+  private boolean prevails(Consent consent, Instant decided, Target live) {
+    if (standing.overrules().test(consent.id())) {
+      return true;
+    }
+    // FHIR's times often leave out the fraction of a second.
+    boolean whole = decided.equals(decided.truncatedTo(ChronoUnit.SECONDS));
+    Instant until = decided.plusMillis(whole ? 1_000 : 1);
+    boolean shared = isOpen(live) && claim(live).hold() == Hold.SHARED;
+    return listed().stream()
+        .filter(one -> one.target().equals(live) && one.live())
+        .anyMatch(one ->
+            one.granted() != null
+                ? one.granted().isBefore(until)
+                // Release 0.2.0 granted from Consents too, and kept no record of it.
+                : shared || (one.grantedBefore() != null && one.grantedBefore().isBefore(until)));
+  }
+
+  private void reportDispute(Consent consent, Target grant) {
+    if (!isClaimed(grant)) {
+      String why =
+          "it would end or shorten a grant that was made by other means, and neither"
+              + " Consent.dateTime nor meta.lastUpdated shows that it is the newer, so THAT GRANT"
+              + " STAYS LIVE; if the Consent stands, revoke the grant, or load it with --overrule";
+      report(consent, DISPUTED, null, why);
+    }
+  }
+
+  /** Their claims are recorded, so the next run for this patient makes those that still stand. */
+  private void putOffRevokes() {
+    if (revokes.values().removeIf(ended -> ended > 0)) {
+      String why =
+          "the export's last page is missing, and may give this patient's grants again, so THEY"
+              + " STAY LIVE; load all pages in one command, or use --overrule";
+      change.given().forEach(given -> unmet.add(new Unmet(given.place(), REFUSED, null, why)));
+    }
+  }
+
+  private void hold(Target grant, Hold how) {
+    claims.put(grant, claim(grant).in(state(grant).epoch(), how));
   }
 
   private boolean isClaimed(Target grant) {
-    return claim(grant).epoch() == state(grant).epoch();
+    return claim(grant).epoch() == state(grant).epoch() && claim(grant).hold() == Hold.OWN;
+  }
+
+  /** Whether the Consents have met the grant, and it is not theirs. */
+  private boolean isOpen(Target grant) {
+    return claim(grant).epoch() == state(grant).epoch() && claim(grant).hold() != Hold.OWN;
+  }
+
+  private boolean hasOpenClaims() {
+    return claims.keySet().stream().anyMatch(this::isOpen);
   }
 
   private Claim claim(Target grant) {
@@ -320,8 +421,8 @@ final class Plan {
   }
 
   private boolean isRevoked(Target target) {
-    return revokes.containsKey(new Target(change.patient, "", ""))
-        || revokes.containsKey(new Target(change.patient, target.app(), ""));
+    return revokes.containsKey(new Target(change.patient(), "", ""))
+        || revokes.containsKey(new Target(change.patient(), target.app(), ""));
   }
 
   private boolean isLive(Target grant) {
@@ -338,7 +439,7 @@ final class Plan {
 
   private List<ListedGrant> listed() {
     if (listed == null) {
-      listed = await(client.grantsOf(new Target(change.patient, "", "")));
+      listed = await(client.grantsOf(new Target(change.patient(), "", "")));
       for (ListedGrant one : listed) {
         states.putIfAbsent(one.target(), new GrantState(one.epoch(), one.live() ? "" : null));
       }

@@ -41,11 +41,6 @@ import org.jspecify.annotations.Nullable;
  * starts over. So runs may overlap, fail and be repeated in any order.
  */
 final class Reconciler {
-  /** Whether the Consent with an id is known to be newer than any end that its grants have. */
-  interface MayExtend {
-    boolean test(String id);
-  }
-
   enum Mode {
     /** Changes nothing. */
     DRY_RUN,
@@ -73,15 +68,15 @@ final class Reconciler {
 
   private final FencelineClient client;
   private final Mode mode;
-  private final MayExtend mayExtend;
+  private final Standing standing;
   private final Outcome outcome;
   private final RecordStore<IdRecord> ids;
   private final RecordStore<PatientRecord> patients;
 
-  Reconciler(FencelineClient client, Mode mode, MayExtend mayExtend, Outcome outcome) {
+  Reconciler(FencelineClient client, Mode mode, Standing standing, Outcome outcome) {
     this.client = client;
     this.mode = mode;
-    this.mayExtend = mayExtend;
+    this.standing = standing;
     this.outcome = outcome;
     ids = new RecordStore<>(client, "Consent/", IdRecord.class, IdRecord.EMPTY);
     patients = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
@@ -115,7 +110,9 @@ final class Reconciler {
           String why = "Fenceline knows a later version under this Consent.id; use a new id";
           outcome.unmet(new Unmet(place, Outcome.Kind.SUPERSEDED, null, why));
         }
-        if (next.hasRoomFor(given.consent())) {
+        if (next.mayBeRestamped(given.consent()) && !standing.overrules().test(stored.name())) {
+          outcome.unmet(new Unmet(place, Outcome.Kind.REFUSED, null, Plan.RESTAMPED));
+        } else if (next.hasRoomFor(given.consent())) {
           next = next.with(given.consent());
           versions.add(given);
         } else {
@@ -166,32 +163,35 @@ final class Reconciler {
 
   private List<Step> plan(List<Stored<PatientRecord>> records, Map<String, List<Given>> byPatient) {
     Instant now = Instant.now();
-    Map<Stored<PatientRecord>, Plan.Change> changes = new LinkedHashMap<>();
+    Map<Stored<PatientRecord>, Change> changes = new LinkedHashMap<>();
     List<Target> targets = new ArrayList<>();
     for (Stored<PatientRecord> stored : records) {
       List<Given> given = Objects.requireNonNull(byPatient.get(stored.name()));
       PatientRecord before = stored.restored() ? stored.value().afterRestore(now) : stored.value();
-      PatientRecord after =
-          before.with(given.stream().map(Given::consent).toList(), mayExtend, now);
-      changes.put(stored, new Plan.Change(stored.name(), before, after, given));
+      List<Consent> versions = new ArrayList<>(given.stream().map(Given::consent).toList());
+      Set<Consent> restamped = before.restamped(versions, standing);
+      versions.removeAll(restamped);
+      PatientRecord after = before.with(versions, standing, now);
+      changes.put(stored, new Change(stored.name(), before, after, given, restamped));
       after.claims().forEach(claim -> targets.add(claim.target()));
     }
     Map<Target, GrantState> states = lookUp(targets);
     List<Step> steps = new ArrayList<>();
     changes.forEach((stored, change) ->
-        steps.add(step(stored, change, new Plan(client, change, states, mayExtend, now), now)));
+        steps.add(step(stored, change, new Plan(client, change, states, standing, now), now)));
     return steps;
   }
 
-  private Step step(Stored<PatientRecord> stored, Plan.Change change, Plan plan, Instant now) {
+  private Step step(Stored<PatientRecord> stored, Change change, Plan plan, Instant now) {
     PatientRecord kept = change.after();
     if (mode == Mode.WITHDRAW) {
       var versions = change.given().stream().map(given -> given.consent().asProvisional());
-      kept = change.before().with(versions.toList(), mayExtend, now);
+      kept = change.before().with(versions.toList(), standing, now);
       plan.grants.clear();
     }
     PatientRecord next =
-        new PatientRecord(kept.consents(), kept.provisional(), List.copyOf(plan.claims.values()));
+        new PatientRecord(
+            kept.consents(), kept.provisional(), List.copyOf(plan.claims.values()), kept.said());
     boolean same = next.equals(stored.value()) && !stored.restored();
     Step step = new Step(stored, plan, same ? null : RecordStore.update(stored, next));
     if (step.isTooLarge()) {

@@ -19,6 +19,7 @@ import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.zip.CRC32C;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -71,6 +72,16 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
     }
     String encoded = FORMAT + Base64.getEncoder().encodeToString(bytes.toByteArray());
     return new Update(stored.name, stored.revision, encoded);
+  }
+
+  static int digest(Object value) {
+    CRC32C digest = new CRC32C();
+    try {
+      digest.update(JSON.writeValueAsBytes(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return (int) digest.getValue();
   }
 
   /** Returns the names of those that were not written, since someone else had changed them. */

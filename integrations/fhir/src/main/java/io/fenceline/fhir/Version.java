@@ -39,6 +39,24 @@ record Version(long number, @Nullable Instant updated, Span dated) {
         : updated.isAfter(other.updated);
   }
 
+  /** Whether nothing but its {@code dateTime}, which an export may stamp anew, makes it later. */
+  boolean followsOnlyByDate(Version other) {
+    return updated == null && !isComparableByMeta(other) && follows(other);
+  }
+
+  /** The start of its {@code dateTime}, unless that leaves room for the time of writing. */
+  Instant decidedAt() {
+    return updated != null && !dated.last().isBefore(updated) ? updated : dated.first();
+  }
+
+  /**
+   * When it replaced the version before it. A withdrawal commonly keeps the {@code dateTime} of the
+   * permit. A first version replaced nothing, and may have been imported long after it was decided.
+   */
+  Instant changedAt() {
+    return updated != null && number != 1 ? updated : decidedAt();
+  }
+
   /** The later of the two, or else one that only what follows both will follow. */
   Version latest(Version other) {
     if (follows(other) || other.follows(this)) {

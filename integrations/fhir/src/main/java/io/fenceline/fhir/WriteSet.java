@@ -31,6 +31,12 @@ final class WriteSet {
   private final List<Given> versions = new ArrayList<>();
   private final Set<String> withNewPermits = new HashSet<>();
 
+  /** An update that changes what a Consent says is a decision of this moment, whatever its date. */
+  private final Set<String> changed = new HashSet<>();
+
+  /** An old record that is only saved again, or deleted, need not be ordered against a grant. */
+  private final Set<String> notRedated = new HashSet<>();
+
   /** A grant that was revoked by other means does not stand in the way of other changes. */
   private final Set<Asked> askedBefore = new HashSet<>();
 
@@ -95,6 +101,13 @@ final class WriteSet {
     if (!earlier.permits().equals(next.permits())) {
       withNewPermits.add(next.id());
     }
+    if (!earlier.permits().equals(next.permits())
+        || !earlier.denials().containsAll(next.denials())) {
+      changed.add(next.id());
+    }
+    if (next.patient().isEmpty() || earlier.version().dated().equals(next.version().dated())) {
+      notRedated.add(next.id());
+    }
     if (earlier.version().dated().equals(next.version().dated())) {
       earlier.permits().forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
     }
@@ -103,6 +116,13 @@ final class WriteSet {
   private void refuse(Outcome.Unmet unmet) {
     if (unmet.kind() == Outcome.Kind.DOUBTFUL || unmet.place().equals(REPLACED)) {
       return;
+    }
+    if (unmet.kind() == Outcome.Kind.DISPUTED) {
+      if (notRedated.contains(unmet.place())) {
+        return;
+      }
+      throw new UnprocessableEntityException(
+          "Consent.dateTime must be after a grant that was made by other means, to end or shorten it; that grant stays live until you revoke it");
     }
     if (unmet.kind() == Outcome.Kind.SUPERSEDED) {
       throw new ResourceVersionConflictException(unmet.why());
@@ -121,7 +141,8 @@ final class WriteSet {
           }
         };
     try {
-      new Reconciler(client, mode, withNewPermits::contains, outcome).run(versions, Runnable::run);
+      Standing standing = new Standing(withNewPermits::contains, changed::contains, false);
+      new Reconciler(client, mode, standing, outcome).run(versions, Runnable::run);
     } catch (FencelineException failure) {
       throw unavailable(failure.getMessage());
     }

@@ -15,6 +15,8 @@ import io.fenceline.testkit.TestCluster;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -58,7 +60,7 @@ class ConsentDecisionsIT {
     JsonNode old = consent("old", "/provision/period/end='2020'", "/dateTime='2019'");
     await(client.grant(new Grant(diary, 0)));
     assertThat(load(old).notes).singleElement().asString().contains("live from another source");
-    load(consent("new"));
+    load(consent("new", now()));
     GrantState present = state();
     assertThat(load(old, consent("older", INACTIVE)).notes).isEmpty();
     assertThat(state()).isEqualTo(present).extracting(GrantState::epoch).isEqualTo(0);
@@ -67,7 +69,7 @@ class ConsentDecisionsIT {
   @Test
   void aConsentThatWasCutShortEndsAGrantFromBeforeItsRecord() {
     await(client.grant(new Grant(diary, 0)));
-    load(consent("a", V2, "/provision/period/end='2026-03-15'"));
+    load(consent("a", writtenNow(), "/provision/period/end='2026-03-15'"));
     assertThat(live()).isEmpty();
   }
 
@@ -99,12 +101,97 @@ class ConsentDecisionsIT {
 
   @Test
   void aDenialOrAWithdrawalEndsNoGrantThatWasMadeAfterIt() {
-    JsonNode[] both = {consent("no", DENY), consent("gone", INACTIVE)};
     await(client.grant(new Grant(diary, 0)));
+    JsonNode[] both = {consent("no", DENY, now()), consent("gone", INACTIVE)};
     assertThat(load(both).revokes).containsValues(1);
     await(client.grant(new Grant(diary, state().epoch())));
     assertThat(load(both).notes).singleElement().asString().contains("made later");
     load(consent("unseen", DENY, V2), consent("unseen2", INACTIVE, V2));
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DENY, INACTIVE, "/provision/period/end='2039'"})
+  void anOldRecordIsNamedOnEveryRunAndLeavesANewerGrantUntilItOverrules(String change) {
+    await(client.grant(new Grant(diary, 0)));
+    GrantState made = state();
+    String imported = writtenNow().replace("'2'", "'1'");
+    for (JsonNode old :
+        List.of(
+            consent("a", change),
+            consent("b", change, V2),
+            consent("c", change, imported),
+            consent("d", change, "/dateTime"))) {
+      for (boolean dryRun : List.of(true, false, false)) {
+        assertThat(Load.of(client, dryRun, old).notes)
+            .singleElement()
+            .asString()
+            .contains("STAYS LIVE");
+      }
+    }
+    assertThat(state()).isEqualTo(made);
+    assertThat(Load.overruling(client, consent("a", change)).notes).isEmpty();
+    assertThat(state()).isNotEqualTo(made);
+  }
+
+  @Test
+  void aWithdrawalCountsFromTheVersionThatMadeItAndADenialFromItsDate() {
+    await(client.grant(new Grant(diary, 0)));
+    String touched = writtenNow().replace("'2'", "'3'");
+    JsonNode[] history = {
+      consent("a", V1), consent("a", V2, INACTIVE), consent("a", touched, INACTIVE)
+    };
+    for (int run = 0; run < 2; run++) {
+      assertThat(load(history).notes).singleElement().asString().contains("STAYS LIVE");
+      assertThat(load(consent("no", touched, DENY)).notes)
+          .singleElement()
+          .asString()
+          .contains("STAYS LIVE");
+    }
+    assertThat(load(history[2]).notes).singleElement().asString().contains("STAYS LIVE");
+    assertThat(live()).containsExactly(diary);
+    assertThat(load(consent("b", writtenNow(), INACTIVE)).notes).isEmpty();
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalWithoutMetaIsDecidedByAnExportWithIt() {
+    await(client.grant(new Grant(diary, 0)));
+    assertThat(load(consent("a", INACTIVE)).notes).hasSize(1);
+    assertThat(load(consent("a", INACTIVE, writtenNow())).notes).isEmpty();
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aDenialThatIsDatedOnlyByItsYearOrSecondEndsAnEarlierGrantOfThatTime() {
+    await(client.grant(new Grant(diary, 0)));
+    load(consent("a", DENY, "/dateTime='" + Instant.now().truncatedTo(ChronoUnit.SECONDS) + "'"));
+    assertThat(live()).isEmpty();
+    await(client.grant(new Grant(diary, state().epoch())));
+    Instant written = Instant.now().plusSeconds(1);
+    String year = "/dateTime='" + written.atZone(ZoneOffset.UTC).getYear() + "'";
+    load(consent("b", DENY, year, "/meta={'lastUpdated':'" + written + "'}"));
+    assertThat(live()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {DENY, INACTIVE})
+  void aRestampedRestrictionEndsNoLaterGrantUntilItsMetaShowsItToBeNew(String change) {
+    load(consent("a", change));
+    await(client.grant(new Grant(diary, state().epoch())));
+    assertThat(load(consent("a", change, now())).notes).isNotEmpty();
+    assertThat(live()).containsExactly(diary);
+    assertThat(load(consent("a", change, now(), writtenNow())).notes).isEmpty();
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aRestampedPermitUndoesNoWithdrawalUntilItsMetaShowsItToBeNew() {
+    load(consent("a"));
+    load(consent("a", INACTIVE));
+    assertThat(load(consent("a", now())).notes).containsExactly(Plan.RESTAMPED);
+    assertThat(live()).isEmpty();
+    assertThat(load(consent("a", now(), writtenNow())).notes).isEmpty();
     assertThat(live()).containsExactly(diary);
   }
 
@@ -116,7 +203,7 @@ class ConsentDecisionsIT {
             kept, Targets.grant(patient, "coach", "labs"), Targets.grant(patient, "diary", "x"))) {
       await(client.grant(new Grant(grant, 0)));
     }
-    ObjectNode consent = consent("a");
+    ObjectNode consent = consent("a", now());
     JsonNode permit = consent.get("provision");
     consent.putObject("provision").put("type", "deny").putArray("provision").add(permit);
     assertThat(load(consent).notes).isEmpty();
@@ -132,7 +219,7 @@ class ConsentDecisionsIT {
     String both =
         actor + "{'reference':'Organization/d/_history/3','identifier':{'value':'diary'}}";
     String deny = "/provision/type='deny'";
-    assertThat(load(consent("a", deny, "/provision/period", "/provision/class", both)).notes)
+    assertThat(load(consent("a", now(), deny, "/provision/period", "/provision/class", both)).notes)
         .isEmpty();
     assertThat(live()).map(Target::app).containsExactly("coach");
     JsonNode missing =
@@ -141,7 +228,10 @@ class ConsentDecisionsIT {
       assertThat(load(missing).notes).singleElement().asString().contains("ends nothing");
     }
     await(client.grant(Grant.of("Patient/" + patient, "coach", "labs")));
-    assertThat(load(consent("c", DENY)).notes).singleElement().asString().contains("Patient/");
+    assertThat(load(consent("c", DENY, now())).notes)
+        .singleElement()
+        .asString()
+        .contains("Patient/");
   }
 
   @Test
@@ -217,7 +307,7 @@ class ConsentDecisionsIT {
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), interleaving);
     batch.add("here", consent("a", V2, INACTIVE));
     batch.add("here", consent("a", V2));
-    batch.apply(client, false, false, Runnable::run);
+    batch.apply(client, false, false, false, Runnable::run);
     assertThat(state().epoch()).isOne();
     assertThat(live()).containsExactly(diary);
   }
@@ -258,6 +348,14 @@ class ConsentDecisionsIT {
     ObjectNode consent = Samples.consent(changes).put("id", id + patient);
     consent.putObject("patient").put("reference", "Patient/" + patient);
     return consent;
+  }
+
+  private static String now() {
+    return "/dateTime='" + Instant.now() + "'";
+  }
+
+  private static String writtenNow() {
+    return "/meta={'versionId':'2','lastUpdated':'" + Instant.now() + "'}";
   }
 
   private static Load load(JsonNode... resources) {

@@ -4,8 +4,11 @@ import static io.fenceline.client.FencelineClient.await;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
 import io.fenceline.fhir.History.Entry;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.receipt.Target;
@@ -15,6 +18,10 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -135,7 +142,7 @@ class ConsentModelIT {
                   }
                 });
         batch.add("here", History.bundle(page));
-        batch.apply(doomed, false, false, Runnable::run);
+        batch.apply(doomed, false, false, false, Runnable::run);
       } catch (FencelineException expected) {
         cutOff++;
       }
@@ -143,6 +150,188 @@ class ConsentModelIT {
     }
     assertThat(cutOff).isEqualTo(PAGES);
     assertLive(History.live(all));
+  }
+
+  @Test
+  void anOlderRecordEndsNoGrantThatWasMadeByOtherMeansAndSaysSoUntilItOverrules() {
+    List<List<Entry>> pages = pages("older");
+    List<Entry> outside = grantByOtherMeans();
+    Map<Target, GrantState> made = states(outside.stream().map(Entry::grant).toList());
+    List<Entry> loaded = new ArrayList<>();
+    for (List<Entry> page : pages) {
+      Load.of(client, false, History.bundle(page));
+      loaded.addAll(page);
+      Map<Target, Instant> expected = History.live(loaded);
+      outside.forEach(one -> expected.put(one.grant(), History.NEVER));
+      assertLive(expected);
+      assertThat(states(made.keySet())).isEqualTo(made);
+    }
+    Set<String> disputed =
+        historiesNamed(all, Load.of(client, false, History.bundle(all)), Outcome.Kind.DISPUTED);
+    Map<Target, Instant> overruled = History.live(all);
+    List<String> takenFrom = new ArrayList<>();
+    for (Entry one : outside) {
+      if (History.takesAway(all, one)) {
+        takenFrom.add(one.id());
+      } else {
+        overruled.putIfAbsent(one.grant(), History.NEVER);
+      }
+    }
+    assertThat(takenFrom)
+        .hasSizeGreaterThan(HISTORIES / 10)
+        .allMatch(id -> disputed.contains(historyOf(id)));
+    Load.overruling(client, History.bundle(all));
+    assertLive(overruled);
+  }
+
+  @Test
+  void aNewerRecordEndsAGrantThatWasMadeByOtherMeansInOneRun() {
+    List<List<Entry>> pages = pages("newer");
+    List<Entry> outside = new ArrayList<>(grantByOtherMeans());
+    int made = outside.size();
+    Instant granted = Instant.now();
+    List<Entry> loaded = new ArrayList<>();
+    for (List<Entry> page : pages) {
+      List<Entry> timed =
+          page.stream().map(one -> one.with(Math.max(1, one.meta()), one.day())).toList();
+      Load load =
+          Load.of(client, false, History.bundle(timed, day -> granted.plusNanos(1_000L * day)));
+      loaded.addAll(timed);
+      outside.removeIf(one -> History.takesAway(loaded, one));
+      Map<Target, Instant> expected = History.live(loaded);
+      outside.forEach(one -> expected.putIfAbsent(one.grant(), History.NEVER));
+      assertLive(expected);
+      assertThat(load.unmet).noneMatch(one -> one.kind() == Outcome.Kind.DISPUTED);
+    }
+    assertThat(made - outside.size()).isGreaterThan(HISTORIES / 10);
+  }
+
+  @Test
+  void restampedCopiesWithoutMetaChangeNothingAndAreNamedIfTheyWould() {
+    pages("stamped");
+    all.removeIf(one -> one.kind() == History.Kind.DELETED);
+    all.replaceAll(one -> one.with(3, one.number()));
+    // Only the first version to say a thing can be told from a copy.
+    Set<List<Object>> said = new HashSet<>();
+    all.sort(Comparator.comparingInt(Entry::number));
+    all.removeIf(one ->
+        !said.add(
+            List.of(
+                one.id(),
+                one.kind() == History.Kind.UNSUPPORTED ? History.Kind.DRAFT : one.kind())));
+    Load first = Load.of(client, false, History.bundle(all));
+    Set<String> ambiguous = new HashSet<>();
+    first.unmet.stream()
+        .filter(one -> one.why().equals(Plan.RESTAMPED))
+        .forEach(one -> ambiguous.add(historyOf(at(all, one).id())));
+    assertThat(ambiguous).hasSizeLessThan(HISTORIES / 10);
+    all.removeIf(one -> ambiguous.contains(historyOf(one.id())));
+    Map<Target, Instant> expected = History.live(all);
+    assertLive(expected);
+    Map<Target, GrantState> before = states(expected.keySet());
+
+    int decisive = 0;
+    for (int round = 1; round <= PAGES; round++) {
+      Map<String, Entry> copies = new HashMap<>();
+      Collections.shuffle(all, random);
+      int day = 40 + round;
+      all.forEach(one -> copies.put(historyOf(one.id()), one.with(3, day)));
+      List<Entry> page = List.copyOf(copies.values());
+      Load load = Load.of(client, false, History.bundle(page));
+      assertLive(expected);
+      assertThat(states(expected.keySet())).isEqualTo(before);
+      Set<String> named = historiesNamed(page, load, Outcome.Kind.REFUSED);
+      for (Entry copy : page) {
+        List<Entry> own =
+            all.stream().filter(one -> historyOf(one.id()).equals(historyOf(copy.id()))).toList();
+        List<Entry> believed = new ArrayList<>(own);
+        believed.add(
+            new Entry(
+                copy.id(),
+                9,
+                3,
+                copy.patient(),
+                copy.kind(),
+                day,
+                copy.app(),
+                copy.type(),
+                copy.ends()));
+        if (!History.live(believed).equals(History.live(own))) {
+          decisive++;
+          assertThat(named).contains(historyOf(copy.id()));
+        }
+      }
+    }
+    assertThat(decisive).isGreaterThan(HISTORIES / 4);
+  }
+
+  @Test
+  void anExportThatIsLoadedPageByPageCostsNoGrantItsTickets() {
+    List<List<Entry>> pages = pages("linked");
+    List<Entry> loaded = new ArrayList<>(pages.get(0));
+    loaded.addAll(pages.get(1));
+    Load.of(client, false, History.bundle(loaded));
+    Set<Target> lasting = new HashSet<>(History.live(loaded).keySet());
+    lasting.retainAll(History.live(all).keySet());
+    Map<Target, GrantState> before = states(lasting);
+
+    Set<Target> spared = new HashSet<>();
+    List<ObjectNode> export = new ArrayList<>();
+    for (List<Entry> page : pages.subList(2, PAGES)) {
+      ObjectNode bundle = History.bundle(page).put("type", "history");
+      export.add(bundle);
+      if (export.size() < PAGES - 2) {
+        bundle.putArray("link").addObject().put("relation", "next").put("url", "?page=next");
+      }
+      Set<String> named =
+          historiesNamed(page, Load.of(client, false, bundle), Outcome.Kind.REFUSED);
+      loaded.addAll(page);
+      Set<Target> putOff = new HashSet<>(live().keySet());
+      putOff.removeAll(History.live(loaded).keySet());
+      putOff.removeAll(spared);
+      assertThat(putOff).allMatch(grant -> named.contains(grant.patient().replaceFirst(".$", "")));
+      spared.addAll(putOff);
+    }
+    assertThat(spared).containsAnyElementsOf(lasting);
+    Load.of(client, false, export.toArray(ObjectNode[]::new));
+    assertLive(History.live(all));
+    states(lasting)
+        .forEach(
+            (grant, state) -> assertThat(state.ticket()).isEqualTo(before.get(grant).ticket()));
+  }
+
+  /** Makes, through the API, a grant for one type that about every third version speaks of. */
+  private List<Entry> grantByOtherMeans() {
+    Map<Target, Entry> chosen = new HashMap<>();
+    all.stream()
+        .filter(one -> !one.type().equals("*") && random.nextInt(3) == 0)
+        .forEach(one -> chosen.put(one.grant(), one));
+    await(
+        client.grantBatch(chosen.keySet().stream().map(one -> new Grant(one, 0)).toList(), false));
+    return List.copyOf(chosen.values());
+  }
+
+  private static Map<Target, GrantState> states(Collection<Target> grants) {
+    List<Target> targets = List.copyOf(grants);
+    var found = await(client.lookUpBatch(targets)).iterator();
+    Map<Target, GrantState> states = new HashMap<>();
+    targets.forEach(target -> states.put(target, found.next()));
+    return states;
+  }
+
+  private static Set<String> historiesNamed(List<Entry> page, Load load, Outcome.Kind kind) {
+    return load.unmet.stream()
+        .filter(one -> one.kind() == kind)
+        .map(one -> historyOf(at(page, one).id()))
+        .collect(toSet());
+  }
+
+  private static Entry at(List<Entry> page, Outcome.Unmet unmet) {
+    return page.get(Integer.parseInt(unmet.place().replace("here, entry ", "")) - 1);
+  }
+
+  private static String historyOf(String id) {
+    return id.substring(0, id.indexOf('-'));
   }
 
   /** Each version is on some page, and a third of them are on a second one too. */

@@ -146,7 +146,11 @@ class HapiServerIT {
     Grant coach = Grant.of(patient, "coach", "labs");
     await(cluster.client().grantBatch(List.of(diary, coach), false));
     assertThat(put(422, "/provision/type='deny'", "/provision/period")).contains("provision.class");
-    put(201, "/provision/type='deny'", "/provision/period", "/provision/class");
+    assertThat(put(422, "/provision/type='deny'", "/provision/period", "/provision/class"))
+        .contains("Consent.dateTime");
+    assertThat(state(diary.target()).ticket()).isNotNull();
+    String now = "/dateTime='" + Instant.now() + "'";
+    put(201, "/provision/type='deny'", "/provision/period", "/provision/class", now);
     assertThat(state(diary.target()).ticket()).isNull();
     assertThat(state(coach.target()).ticket()).isNotNull();
   }

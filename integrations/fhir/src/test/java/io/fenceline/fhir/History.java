@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.receipt.Target;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 
 /** Generated versions of Consents, and a model of the grants that they give. */
 final class History {
@@ -23,6 +25,8 @@ final class History {
   private static final List<String> TYPES = List.of("Observation", "Condition", "*");
   private static final List<Instant> ENDS =
       List.of(NEVER, NEVER, year(2040), year(2050), year(2020));
+  private static final BinaryOperator<Entry> NEWER =
+      BinaryOperator.maxBy(comparingInt(Entry::number));
   private static final ObjectNode SAMPLE = Samples.consent();
 
   enum Kind {
@@ -40,7 +44,7 @@ final class History {
    * One version.
    *
    * @param day its dateTime, as a day of January 2026
-   * @param meta 0 if it has a number, 1 a time, and 2 both
+   * @param meta 0 if it has a number, 1 a time, 2 both, and 3 neither
    */
   record Entry(
       String id,
@@ -54,6 +58,17 @@ final class History {
       Instant ends) {
     Target grant() {
       return new Target(patient, app, "patient/" + type + ".read");
+    }
+
+    Entry with(int newMeta, int newDay) {
+      return new Entry(id, number, newMeta, patient, kind, newDay, app, type, ends);
+    }
+
+    /** Whether it gives the grant, gave it, or says that it is over. */
+    boolean names(Target target) {
+      boolean permit = kind == Kind.PERMIT || kind == Kind.DENY_ALL_BUT;
+      // One that has run out was cut short, if it was written since.
+      return grant().equals(target) && (kind == Kind.INACTIVE || permits() || (permit && meta > 0));
     }
 
     boolean permits() {
@@ -78,20 +93,32 @@ final class History {
 
   /** The model: each live grant and its end, once these versions have been loaded. */
   static Map<Target, Instant> live(Collection<Entry> loaded) {
-    BinaryOperator<Entry> newer = BinaryOperator.maxBy(comparingInt(Entry::number));
     Map<String, Entry> newest = new HashMap<>();
-    Map<String, Entry> newestRead = new HashMap<>();
-    loaded.forEach(entry -> newest.merge(entry.id, entry, newer));
-    loaded.stream()
-        .filter(entry -> entry.kind != Kind.DRAFT && entry.kind != Kind.UNSUPPORTED)
-        .forEach(entry -> newestRead.merge(entry.id, entry, newer));
+    loaded.forEach(entry -> newest.merge(entry.id, entry, NEWER));
+    Collection<Entry> newestRead = newestRead(loaded);
     Map<Target, Instant> live = new HashMap<>();
     for (Entry entry : newest.values()) {
-      if (entry.permits() && newestRead.values().stream().noneMatch(any -> any.denies(entry))) {
+      if (entry.permits() && newestRead.stream().noneMatch(any -> any.denies(entry))) {
         live.merge(entry.grant(), entry.ends, BinaryOperator.maxBy(Instant::compareTo));
       }
     }
     return live;
+  }
+
+  /** Whether these versions take away a grant of one type that was made by other means. */
+  static boolean takesAway(Collection<Entry> loaded, Entry outside) {
+    Entry undated = outside.with(0, 0);
+    return !live(loaded).containsKey(outside.grant())
+        && (loaded.stream().anyMatch(entry -> entry.names(outside.grant()))
+            || newestRead(loaded).stream().anyMatch(entry -> entry.denies(undated)));
+  }
+
+  private static Collection<Entry> newestRead(Collection<Entry> loaded) {
+    Map<String, Entry> byId = new HashMap<>();
+    loaded.stream()
+        .filter(entry -> entry.kind != Kind.DRAFT && entry.kind != Kind.UNSUPPORTED)
+        .forEach(entry -> byId.merge(entry.id, entry, NEWER));
+    return byId.values();
   }
 
   /** A few Consents of two patients. Now and then a version moves one to the other patient. */
@@ -119,6 +146,11 @@ final class History {
 
   /** As a server's history would give them. */
   static ObjectNode bundle(List<Entry> entries) {
+    return bundle(entries, day -> year(2026).plus(Duration.ofDays(day - 1)));
+  }
+
+  /** The same, on a calendar that says when each day is. */
+  static ObjectNode bundle(List<Entry> entries, IntFunction<Instant> calendar) {
     ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
     ArrayNode list = bundle.putArray("entry");
     for (Entry entry : entries) {
@@ -129,17 +161,17 @@ final class History {
         item.putObject("request").put("method", "DELETE").put("url", "Consent/" + entry.id);
         meta = item.putObject("response");
       } else {
-        ObjectNode resource = resource(entry);
+        ObjectNode resource = resource(entry).put("dateTime", calendar.apply(entry.day).toString());
         item.set("resource", resource);
         meta = resource.putObject("meta");
       }
-      if (entry.meta != 1) {
+      if (entry.meta == 0 || entry.meta == 2) {
         String number = "" + (entry.number + 7);
         meta.put(deleted ? "etag" : "versionId", deleted ? "W/\"" + number + "\"" : number);
       }
-      if (entry.meta != 0) {
+      if (entry.meta == 1 || entry.meta == 2) {
         meta.put(
-            deleted ? "lastModified" : "lastUpdated", "2026-02-0" + entry.number + "T00:00:00Z");
+            deleted ? "lastModified" : "lastUpdated", calendar.apply(31 + entry.number).toString());
       }
     }
     return bundle;
@@ -147,7 +179,6 @@ final class History {
 
   private static ObjectNode resource(Entry entry) {
     ObjectNode consent = SAMPLE.deepCopy().put("id", entry.id);
-    consent.put("dateTime", "2026-01-0" + entry.day + "T00:00:00Z");
     consent.putObject("patient").put("reference", "Patient/" + entry.patient);
     ObjectNode rule = consent.withObject("/provision");
     String version = entry.day % 3 == 0 ? "/_history/" + entry.number : "";

@@ -22,15 +22,25 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class Load implements Outcome {
   final Map<Target, Integer> revokes = new ConcurrentHashMap<>();
   final List<String> notes = new CopyOnWriteArrayList<>();
+  final List<Unmet> unmet = new CopyOnWriteArrayList<>();
   final AtomicInteger grants = new AtomicInteger();
 
   static Load of(FencelineClient client, boolean dryRun, JsonNode... resources) {
+    return run(client, dryRun, false, resources);
+  }
+
+  static Load overruling(FencelineClient client, JsonNode... resources) {
+    return run(client, false, true, resources);
+  }
+
+  private static Load run(
+      FencelineClient client, boolean dryRun, boolean overrule, JsonNode... resources) {
     Load load = new Load();
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), load);
     for (JsonNode resource : resources) {
       batch.add("here", resource);
     }
-    batch.apply(client, dryRun, false, task -> new Thread(task).start());
+    batch.apply(client, dryRun, false, overrule, task -> new Thread(task).start());
     return load;
   }
 
@@ -60,6 +70,7 @@ final class Load implements Outcome {
   public void unmet(Unmet unmet) {
     if (!unmet.kind().isUsualInAHistory()) {
       notes.add(unmet.why());
+      this.unmet.add(unmet);
     }
   }
 }

@@ -44,9 +44,16 @@ public final class ConsentCommand extends ClientCommand {
   boolean extend;
 
   @Option(
+      names = "--overrule",
+      order = 3,
+      description =
+          "Take the files as newer than the grants, versions and pages that they cannot be ordered against.")
+  boolean overrule;
+
+  @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      order = 3,
+      order = 4,
       description = "The time zone of dates without a time. Default: this machine's.")
   ZoneId zone = ZoneId.systemDefault();
 
@@ -62,7 +69,7 @@ public final class ConsentCommand extends ClientCommand {
       throw new IllegalArgumentException("the files hold no resource");
     }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      batch.apply(client(), dryRun, extend, threads);
+      batch.apply(client(), dryRun, extend, overrule, threads);
     }
     ConsentReport.Result result = report.finish();
     print(result, result::describe);

@@ -116,7 +116,23 @@ class HapiJpaIT {
     await(client.grant(Grant.of(patient, APP, "labs")));
     Consent denial = denial("a", "Organization?identifier=urn:apps|d");
     denial.getPatient().setReference("Patient?identifier=urn:mrn|" + patient);
-    commit(add(new Bundle(), denial));
+    commit(
+        add(new Bundle(), denial.setDateTimeElement(new DateTimeType(Instant.now().toString()))));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void anOldRecordThatIsImportedEndsNoNewerGrantButAnUpdateDoes() throws Exception {
+    await(client.grant(Grant.of(patient, APP, "patient/Observation.read")));
+    GrantState before = state();
+    assertRefused(422, () -> put(denial("a", APP)));
+    assertRefused(422, () -> put(withdrawal("a")));
+    assertRefused(422, () -> put(permit("a", APP)));
+    Consent endless = permit("a", APP);
+    endless.getProvision().setPeriod(null);
+    put(endless);
+    assertThat(state()).isEqualTo(before);
+    put(withdrawal("a"));
     assertThat(liveApps()).isEmpty();
   }
 
@@ -256,7 +272,7 @@ class HapiJpaIT {
     put(withdrawal("a"));
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), new Outcome() {});
     batch.add("export", new ObjectMapper().readTree(exported));
-    batch.apply(client, false, false, Runnable::run);
+    batch.apply(client, false, false, false, Runnable::run);
     assertThat(liveApps()).isEmpty();
   }
 

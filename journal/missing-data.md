@@ -34,7 +34,7 @@ that revokes work as usual in that mode, and now says what they do not stop. The
 ## What the rehearsals found
 | finding | cause | now |
 | --- | --- | --- |
-| A valid write of a 0.2.0 service failed with a deadlock during the upgrade | `protect(..., rolling => true)` took a weaker lock before its exclusive one, against any transaction that reads and then writes | Fixed in 88714aa9 |
+| A valid write of a 0.2.0 service failed with a deadlock during the upgrade | `protect(..., rolling => true)` took a weaker lock before its exclusive one, against any transaction that reads and then writes | Fixed in 88714aa9. With its locks taken out again, `OwnersIT` fails with that deadlock |
 | 15 valid jobs seemed to be passed over | The check's fault. The 0.2.0 service began at the topic's end, and the recorder stopped waiting for listeners that were behind | Both start at the earliest record, and the recorder waits while the backlog shrinks |
 | In three runs, no revoke met the listeners' routes | The check's fault. One listener thread took 60 to 140 ms for a job through the recorder's proxy, and never caught up. Thread dumps showed no single wait | The judge rightly failed each run for it. The listener now has four threads, for the same jobs |
 | `jcmd Thread.dump_to_file` leaves an empty file | The JDK writes that file from Java, with no permit | `jcmd` prints the refusal, though it exits with 0. A declared directory gets the dump, and `Thread.print` and `GC.heap_dump` need none |
@@ -78,7 +78,7 @@ two components. Each plan ran once, with Keycloak, and **none had a violation.**
 | `wide.json`, cut to 560 components on 28 hosts | 125,950 | 183,318 | | 6.1 s, when three log nodes lost power |
 
 [Run 16](independent-check.md#run-16) left a calm revoke of 5.1 s unexplained. This round had one of 6.1 s, which was
-the command line's, timed from the start of its JVM on the recorder's machine. The log got it 4.8 s later, and completed
+the command line's, timed from the start of its JVM on the recorder's machine. The log got it 5.0 s later, and completed
 it in under 0.1 s. No other calm revoke took over 0.7 s.
 
 At b4d7b16e, on one machine, `examples/pipeline/run late-import` held an import for the full 30 minutes. It stayed

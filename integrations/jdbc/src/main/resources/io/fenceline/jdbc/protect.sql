@@ -908,6 +908,8 @@ BEGIN
 END $$;
 
 -- It changes no row. With "rolling", a table that version 1 protected stays open to its components.
+-- That spares an upgrade an outage. It is off because those components check less, and only leakproof
+-- conditions then use the indexes. Use it while both releases run. See journal/protected-tables.md.
 DROP FUNCTION IF EXISTS fenceline_guard.protect(regclass);
 CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass, rolling boolean DEFAULT false) RETURNS void
 LANGUAGE plpgsql SET client_min_messages = warning AS $$

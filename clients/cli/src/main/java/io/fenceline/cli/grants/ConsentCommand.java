@@ -43,6 +43,8 @@ public final class ConsentCommand extends ClientCommand {
           "Move ends later even if it is not known that the files are newer than those ends.")
   boolean extend;
 
+  // It applies in one run what would only be named. It is off because an old Consent would then end
+  // a newer grant for good. Use it on files known to be newest. See journal/consent-versions.md.
   @Option(
       names = "--overrule",
       order = 3,

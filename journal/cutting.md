@@ -36,6 +36,8 @@ The harness, with 511 lines of code and 170 of tests, moved from `verification` 
 | `verification` | 20,468 | 20,505 | +37 | 4,822 | 4,575 | -247 |
 | all | 81,894 | 83,026 | +1,132 | 38,768 | 38,070 | -698 |
 
+The fixes to Consents and to definer functions came after that. At 9a598b6f the code is 1,529 lines longer than at 122e6104, and the tests are 165 shorter.
+
 ## The code for 0.1.0
 A fleet on 0.1.0 must take the steps of 0.2.0 first. So an agent no longer starts beside one of another slot format, a node refuses link version 1, and the leader no longer evicts
 an old agent's table early. The first guess was that everything which names 0.1.0 could go with them. Most of it cannot:

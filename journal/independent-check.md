@@ -392,3 +392,5 @@ The latest stale effect came 3,386 ms after acceptance, and the longest gap in a
 
 **The judge reported 136 violations,** all that two components were missing from 68 receipts within 0.15 s. That was their host's hand-over between agents, which the judge excuses for 7 s from the new agent's launch, and it came after 7.4 s.
 The record shows no work by either component in that time. The run was not repeated.
+
+The later runs, and the final one on 0.3.0, are in [the entry on missing data](missing-data.md).

@@ -54,7 +54,7 @@ assertions, or was a benchmark.
 
 | change | reading |
 | --- | --- |
-| The listener's four threads | The jobs and the judge's rules are the same, and each partition must still drain. The upgrade plans still have one thread, since 0.2.0 makes its topics with one partition. On real machines it kept within 0.04 s between faults |
+| The listener's four threads | The jobs and the judge's rules are the same, and each partition must still drain. The upgrade plans still have one thread, since 0.2.0 makes its topics with one partition. On real machines its median lag was 0.02 to 0.3 s between faults |
 | `OpenWorkIT` warms up first | Stricter. The bystander's receipt must now come within 1.6 s, while the other is open |
 | `RefusalTest` queues 1,501 revokes, not 600 | The product's limit moved, and the test now holds it from both sides |
 | `EndDatesTest` lets a lease precede a mass's receipts | As strict for the promise: the feed must have raised all 45,000 cells by the first lease's position. One wait grew from 1 to 10 simulated ms |
@@ -108,11 +108,11 @@ on stale work, lost data or receipts.
 | **violations** | **1 of *recovers*** | **0** | **0** |
 
 **The violation.** The load fell 57 s behind, and so never began 20,099 calls. It kept up until the lost zone at second
-110, and never made up the outages that followed, as the first round did. The recorder's 8 cores had 13 to 64 runnable
-threads throughout, and the log's machines were about half idle. Callers waited 50 to 470 ms at the median, of which the
+110, and never made up the outages that followed, as the first round did. The recorder's 8 cores mostly had over 15 runnable
+threads, and the log's machines were about half idle. Callers waited 50 to 470 ms at the median, of which the
 log took 1 to 29. So I put it down to the recorder, which also runs PostgreSQL, Kafka, HAPI and Keycloak. That is an
 inference, and the first round's pass was on older code. The operator's commands took 8 to 13 s each on that machine,
-so the changes of members came up to 25 s late. The recorder needs more than 8 cores for this plan.
+so the changes of members came up to 20 s late. The recorder needs more than 8 cores for this plan.
 
 | run and second | gap in acceptance | cause |
 | --- | --- | --- |
@@ -135,7 +135,7 @@ dump confirms it. The same gaps in the first round ended within 0.3 s of the lin
 **The three failures.** The storm met 2 million queued jobs, of which 146,476 were refused as revoked. All components
 worked again 0.73 s after a cut-off of 30 s, and 1.0 s after a real partition of 8 s. The log's busiest second had 2,396
 requests from agents, against a mean of 684. Imports came 60 s late, past two compactions, and 1,694,200 reads of
-revoked rows returned nothing stale. The 127 kills at a deadline all followed planned pauses.
+revoked rows returned nothing stale. The 127 kills at a deadline all came at the times of planned pauses.
 
 **Consents against grants of 0.2.0.** That release loaded six permits, and this one decided on them after the upgrade.
 The same permit changed nothing, and its withdrawal then ended the grant. So did a denial and a withdrawal from after
@@ -149,11 +149,19 @@ standby costs no valid job.
 **`full-wide`** then ran once on the same machines, cut to 60 s, 10 million grants and 500,000 jobs. It held every
 promise, and refused no valid job. Acceptance took 16 ms at the median and 75 at p99, and receipts took 39 and 102.
 
-**Planted faults.** The judge found all 110 that apply to the final `upgrade` record.
+**Planted faults.** The judge found all 110 that apply to the final `upgrade` record. It found the three on
+members in the `operations` record, once the lines of the calls that were never begun had been taken out. It found the
+ten on restores in a run of `one-upgrade` at 76bedf77, which passed.
 
-**A run of `one-upgrade` that failed** on a busy machine, just before this commit, had six findings that no revoke met a
-Kafka route. Its services took 24 to 38 s to start, and the one listener thread then ran 40 to 65 s behind. So each
-revoked job was skipped before its turn. No valid job was lost, and the judge was right that the run showed too little.
+**`one-upgrade` failed twice on one machine, with Keycloak:** just before this commit, and at it, on 10 cores. Each run
+had six findings that no revoke met a Kafka route, and no other. The services took 21 to 35 s to start, and the one
+listener thread was up to 68 s behind, so each revoked job was skipped before its turn. It was already 13 s behind under
+0.2.0. On real machines it caught up after the upgrade in both rounds. No valid job was lost, and the judge was right
+that these runs showed too little. **The plan is not mended.** The restore that followed at this commit served all
+29,886 receipts of its backup on each node, and refused every former ticket.
+
+**The data of 0e5b84c** opened at this commit, with 2,002 grants and 501 revokes. The one ticket and the one receipt that
+were compared had not changed, and the receipt verified.
 
 ## What the manual still allows by default
 These are the warnings that amount to a wrong result, a loss or a leak with no setting changed.
@@ -171,6 +179,6 @@ These are the warnings that amount to a wrong result, a loss or a leak with no s
 | leak | A direct effect can land late in a virtual machine whose clock stopped with it | No |
 
 ## Not checked
-An import that is 30 minutes late was run only before the last changes, and on one machine. So was the opening of
-0e5b84c's data. No restore ran on separate machines. Also left out were 100 million grants, witnesses, the archive, a
-mass of end dates, and a power cut of the stacks' hosts. No new service was written for this round.
+An import that is 30 minutes late was run only before the last changes, and on one machine. No restore ran on separate
+machines. Also left out were 100 million grants, witnesses, the archive, a mass of end dates, and a power cut of the
+stacks' hosts. No new service was written for this round.

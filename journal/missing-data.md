@@ -49,8 +49,8 @@ the commit on which it failed, and so did 1,500 new ones.
 
 ## A second reading of the changed tests
 A reader who wrote none of the product, and none of this check, read every change to an existing test, model or rule of
-a judge from 6d6089f6 to 9a598b6f. An earlier reader had got to the first. What is not listed only moved its set-up or gained
-assertions, or was a benchmark.
+a judge from 6d6089f6 to 9a598b6f. An earlier reader had got to the first. What is not listed only moved its set-up or
+gained assertions, or was a benchmark.
 
 | change | reading |
 | --- | --- |
@@ -108,11 +108,11 @@ on stale work, lost data or receipts.
 | **violations** | **1 of *recovers*** | **0** | **0** |
 
 **The violation.** The load fell 57 s behind, and so never began 20,099 calls. It kept up until the lost zone at second
-110, and never made up the outages that followed, as the first round did. The recorder's 8 cores mostly had over 15 runnable
-threads, and the log's machines were about half idle. Callers waited 50 to 470 ms at the median, of which the
+110, and never made up the outages that followed, as the first round did. The recorder's 8 cores mostly had over 15
+runnable threads, and the log's machines were about half idle. Callers waited 50 to 470 ms at the median, of which the
 log took 1 to 29. So I put it down to the recorder, which also runs PostgreSQL, Kafka, HAPI and Keycloak. That is an
-inference, and the first round's pass was on older code. The operator's commands took 8 to 13 s each on that machine,
-so the changes of members came up to 20 s late. The recorder needs more than 8 cores for this plan.
+inference, and the first round's pass was on older code. The operator's commands took 8 to 13 s each on that machine, so
+the changes of members came up to 20 s late. The recorder needs more than 8 cores for this plan.
 
 | run and second | gap in acceptance | cause |
 | --- | --- | --- |
@@ -129,8 +129,8 @@ so the changes of members came up to 20 s late. The recorder needs more than 8 c
 | `wide.json` 165 | 7.8 s | Three of the five nodes lost power. Receipts took up to 12.2 s |
 
 **A leader that does not serve yet.** In the gaps at 173 and 219, every node answered 503 after the leader's log line.
-By reading, that line comes when the last batch of the replay is handed over, and not when it has been applied. No thread
-dump confirms it. The same gaps in the first round ended within 0.3 s of the line.
+By reading, that line comes when the last batch of the replay is handed over, and not when it has been applied. No
+thread dump confirms it. The same gaps in the first round ended within 0.3 s of the line.
 
 **The three failures.** The storm met 2 million queued jobs, of which 146,476 were refused as revoked. All components
 worked again 0.73 s after a cut-off of 30 s, and 1.0 s after a real partition of 8 s. The log's busiest second had 2,396
@@ -160,8 +160,8 @@ listener thread was up to 68 s behind, so each revoked job was skipped before it
 that these runs showed too little. **The plan is not mended.** The restore that followed at this commit served all
 29,886 receipts of its backup on each node, and refused every former ticket.
 
-**The data of 0e5b84c** opened at this commit, with 2,002 grants and 501 revokes. The one ticket and the one receipt that
-were compared had not changed, and the receipt verified.
+**The data of 0e5b84c** opened at this commit, with 2,002 grants and 501 revokes. The one ticket and the one receipt
+that were compared had not changed, and the receipt verified.
 
 ## What the manual still allows by default
 These are the warnings that amount to a wrong result, a loss or a leak with no setting changed.

@@ -52,3 +52,17 @@ These are wall times from async-profiler, one start each.
 
 What is left is replay, which has to wait for a leader, and so cannot overlap with the rest. Snapshots twice as often would halve it, but a node keeps only the entries since its previous snapshot. A node that
 was down for 8 s would then need the whole 2.4 GB sent to it, so that was not built. Nodes that are killed again before their first snapshot replay more each time: starts that were 16 s apart took up to 6.4 s.
+
+## Did dating the grants slow it?
+[The last check](missing-data.md#the-final-round) had a cold start of 12 s, where its first round had none so slow. The log's only change between them was that it dates each grant.
+So eba5713f and 9a598b6f took turns on one 32-core machine. The workload was `medium-cold-start` with 3 million grants, 500 new ones a second, and 30% of the revoked granted again. All six runs held.
+Each figure is one fault's slowest receipt in seconds, which includes the 2 s for which the nodes are down.
+
+| run | eba5713f | 9a598b6f |
+| --- | --- | --- |
+| 1 | 5.9, 10.8, **28.0** | 5.3, 6.3, 6.2 |
+| 2 | 5.9, 5.8, 5.8 | 6.4, 6.2, 6.5 |
+| 3 | 5.9, 6.0, 6.3 | 6.3, 6.3, 6.0 |
+
+The dates are not the cause. But the very first run had one stall of acceptance of 23 s, and **its cause is not known,** since its logs were not kept. The median receipt fell from run to run whatever the commit,
+through 2,450, 264, 55, 7, 7 and 7 ms. That suggests the new machine's first use of its memory or disk, and does not rule out a fault in a restart.

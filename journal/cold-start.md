@@ -66,3 +66,4 @@ Each figure is one fault's slowest receipt in seconds, which includes the 2 s fo
 
 The dates are not the cause. But the very first run had one stall of acceptance of 23 s, and **its cause is not known,** since its logs were not kept. The median receipt fell from run to run whatever the commit,
 through 2,450, 264, 55, 7, 7 and 7 ms. That suggests the new machine's first use of its memory or disk, and does not rule out a fault in a restart.
+Three more runs of 9a598b6f on another machine did not repeat it: their nine faults took 5.0 to 6.6 s.

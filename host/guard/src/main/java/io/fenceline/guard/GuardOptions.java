@@ -100,9 +100,9 @@ public record GuardOptions(
    * Leaves the JDK as it is, for a component whose effects all use sinks or are over when they
    * return. Receipts say so. Another guard in this JVM may still instrument it.
    *
-   * <p>This saves about 1.2 s of CPU and 60 MB at the start, and some 50 ns on a write to a buffer.
-   * It is off because nothing then stops a write that has no permit. Use it where the JVM forbids
-   * Java agents. See journal/write-gate.md.
+   * <p>This saves time and memory at the start, and a little on each write, as docs/performance.md
+   * gives. It is off because nothing then stops a write that has no permit. Use it where the JVM
+   * forbids Java agents. See journal/write-gate.md.
    */
   public GuardOptions withoutInterception() {
     return new GuardOptions(

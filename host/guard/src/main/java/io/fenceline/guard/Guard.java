@@ -2,6 +2,7 @@ package io.fenceline.guard;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.shm.SlotLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * throws {@link IllegalArgumentException}.
  */
 public interface Guard extends AutoCloseable {
+  /** How many tickets all of a guard's effects may have open at once. */
+  int MAX_OPEN_TICKETS = SlotLayout.MAX_OPEN_TICKETS;
+
   /**
    * Registers a new incarnation of the component with the host's agent. It returns at once, even if
    * the agent has yet to start; effects are refused until the first lease comes.
@@ -162,8 +166,9 @@ public interface Guard extends AutoCloseable {
    * <p>A direct permit with the default abort belongs to the calling thread. While it is the newest
    * such, it covers that thread's plain I/O and sinks, as {@link #run} would.
    *
-   * @throws IllegalStateException if the guard is closed, if too many tickets are open, or if the
-   *     effect is direct and the guard was opened for receiver enforcement only
+   * @throws TooManyTickets if the tickets could not be open at once even in an idle guard
+   * @throws IllegalStateException if the guard is closed, or if the effect is direct and the guard
+   *     was opened for receiver enforcement only
    */
   Permit begin(List<Ticket> tickets, EffectOptions options) throws Refused;
 
@@ -202,7 +207,9 @@ public interface Guard extends AutoCloseable {
   }
 
   /**
-   * Waits until the lease has room for such an effect, and returns false if it has none in time.
+   * Waits until the lease has room for such an effect, and returns false if it has none in time. If
+   * this thread has just found the guard {@linkplain Refused#isGuardFull full}, it also waits until
+   * the refused tickets would fit.
    */
   boolean awaitLease(EffectOptions options, Duration timeout) throws InterruptedException;
 

@@ -33,6 +33,9 @@ final class HostGuard implements Guard {
   private static final long MIN_POLL_NANOS = 100_000;
   private static final long MAX_POLL_NANOS = 10_000_000;
 
+  /** How many tickets a full guard last refused this thread, so that its retries do not spin. */
+  private static final ThreadLocal<Integer> TURNED_AWAY = ThreadLocal.withInitial(() -> 0);
+
   private final Enforcement enforcement;
   private final Clock clock;
   private final Path directory;
@@ -99,6 +102,9 @@ final class HostGuard implements Guard {
     try {
       return openOnceKnown(fixed, options);
     } catch (Refused refused) {
+      if (refused.isGuardFull()) {
+        TURNED_AWAY.set(Math.max(1, fixed.size()));
+      }
       Counts.REFUSALS.add(refused);
       throw refused;
     }
@@ -259,7 +265,14 @@ final class HostGuard implements Guard {
 
   @Override
   public boolean awaitLease(EffectOptions options, Duration timeout) throws InterruptedException {
-    return await(() -> hasRoom(options), timeout);
+    int tickets = TURNED_AWAY.get();
+    TURNED_AWAY.remove();
+    return await(() -> hasRoom(options) && hasEntriesFor(tickets), timeout);
+  }
+
+  private boolean hasEntriesFor(int tickets) {
+    Attachment attachment = guardThread.current();
+    return attachment != null && attachment.core.hasEntriesFor(tickets);
   }
 
   private boolean hasRoom(EffectOptions options) {

@@ -9,7 +9,7 @@ public final class Refused extends Exception {
   public enum Reason {
     /** Final: the ticket will never be good again. Drop the job. */
     REVOKED("revoked"),
-    /** No lease confirms the ticket now. Keep the job, and try again. */
+    /** No lease confirms the ticket now, or the guard is full. Keep the job, and try again. */
     LEASE_EXPIRED("lease expired");
 
     private final String text;
@@ -21,6 +21,8 @@ public final class Refused extends Exception {
 
   /** A chain of causes can be a loop. */
   private static final int MAX_CAUSES = 64;
+
+  private static final String FULL = "other effects hold too many of the guard's tickets open";
 
   private final Reason reason;
   private final String detail;
@@ -48,6 +50,11 @@ public final class Refused extends Exception {
     return new Refused(Reason.LEASE_EXPIRED, detail, null, null);
   }
 
+  /** A refusal that may be retried once other effects have closed. */
+  public static Refused guardFull() {
+    return leaseExpired(FULL);
+  }
+
   /** The refusal that is, or that caused, the failure; otherwise null. */
   public static @Nullable Refused find(Throwable failure) {
     Throwable cause = failure;
@@ -67,6 +74,14 @@ public final class Refused extends Exception {
 
   public Reason reason() {
     return reason;
+  }
+
+  /**
+   * Whether the guard had no room for the effect's tickets. The reason is then {@code
+   * LEASE_EXPIRED}, and a smaller batch may start at once.
+   */
+  public boolean isGuardFull() {
+    return detail.equals(FULL);
   }
 
   /** The ticket that was found revoked; null when the lease expired. */

@@ -6,6 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.TooManyTickets;
 import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Table;
@@ -182,6 +183,7 @@ public final class GuardCore {
     if (!ready) {
       return null;
     }
+    requireEntries(Math.max(1, tickets.size()));
     OpenEffect effect = new OpenEffect(this, tickets, options);
     effect.deadlineNanos = endNanos - exitNanos(effect.sends);
     boolean allowed = false;
@@ -195,6 +197,30 @@ public final class GuardCore {
       if (!allowed) {
         closeInLane(effect);
       }
+    }
+  }
+
+  /** A refusal invites another try, so it is not given where only the caller is in the way. */
+  private void requireEntries(int count) throws Refused {
+    if (slot.hasRoomFor(count)) {
+      return;
+    }
+    int needed = count;
+    for (NestedPermit outer = NestedPermit.current(); outer != null; outer = outer.enclosing()) {
+      if (outer instanceof OpenEffect effect && equals(effect.core) && !effect.closed) {
+        needed += effect.entries.length;
+      }
+    }
+    if (needed > SlotLayout.MAX_OPEN_TICKETS) {
+      throw new TooManyTickets(needed);
+    }
+    throw Refused.guardFull();
+  }
+
+  /** Whether so many more tickets could be open now. */
+  public boolean hasEntriesFor(int tickets) {
+    synchronized (lane) {
+      return slot.hasRoomFor(tickets);
     }
   }
 

@@ -108,6 +108,10 @@ public final class GuardSlot {
     return CheckedWords.read(memory, SlotLayout.ANSWER_POSITION, id, CheckedWords.MAX_VALUE);
   }
 
+  boolean hasRoomFor(int tickets) {
+    return usedCount + tickets <= SlotLayout.MAX_OPEN_TICKETS;
+  }
+
   /** Shows tickets as open, and returns their entries. The caller reads the table afterwards. */
   int[] show(List<Ticket> tickets) {
     makeRoom(usedCount + tickets.size());
@@ -155,13 +159,7 @@ public final class GuardSlot {
   }
 
   private void makeRoom(int count) {
-    if (count > SlotLayout.MAX_OPEN_TICKETS) {
-      throw new IllegalStateException(
-          "a guard may have "
-              + SlotLayout.MAX_OPEN_TICKETS
-              + " tickets open at once, not "
-              + count);
-    }
+    assert count <= SlotLayout.MAX_OPEN_TICKETS : "the slot is full";
     if (SlotLayout.entry(count) > backedBytes) {
       long bytes = Math.min(2 * SlotLayout.entry(count), SlotLayout.MAPPED_BYTES);
       try {

@@ -349,13 +349,33 @@ class GuardCoreTest {
   }
 
   @Test
-  void tooManyOpenTicketsAreAnErrorThatOpensNothing() throws Exception {
+  void fullGuardOpensNothingAndLetsTheCallerRetry() throws Exception {
     host.lease(3_000);
     Permit full =
         guard.tryBegin(Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS, ticket(1, 0)), remote);
-    assertThatIllegalStateException().isThrownBy(() -> begin(direct, ticket(2, 0)));
+    assertThatThrownBy(() -> begin(direct, ticket(2, 0)))
+        .isInstanceOfSatisfying(
+            Refused.class,
+            refused -> {
+              assertThat(refused.reason()).isEqualTo(Refused.Reason.LEASE_EXPIRED);
+              assertThat(refused.isGuardFull()).isTrue();
+            });
     assertThat(host.killAtNanos).isEqualTo(UNARMED);
     full.close();
+    assertThat(host.openGrants()).isEmpty();
+    begin(direct, ticket(2, 0)).close();
+  }
+
+  @Test
+  void effectThatCanNeverFitIsNotToldToRetry() throws Exception {
+    host.lease(3_000);
+    List<Ticket> tooMany = Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS + 1, ticket(1, 0));
+    assertThatIllegalStateException().isThrownBy(() -> guard.tryBegin(tooMany, remote));
+    List<Ticket> overHalf = tooMany.subList(0, SlotLayout.MAX_OPEN_TICKETS / 2 + 1);
+    try (Permit outer = guard.tryBegin(overHalf, remote);
+        Permit.Scope inside = outer.makeCurrent()) {
+      assertThatIllegalStateException().isThrownBy(() -> guard.tryBegin(overHalf, remote));
+    }
     assertThat(host.openGrants()).isEmpty();
   }
 }

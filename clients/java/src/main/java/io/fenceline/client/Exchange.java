@@ -2,7 +2,9 @@ package io.fenceline.client;
 
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,13 @@ record Exchange(
             ApiProtocol.IDEMPOTENCY_KEY,
             idempotencyKey);
     return new Exchange(HttpMethod.POST, uri, headers, Buffer.buffer(json), 1, null);
+  }
+
+  /** The same with a new key, so that a copy which arrives late cannot undo a later call. */
+  Exchange once() {
+    Map<String, String> keyed = new HashMap<>(headers);
+    keyed.put(ApiProtocol.IDEMPOTENCY_KEY, UUID.randomUUID().toString());
+    return new Exchange(method, uri, keyed, body, weight, null);
   }
 
   /** The same, as a line of a call stream. A body that is too large goes alone, to be refused. */

@@ -160,8 +160,14 @@ public final class FencelineClient implements AutoCloseable {
 
   /** As {@link #grant}, with the end that the grant then has. */
   public CompletableFuture<GrantState> grantState(Grant grant) {
+    Exchange request = Exchange.post("/v1/grants", Bodies.of(grant));
     return quick(
-        query(Exchange.post("/v1/grants", Bodies.of(grant)).asLine("grant"), GrantState.class));
+        query(movesEnd(grant) ? request.once() : request.asLine("grant"), GrantState.class));
+  }
+
+  /** Any other grant names its epoch, and so does no harm however late a copy of it comes. */
+  private static boolean movesEnd(Grant grant) {
+    return grant.ends() != null || grant.extended() != null;
   }
 
   /**
@@ -169,7 +175,9 @@ public final class FencelineClient implements AutoCloseable {
    */
   public CompletableFuture<Granted> grantBatch(List<Grant> grants, boolean withTickets) {
     String uri = "/v1/grants/batch?tickets=" + withTickets;
-    return bulk(query(Exchange.post(uri, Bodies.grants(grants)), Granted.class));
+    Exchange request = Exchange.post(uri, Bodies.grants(grants));
+    boolean movesEnds = grants.stream().anyMatch(FencelineClient::movesEnd);
+    return bulk(query(movesEnds ? request.once() : request, Granted.class));
   }
 
   /** A grant's epoch and ticket. */
@@ -262,7 +270,7 @@ public final class FencelineClient implements AutoCloseable {
   /** Replaces the list of components that must be registered. An empty one declares none. */
   public CompletableFuture<Void> declare(List<Declaration> declared) {
     return act(
-        Exchange.put("/v1/declarations", ApiProtocol.encode(Map.of("declared", declared))),
+        Exchange.put("/v1/declarations", ApiProtocol.encode(Map.of("declared", declared))).once(),
         Route.HEALTHY);
   }
 
@@ -360,17 +368,23 @@ public final class FencelineClient implements AutoCloseable {
   /** Adds a running node that was started to join. */
   public CompletableFuture<Void> addNode(String name, String peerAddress) {
     byte[] body = ApiProtocol.encode(Map.of("address", peerAddress));
-    return act(Exchange.put("/v1/nodes/" + segment(name), body), Route.HEALTHY);
+    return act(Exchange.put("/v1/nodes/" + segment(name), body).once(), Route.HEALTHY);
   }
 
   public CompletableFuture<Void> removeNode(String name) {
-    return act(Exchange.of(HttpMethod.DELETE, "/v1/nodes/" + segment(name)), Route.HEALTHY);
+    return act(Exchange.of(HttpMethod.DELETE, "/v1/nodes/" + segment(name)).once(), Route.HEALTHY);
   }
 
   /** Sets the directories, the same on every node, that old history moves to. */
   public CompletableFuture<Void> setArchive(List<String> directories) {
     byte[] body = ApiProtocol.encode(Map.of("directories", directories));
-    return act(Exchange.put("/v1/archive", body), Route.HEALTHY);
+    return act(Exchange.put("/v1/archive", body).once(), Route.HEALTHY);
+  }
+
+  /** The times between which each restore has dropped the history, oldest first. */
+  public CompletableFuture<List<HistoryGap>> restores() {
+    record Listed(List<HistoryGap> restores) {}
+    return quick(query(Exchange.get("/v1/restores"), Listed.class)).thenApply(Listed::restores);
   }
 
   public CompletableFuture<Archive> archive() {

@@ -3,6 +3,7 @@ package io.fenceline.client;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A revoke request that is on a majority's disks. Target i has the receipt {@code first + i}.
@@ -15,6 +16,9 @@ import java.util.Objects;
  * @param liveAgain for a repeated key, the targets that have been granted since and are <b>not
  *     revoked</b>. It takes a new key to revoke them. For a true retry this is empty.
  * @param stillLive the live grants that the targets in {@code endedNothing} may have been meant for
+ * @param liveAgainChecked null, unless a repeated key's patients have gained so many grants that
+ *     only so many of its first targets were checked for {@code liveAgain}. A preview tells of the
+ *     rest.
  */
 public record Accepted(
     long first,
@@ -23,7 +27,8 @@ public record Accepted(
     long ended,
     List<Missed> endedNothing,
     List<LiveAgain> liveAgain,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StillLive> stillLive) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StillLive> stillLive,
+    @Nullable Integer liveAgainChecked) {
   public Accepted {
     stillLive = Objects.requireNonNullElse(stillLive, List.of());
   }
@@ -36,5 +41,16 @@ public record Accepted(
       List<Missed> endedNothing,
       List<LiveAgain> liveAgain) {
     this(first, last, repeated, ended, endedNothing, liveAgain, List.of());
+  }
+
+  public Accepted(
+      long first,
+      long last,
+      boolean repeated,
+      long ended,
+      List<Missed> endedNothing,
+      List<LiveAgain> liveAgain,
+      List<StillLive> stillLive) {
+    this(first, last, repeated, ended, endedNothing, liveAgain, stillLive, null);
   }
 }

@@ -9,5 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param directory on that node
  * @param archiveFiles the files of the archive that it needs and does not contain. Null from a node
  *     of release 0.1.0.
+ * @param lost what a damaged disk had lost of the history, and no node could supply, if anything
  */
-public record Backup(String directory, @Nullable List<String> archiveFiles) {}
+public record Backup(String directory, @Nullable List<String> archiveFiles, @Nullable String lost) {
+  public Backup(String directory, @Nullable List<String> archiveFiles) {
+    this(directory, archiveFiles, null);
+  }
+}

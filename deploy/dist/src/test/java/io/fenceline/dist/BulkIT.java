@@ -179,7 +179,7 @@ class BulkIT extends OnLocalCluster {
       })
   void onlyATrueRetrySucceedsWithoutEndingAnything(String options) throws Exception {
     String name = "retry" + options.length();
-    shell.ok("token issue " + name + " --role revoke --out " + name);
+    shell.ok("token issue " + name + " --role revoke,admin --out " + name);
     String revoke = "revoke --json --dir " + name + " " + options.replaceAll("[PA]", name);
     Target target = Targets.grant(name, name, "labs");
     FencelineClient.await(client.grant(new Grant(target, 0)));

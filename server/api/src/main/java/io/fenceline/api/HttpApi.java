@@ -15,6 +15,7 @@ import io.fenceline.api.endpoint.HistoryReader;
 import io.fenceline.api.endpoint.LogClient;
 import io.fenceline.api.endpoint.MonitorEndpoints;
 import io.fenceline.api.endpoint.ReceiptEndpoints;
+import io.fenceline.api.endpoint.RestoreEndpoints;
 import io.fenceline.api.endpoint.RevokeEndpoints;
 import io.fenceline.api.endpoint.RevokeGroupEndpoint;
 import io.fenceline.api.endpoint.RollCallEndpoints;
@@ -97,29 +98,34 @@ final class HttpApi implements AutoCloseable {
         .register(registry);
     LogClient log = new LogClient(service);
     HistoryReader receipts = new HistoryReader(log, history, pool("receipts", 2));
+    // Each kind of slow read has its own threads, so that none holds up a revoke's reply or a
+    // proof.
+    HistoryReader replies = new HistoryReader(log, history, pool("replies", 2));
     Executor queries = pool("queries", 2);
+    Executor administration = pool("administration", 2);
     Cosigning cosigning = new Cosigning(service, keys);
     List<Endpoint> plain =
         Stream.of(
-                new RevokeEndpoints(log, receipts, pool("revoke-batches", 2), meters).all(),
+                new RevokeEndpoints(log, replies, pool("revoke-batches", 2), meters).all(),
                 new MonitorEndpoints(
                         node, service, history, credentials, meters, pool("monitor", 1))
                     .all(),
                 new GrantEndpoints(log, pool("grant-batches", Math.clamp(CORES / 2, 1, 4))).all(),
                 new ReceiptEndpoints(receipts, cosigning, queries).all(),
                 new RollCallEndpoints(receipts, cosigning, queries).all(),
-                new SearchEndpoints(receipts, queries).all(),
+                new SearchEndpoints(receipts, pool("searches", 2)).all(),
                 new AuditEndpoints(receipts, keys, cosigning, queries).all(),
                 new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
-                new DeclarationEndpoints(log, queries).all(),
-                new AdminEndpoints(log, receipts).all(),
-                new CredentialEndpoints(log, keys, records, queries).all(),
+                new DeclarationEndpoints(log, administration).all(),
+                new AdminEndpoints(node, log, receipts).all(),
+                new RestoreEndpoints(log).all(),
+                new CredentialEndpoints(log, keys, records, administration).all(),
                 StaticFiles.all())
             .flatMap(List::stream)
             .toList();
     Access access = new Access(keys.tokens(), service, credentials);
-    Endpoint groups = new RevokeGroupEndpoint(log, receipts, access, meters).endpoint();
+    Endpoint groups = new RevokeGroupEndpoint(log, replies, access, meters).endpoint();
     Endpoint calls = new StreamEndpoint(plain, groups, access, meters).endpoint();
     List<Endpoint> endpoints = Stream.concat(Stream.of(calls), plain.stream()).toList();
     dispatcher = new Dispatcher(endpoints, access, admission, meters);

@@ -7,12 +7,15 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import com.google.common.hash.Hashing;
 import io.fenceline.log.Backups;
 import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Founds a cluster again from a backup. A backup lacks the withdrawals that came after it, so each
@@ -20,9 +23,13 @@ import java.util.regex.Pattern;
  *
  * @param nodes the founders of the restored cluster
  * @param replaced where the former keys and the hosts' directories now are
+ * @param lost what a damaged disk had lost of the backup's history, if anything
  */
-public record Restore(List<String> nodes, Path replaced) {
+public record Restore(List<String> nodes, Path replaced, @Nullable String lost) {
   private static final String KEYS_FILE = "restored-keys";
+
+  /** Takes that file's place at the first start, so that the token key can be replaced later. */
+  private static final String AUTHORITY_FILE = "restored-authority";
 
   /** Version 2 is this and the fingerprint. Version 1 was the fingerprint alone. */
   private static final String KEYS_HEADER = "fenceline restored-keys 2\n";
@@ -31,7 +38,14 @@ public record Restore(List<String> nodes, Path replaced) {
       Pattern.compile("(?:" + Pattern.quote(KEYS_HEADER) + ")?([0-9a-f]{64})");
 
   /** Gives every node in the cluster's directory new keys, and the backup as its data. */
-  public static Restore run(ClusterFiles files, Path backup) throws IOException {
+  public static Restore run(ClusterFiles files, Path given) throws IOException {
+    Path backup = Files.isDirectory(given) ? given.toRealPath() : given;
+    if (files.configs().isEmpty()) {
+      throw new IllegalArgumentException(
+          "there is no node to restore in "
+              + files.directory().resolve("nodes")
+              + ". Put each node's directory back there, without its data");
+    }
     for (ServerConfig config : files.configs()) {
       if (Files.exists(config.data())) {
         throw new IllegalArgumentException(
@@ -39,6 +53,7 @@ public record Restore(List<String> nodes, Path replaced) {
       }
     }
     Backups.check(backup);
+    Backups.checkTables(backup);
     Path replaced = files.refound();
     List<ServerConfig> founders = files.configs();
     for (ServerConfig config : founders) {
@@ -46,13 +61,21 @@ public record Restore(List<String> nodes, Path replaced) {
       Files.writeString(mark, KEYS_HEADER + fingerprint(config), CREATE_NEW, SYNC);
       Backups.restore(backup, config.state());
     }
-    return new Restore(founders.stream().map(ServerConfig::name).toList(), replaced);
+    return new Restore(
+        founders.stream().map(ServerConfig::name).toList(),
+        replaced,
+        Backups.lostFrom(founders.getFirst().state()).orElse(null));
   }
 
   /** Refuses restored data that was copied to a node without its keys. */
   static void checkKeys(ServerConfig config) throws IOException {
     Path mark = config.data().resolve(KEYS_FILE);
+    Path authority = config.data().resolve(AUTHORITY_FILE);
+    byte[] own = Files.readAllBytes(config.keys().resolve(Credential.AUTHORITY_FILE));
     if (Files.notExists(mark)) {
+      if (Files.exists(authority) && !Arrays.equals(Files.readAllBytes(authority), own)) {
+        throw otherKeys(config);
+      }
       return;
     }
     Matcher saved = KEYS_FORMAT.matcher(Files.readString(mark, ISO_8859_1));
@@ -61,10 +84,16 @@ public record Restore(List<String> nodes, Path replaced) {
           mark + " is damaged, or of a later version than 2; copy it from another restored node");
     }
     if (!saved.group(1).equals(fingerprint(config))) {
-      throw new IOException(
-          "%s was restored with other keys than those in %s; copy the node's whole directory"
-              .formatted(config.data(), config.keys()));
+      throw otherKeys(config);
     }
+    DurableFiles.replace(authority, own);
+    Files.delete(mark);
+  }
+
+  private static IOException otherKeys(ServerConfig config) {
+    return new IOException(
+        "%s was restored with other keys than those in %s; copy the node's whole directory"
+            .formatted(config.data(), config.keys()));
   }
 
   private static String fingerprint(ServerConfig config) throws IOException {

@@ -21,6 +21,7 @@ paths:
         revoke is durable, and the `Receipt` once it is complete or the wait is over. If the second
         line is missing, ask for the receipt by its id. If the key had been seen, the receipt comes with
         `repeated` and `live_again`, as in `Accepted`. If it missed a live grant, it comes with `still_live`.
+        Revoking a whole app, here or in a batch, needs the role `admin` as well.
       security: [token: [revoke]]
       parameters:
         - $ref: "#/components/parameters/wait"
@@ -150,6 +151,8 @@ paths:
       summary: Grant, or grant again after a revoke
       description: If the grant is in another epoch, the 409 problem has the current `epoch`. An end that has passed gives 400.
       security: [token: [grant]]
+      parameters:
+        - $ref: "#/components/parameters/once"
       requestBody:
         required: true
         content:
@@ -166,6 +169,7 @@ paths:
       summary: Grant many
       security: [token: [grant]]
       parameters:
+        - $ref: "#/components/parameters/once"
         - name: tickets
           in: query
           description: A bulk load is quicker without them.
@@ -521,6 +525,8 @@ paths:
       summary: Replace the list of components that must be registered
       description: It makes a new registry version. `GET /v1/registry` has the list, and what it lacks.
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/once"
       requestBody:
         required: true
         content:
@@ -758,6 +764,7 @@ paths:
       summary: Add a running log node that was started to join
       security: [token: [admin]]
       parameters:
+        - $ref: "#/components/parameters/once"
         - $ref: "#/components/parameters/name"
       requestBody:
         required: true
@@ -777,6 +784,7 @@ paths:
       summary: Remove a log node
       security: [token: [admin]]
       parameters:
+        - $ref: "#/components/parameters/once"
         - $ref: "#/components/parameters/name"
       responses:
         "200": { $ref: "#/components/responses/Done" }
@@ -786,6 +794,8 @@ paths:
       operationId: setArchive
       summary: Set the directories that old history moves to
       security: [token: [admin]]
+      parameters:
+        - $ref: "#/components/parameters/once"
       requestBody:
         required: true
         content:
@@ -804,7 +814,7 @@ paths:
         default: { $ref: "#/components/responses/Problem" }
     get:
       operationId: archive
-      summary: The archive's directories, and this node's trouble with them
+      summary: The archive's directories, and the nodes' trouble with them
       security: [token: [admin]]
       responses:
         "200":
@@ -833,10 +843,34 @@ paths:
                 required: [directory, archive_files]
                 properties:
                   directory: { type: string }
+                  lost: { type: string, description: "What a damaged disk has lost of the history, if anything." }
                   archive_files:
                     description: The archive's files that it needs and does not contain.
                     type: array
                     items: { type: string }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/restores:
+    get:
+      operationId: restores
+      summary: The times between which restores have dropped the history
+      security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      responses:
+        "200":
+          description: Oldest first. A revoke that was accepted between such times may be missing.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [restores]
+                properties:
+                  restores:
+                    type: array
+                    items:
+                      type: object
+                      required: [until]
+                      properties:
+                        from: { type: string, description: An RFC 3339 time. Absent if it is not known. }
+                        until: { type: string }
         default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:
     post:
@@ -891,6 +925,11 @@ components:
       name: Idempotency-Key
       in: header
       description: The same requester's same key gives the first answer again, and revokes nothing.
+      schema: { type: string, pattern: "^[!-~]{1,128}$" }
+    once:
+      name: Idempotency-Key
+      in: header
+      description: The same caller's same key and request changes nothing a second time, so a late copy cannot undo a later call.
       schema: { type: string, pattern: "^[!-~]{1,128}$" }
     case:
       name: case
@@ -1091,6 +1130,7 @@ components:
         ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
         still_live: { $ref: "#/components/schemas/StillLive" }
+        live_again_checked: { type: integer, description: "Present if only so many of the first targets were checked for `live_again`." }
     EndedNothing:
       description: The targets that covered no live grant.
       type: array
@@ -1131,6 +1171,7 @@ components:
         ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
         still_live: { $ref: "#/components/schemas/StillLive" }
+        live_again_checked: { type: integer, description: "Present if only so many of the first targets were checked for `live_again`." }
         complete: { type: boolean }
     Completion:
       type: object

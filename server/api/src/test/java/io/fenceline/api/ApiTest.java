@@ -199,9 +199,9 @@ class ApiTest extends OnThreeNodes {
     await(client.withdraw(lost.id()));
 
     assertThat(http.get("/v1/withdrawals").json().toString()).contains(lost.id());
-    assertThat(http.as(lost.text()).post("/v1/revokes", "{'app':'a'}").detail())
+    assertThat(http.as(lost.text()).post("/v1/revokes", "{'patient':'a'}").detail())
         .contains("withdrawn");
-    assertThat(http.as(kept.text()).post("/v1/revokes?wait=5s", "{'app':'a'}").status())
+    assertThat(http.as(kept.text()).post("/v1/revokes?wait=5s", "{'patient':'a'}").status())
         .isEqualTo(200);
   }
 
@@ -302,6 +302,7 @@ class ApiTest extends OnThreeNodes {
                 .body())
         .startsWith("1 done ");
 
+    fresh.get("/v1/restores");
     assertThat(fresh.contract().succeeded)
         .containsExactlyInAnyOrderElementsOf(
             Contract.operations().stream().map(Contract.Operation::label).toList());

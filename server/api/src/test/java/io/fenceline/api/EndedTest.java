@@ -156,7 +156,7 @@ class EndedTest extends OnThreeNodes {
   void aRepeatedKeyIsToldFromATrueRetry(String name, boolean patient, boolean app, boolean scope)
       throws IOException {
     Target target = new Target(patient ? name : "", app ? name : "", scope ? name : "");
-    FencelineClient desk = cluster.client(cluster.profile("desk", Role.REVOKE));
+    FencelineClient desk = cluster.client(cluster.profile("desk", Role.REVOKE, Role.ADMIN));
     grant(name, name, name, 0);
     long id = desk.revoke(target, name).await().id();
 

@@ -106,12 +106,12 @@ final class HeldService implements Service {
   }
 
   @Override
-  public CompletableFuture<Void> addNode(String node, String address) {
+  public CompletableFuture<Void> addNode(String node, String address, String turn) {
     return noLeader();
   }
 
   @Override
-  public CompletableFuture<Void> removeNode(String node) {
+  public CompletableFuture<Void> removeNode(String node, String turn) {
     return noLeader();
   }
 

@@ -21,8 +21,7 @@ public record ArchivedFile(String name, long first, long last) {
     long beganNanos = System.nanoTime();
     for (Era era : shuffled) {
       boolean whole = System.nanoTime() - beganNanos < READING.toNanos();
-      if (directories.stream()
-          .noneMatch(at -> isSound(at.resolve(era.segmentName()), era, whole))) {
+      if (directories.stream().noneMatch(at -> isSound(era.fileIn(at), era, whole))) {
         throw new IOException(
             "no archive directory has a sound copy of %s, which holds receipts %d to %d"
                 .formatted(era.segmentName(), era.revokes().first(), era.revokes().last()));

@@ -66,12 +66,16 @@ final class Archiver {
     List<Era> old = eras.subList(0, Math.max(0, eras.size() - HOT_ERAS));
     List<String> trouble = new ArrayList<>();
     for (Era era : old) {
+      if (store.head().lost().meets(KeyRanges.era(era.number()))) {
+        // Its segment would lack records, and displace the sound ones of other nodes.
+        continue;
+      }
       try {
         if (!era.archived()) {
           archive(era, dropper);
         } else if ((scrub >= 0 && scrub % old.size() == era.number() - 1)
             || earlierTrouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()))
-            || !copies(era).stream().allMatch(Files::exists)) {
+            || !copies(era).stream().allMatch(TableFiles::opens)) {
           repair(era);
         }
       } catch (IOException | RocksDBException | HistoryException e) {
@@ -136,7 +140,7 @@ final class Archiver {
   }
 
   private List<Path> copies(Era era) {
-    return directories.stream().map(directory -> directory.resolve(era.segmentName())).toList();
+    return directories.stream().map(era::fileIn).toList();
   }
 
   private static Path voucher(Path copy, String node) {

@@ -6,7 +6,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.rocksdb.AbstractRocksIterator;
 import org.rocksdb.RocksDB;
@@ -37,19 +39,19 @@ final class Cursor implements AutoCloseable {
     void visit(byte[] key, byte[] value) throws RocksDBException;
   }
 
-  private final String source;
+  private final Function<RocksDBException, HistoryException> failure;
   private final AbstractRocksIterator<?> iterator;
   private final Supplier<byte[]> key;
   private final Supplier<byte[]> value;
   private final Runnable afterClose;
 
   private Cursor(
-      String source,
+      Function<RocksDBException, HistoryException> failure,
       AbstractRocksIterator<?> iterator,
       Supplier<byte[]> key,
       Supplier<byte[]> value,
       Runnable afterClose) {
-    this.source = source;
+    this.failure = failure;
     this.iterator = iterator;
     this.key = key;
     this.value = value;
@@ -57,10 +59,18 @@ final class Cursor implements AutoCloseable {
   }
 
   /** Sees the store as it is now, whatever is dropped from it later. */
-  static Cursor over(RocksDB db) {
+  static Cursor over(RocksDB db, Runnable onFailure) {
     RocksIterator iterator = db.newIterator(StoreOptions.READ);
     return new Cursor(
-        "the history in " + db.getName(), iterator, iterator::key, iterator::value, () -> {});
+        e -> {
+          onFailure.run();
+          return new HistoryException(
+              HistoryException.Kind.PASSING, "the history in " + db.getName() + " is damaged", e);
+        },
+        iterator,
+        iterator::key,
+        iterator::value,
+        () -> {});
   }
 
   static Cursor over(Path segment) {
@@ -73,7 +83,11 @@ final class Cursor implements AutoCloseable {
     }
     SstFileReaderIterator iterator = reader.newIterator(StoreOptions.READ);
     return new Cursor(
-        "the segment " + segment, iterator, iterator::key, iterator::value, reader::close);
+        e -> new HistoryException("the segment " + segment + " is damaged", e),
+        iterator,
+        iterator::key,
+        iterator::value,
+        reader::close);
   }
 
   /** The first record at or after the key, of those that differ from it in number only. */
@@ -88,6 +102,14 @@ final class Cursor implements AutoCloseable {
     byte[] bytes = wanted.bytes();
     iterator.seekForPrev(bytes);
     return current(bytes);
+  }
+
+  /** The first record of any kind at or after the key, with its own. */
+  Optional<Map.Entry<ByteString, ByteString>> first(byte[] from) {
+    iterator.seek(from);
+    return isValid()
+        ? Optional.of(Map.entry(ByteString.copyFrom(key.get()), ByteString.copyFrom(value.get())))
+        : Optional.empty();
   }
 
   /** Visits all of an era's records in order, and returns their digest. Can be interrupted. */
@@ -130,7 +152,7 @@ final class Cursor implements AutoCloseable {
     try {
       iterator.status();
     } catch (RocksDBException e) {
-      throw new HistoryException(source + " is damaged", e);
+      throw failure.apply(e);
     }
     return iterator.isValid();
   }

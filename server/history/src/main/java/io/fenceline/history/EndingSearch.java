@@ -144,23 +144,21 @@ final class EndingSearch {
   private Deque<Revoke> newestIn(HistoryView view, Era era) {
     Deque<Revoke> found = new ArrayDeque<>();
     long end = Math.min(listing.getPosition(), era.revokes().last());
-    Long after = era.revokes().first() - 1;
-    while (after != null && !isDone()) {
-      Query query = new Query(new Target(patient, "", ""), null, null, after, Query.MAX_LIMIT);
-      after =
-          new PageSearch(
-                  view,
-                  query.withAppsOf(listing.getListedList()),
-                  (_, revoke) -> {
-                    if (!covered(revoke).isEmpty()) {
-                      found.add(revoke);
-                    }
-                    if (found.size() > revokesLeft + 1) {
-                      found.remove();
-                    }
-                  })
-              .runThrough(end);
-    }
+    Query query =
+        new Query(
+            new Target(patient, "", ""), null, null, era.revokes().first() - 1, Query.MAX_LIMIT);
+    new PageSearch(
+            view,
+            query.withAppsOf(listing.getListedList()),
+            (_, revoke) -> {
+              if (!covered(revoke).isEmpty()) {
+                found.add(revoke);
+              }
+              if (found.size() > revokesLeft + 1) {
+                found.remove();
+              }
+            })
+        .runToEnd(end);
     return found;
   }
 

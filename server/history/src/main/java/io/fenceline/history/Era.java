@@ -1,7 +1,12 @@
 package io.fenceline.history;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Locale;
 
 /**
  * A stretch of the event stream. Every replica cuts the same eras with the same records, and only
@@ -79,6 +84,31 @@ record Era(
 
   /** The root keeps apart the segments of clusters that share a directory or a backup. */
   String segmentName() {
-    return "era-%06d-%s.seg".formatted(number, HexFormat.of().formatHex(root.toByteArray(), 0, 12));
+    return String.format(Locale.ROOT, "era-%06d%s", number, segmentSuffix());
+  }
+
+  /** Releases up to 0.3.0 wrote the number in the digits of the process's locale. */
+  Path fileIn(Path directory) {
+    Path usual = directory.resolve(segmentName());
+    if (!Files.notExists(usual)) {
+      return usual;
+    }
+    try (DirectoryStream<Path> all =
+        Files.newDirectoryStream(directory, "era-*" + segmentSuffix())) {
+      for (Path file : all) {
+        String digits =
+            file.getFileName().toString().replace("era-", "").replace(segmentSuffix(), "");
+        if (digits.matches("\\p{Nd}{6}") && Integer.parseInt(digits) == number) {
+          return file;
+        }
+      }
+    } catch (IOException _) {
+      // Whoever uses the usual name learns what is wrong with the directory.
+    }
+    return usual;
+  }
+
+  private String segmentSuffix() {
+    return "-" + HexFormat.of().formatHex(root.toByteArray(), 0, 12) + ".seg";
   }
 }

@@ -16,6 +16,7 @@ import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Roster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -47,6 +48,7 @@ final class EventRecorder {
   private ExceptionSet exceptions = ExceptionSet.EMPTY;
   private long exceptionsLeaf;
   private long exceptionsChainWeight;
+  private KeyRanges lost = KeyRanges.NONE;
 
   EventRecorder(long eraLeaves) {
     this.eraLeaves = eraLeaves;
@@ -69,23 +71,23 @@ final class EventRecorder {
     r.exceptionsLeaf = in.number();
     r.exceptionsChainWeight = in.number();
     r.calledThrough = format == 1 ? 0 : in.number();
+    r.lost = format < 4 ? KeyRanges.NONE : KeyRanges.unpack(in);
     r.recent.versions.put(r.registry.version(), r.registry);
     return r;
   }
 
+  /** In the oldest format that can say it, so that a node can go back until a new entry comes. */
   byte[] save() {
-    Packer out = new Packer().number(Key.FORMAT).number(eraLeaves);
+    int format =
+        lost.isEmpty() ? eras.stream().mapToInt(Era::format).reduce(2, Math::max) : Key.FORMAT;
+    Packer out = new Packer().number(format).number(eraLeaves);
     out.list(open.asRanges(), r -> out.number(r.lowerEndpoint()).number(r.upperEndpoint()));
     out.list(eras, era -> era.pack(out.number(era.format())));
     tree.pack(out);
     zone.pack(postings.pack(out).number(event));
     registry.whole().pack(out.number(registry.version())).number(registryChainWeight);
-    return exceptions
-        .pack(out)
-        .number(exceptionsLeaf)
-        .number(exceptionsChainWeight)
-        .number(calledThrough)
-        .finish();
+    exceptions.pack(out).number(exceptionsLeaf).number(exceptionsChainWeight).number(calledThrough);
+    return (format < 4 ? out : lost.pack(out)).finish();
   }
 
   RecordCache recent() {
@@ -102,7 +104,9 @@ final class EventRecorder {
         zone,
         postings.view(),
         eras,
-        tree.view());
+        tree.view(),
+        exceptionsLeaf,
+        lost);
   }
 
   /** Throws on an event that contradicts those before it, and must not be used after that. */
@@ -134,6 +138,33 @@ final class EventRecorder {
       replace(era().inFormat(next.getEntryVersion()));
     }
     event++;
+  }
+
+  /**
+   * Notes where records may be missing. Later events build on the newest link of each chain, so a
+   * broken chain gets a whole one there. That counts as lost too, since other nodes' differs.
+   */
+  void lose(KeyRanges keys, Sink sink) {
+    lost = lost.plus(keys.within(head().settled()));
+    if (lost.isEmpty()) {
+      return;
+    }
+    BiConsumer<Key, Packer> restart =
+        (key, whole) -> {
+          if (lost.meets(KeyRanges.run(key.at(0), key.number()))) {
+            sink.put(key, whole.finish());
+            lost = lost.plus(KeyRanges.of(List.of(KeyRanges.run(key, key.number()))));
+          }
+        };
+    restart.accept(key(Key.Kind.REGISTRY, registry.version()), registry.whole().pack(new Packer()));
+    if (exceptionsLeaf >= Math.max(1, era().firstLeaf())) {
+      restart.accept(
+          key(Key.Kind.EXCEPTIONS, exceptionsLeaf), exceptions.pack(new Packer().flag(true)));
+    }
+  }
+
+  void regain(KeyRanges keys) {
+    lost = lost.minus(keys);
   }
 
   void archived(int era, ByteString digest) {

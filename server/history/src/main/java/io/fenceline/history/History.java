@@ -3,6 +3,7 @@ package io.fenceline.history;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Progress;
@@ -24,6 +25,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,13 +61,15 @@ public final class History implements AutoCloseable {
   private final ScheduledExecutorService archiveThread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("history-archiver").daemon().factory());
-  private volatile List<Path> archives = List.of();
+  private final Archives archives = new Archives();
+  private final Mending mending;
   private volatile List<String> archiveTrouble = List.of();
 
   History(Path directory, String node, Consumer<Throwable> fatal, long eraLeaves)
       throws IOException {
     this.node = node;
     this.writer = new HistoryWriter(directory, HistoryStore.create(directory, eraLeaves), fatal);
+    this.mending = new Mending(writer, archives);
   }
 
   /**
@@ -127,8 +132,40 @@ public final class History implements AutoCloseable {
 
   /** Replaces the state with one that {@link #save} wrote. On failure, nothing has changed. */
   public void load(Path directory) throws IOException {
+    load(directory, false);
+  }
+
+  /** The same for a state with damaged tables, of which it takes all that can be read. */
+  public void salvage(Path directory) throws IOException {
+    load(directory, true);
+  }
+
+  /**
+   * Checks what holds a saved state's tables together.
+   *
+   * @param salvage some of the tables are damaged
+   * @throws TableFiles.DamageException if it can neither be loaded nor salvaged
+   */
+  public static void check(Path directory, boolean salvage) throws IOException {
+    HistoryStore.check(directory, salvage);
+  }
+
+  public Mending mending() {
+    return mending;
+  }
+
+  /** The late edge of the last revoke's acceptance, if there has been one. */
+  public OptionalLong lastAcceptedMicros() {
+    return writer.head().eras().stream()
+        .map(Era::revokes)
+        .filter(span -> span.size() > 0)
+        .mapToLong(PositionSpan::latestMicros)
+        .max();
+  }
+
+  private void load(Path directory, boolean salvage) throws IOException {
     try {
-      writer.load(directory).join();
+      writer.load(directory, salvage, archives).join();
     } catch (CompletionException e) {
       throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     }
@@ -136,7 +173,7 @@ public final class History implements AutoCloseable {
 
   /** Sets the directories that old history moves to and is read from. With none, all is kept. */
   public void archiveTo(List<Path> directories) {
-    archives = List.copyOf(directories);
+    archives.use(directories);
   }
 
   /** Has a round of archiving run now, and not only when it is next due. */
@@ -145,17 +182,20 @@ public final class History implements AutoCloseable {
   }
 
   public List<Path> archiveDirectories() {
-    return archives;
+    return archives.directories();
   }
 
   /** The files that alone hold some receipts. Slow: it throws unless each has an intact copy. */
   public List<ArchivedFile> checkArchive() throws IOException {
-    return ArchivedFile.check(writer.head().eras(), archives);
+    return ArchivedFile.check(writer.head().eras(), archives.directories());
   }
 
-  /** What kept the last round of archiving from its work, if anything. */
+  /** The directories that are silent, and what kept the last round of archiving from its work. */
   public List<String> archiveTrouble() {
-    return archiveTrouble;
+    List<String> silent = archives.trouble();
+    return silent.isEmpty()
+        ? archiveTrouble
+        : Stream.concat(silent.stream(), archiveTrouble.stream()).toList();
   }
 
   /** Completes once this event is held. The limits of {@link #completion} apply. */
@@ -318,7 +358,8 @@ public final class History implements AutoCloseable {
   @Override
   public void close() {
     archiveThread.shutdownNow();
-    archiveThread.close();
+    // A round that waits for a silent mount never ends. It holds its own use of the store.
+    var _ = Uninterruptibles.awaitTerminationUninterruptibly(archiveThread, Duration.ofSeconds(10));
     writer.close();
   }
 
@@ -326,7 +367,9 @@ public final class History implements AutoCloseable {
   void archiveRound(long scrub) {
     List<String> trouble;
     try {
-      boolean unused = archives.isEmpty() && writer.head().eras().stream().noneMatch(Era::archived);
+      boolean unused =
+          archives.directories().isEmpty()
+              && writer.head().eras().stream().noneMatch(Era::archived);
       trouble = unused ? List.of() : archive(writer.acquire(), scrub);
     } catch (IOException | RuntimeException e) {
       trouble = List.of(Objects.requireNonNullElse(e.getMessage(), e.toString()));
@@ -339,10 +382,10 @@ public final class History implements AutoCloseable {
 
   private List<String> archive(HistoryStore store, long scrub) throws IOException {
     try {
-      return new Archiver(store, archives, node)
+      return new Archiver(store, archives.directories(), node)
           .round(
               scrub,
-              archiveTrouble,
+              Stream.concat(archiveTrouble.stream(), archives.takeDoubted().stream()).toList(),
               (era, digest) -> {
                 writer.drop(store, era.number(), digest).join();
                 store.reclaim(era.number());
@@ -356,6 +399,11 @@ public final class History implements AutoCloseable {
   private <T> T read(Function<HistoryView, T> question) {
     try (HistoryView view = new HistoryView(writer.acquire(), archives)) {
       return question.apply(view);
+    } catch (HistoryException e) {
+      boolean passing = mending.isSeeking() || mending.wanted().isEmpty();
+      throw e.kind() == HistoryException.Kind.LOST && passing
+          ? new HistoryException(HistoryException.Kind.PASSING, "the history is being repaired")
+          : e;
     }
   }
 }

@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -29,6 +32,9 @@ final class HistoryStore {
   private final EventRecorder recorder;
   private final AtomicInteger users = new AtomicInteger(1);
   private volatile Head head;
+
+  /** A read has failed, so a table may be damaged. */
+  final AtomicBoolean suspect = new AtomicBoolean();
 
   private HistoryStore(Path directory, RocksDB db, EventRecorder recorder) {
     this.directory = directory;
@@ -53,6 +59,11 @@ final class HistoryStore {
     }
   }
 
+  /** A directory that the next start deletes, if nobody has by then. */
+  static Path scratch(Path parent) throws IOException {
+    return Files.createTempDirectory(parent, PREFIX);
+  }
+
   /** Opens a copy of what {@link #checkpoint} wrote. */
   static HistoryStore restore(Path parent, Path snapshot) throws IOException {
     Path directory = Files.createTempDirectory(parent, PREFIX);
@@ -60,11 +71,7 @@ final class HistoryStore {
     try {
       History.copyDatabase(snapshot.resolve(SNAPSHOT), directory);
       db = StoreOptions.openStore(directory);
-      byte[] saved = db.get(Key.SAVED_STATE.bytes());
-      if (saved == null) {
-        throw new IOException("it holds no saved state");
-      }
-      return new HistoryStore(directory, db, EventRecorder.restore(saved));
+      return new HistoryStore(directory, db, savedState(db));
     } catch (IOException | RocksDBException | HistoryException e) {
       if (db != null) {
         db.close();
@@ -72,6 +79,96 @@ final class HistoryStore {
       delete(directory);
       throw new IOException("cannot load the history from " + snapshot + ": " + e, e);
     }
+  }
+
+  /** Builds a store from what can be read of a checkpoint, and notes what could not. */
+  static HistoryStore salvage(Path parent, Path snapshot) throws IOException {
+    Path directory = Files.createTempDirectory(parent, PREFIX);
+    HistoryStore store = null;
+    try (RocksDB damaged = StoreOptions.inspect(snapshot.resolve(SNAPSHOT))) {
+      EventRecorder recorder = savedState(damaged);
+      store = new HistoryStore(directory, StoreOptions.openStore(directory), recorder);
+      store.copyFrom(damaged);
+      return store;
+    } catch (IOException | RocksDBException | RuntimeException e) {
+      if (store != null) {
+        store.db.close();
+      }
+      delete(directory);
+      throw new IOException("cannot salvage the history in " + snapshot + ": " + e, e);
+    }
+  }
+
+  /** Checks that a checkpoint has what {@link #salvage} cannot do without. */
+  static void check(Path snapshot, boolean salvage) throws IOException {
+    Path checkpoint = snapshot.resolve(SNAPSHOT);
+    TableFiles.checkManifest(checkpoint);
+    if (salvage) {
+      try (RocksDB damaged = StoreOptions.inspect(checkpoint)) {
+        var _ = savedState(damaged);
+      } catch (RocksDBException e) {
+        throw TableFiles.failure(checkpoint, e);
+      }
+    }
+  }
+
+  private static EventRecorder savedState(RocksDB db) throws IOException, RocksDBException {
+    byte[] saved = db.get(Key.SAVED_STATE.bytes());
+    if (saved == null) {
+      throw new IOException("it holds no saved state");
+    }
+    return EventRecorder.restore(saved);
+  }
+
+  private void copyFrom(RocksDB damaged) throws RocksDBException {
+    List<Era> eras = head.eras();
+    KeyRanges lost =
+        Salvage.read(
+            damaged,
+            (key, value) -> {
+              int era = Key.eraOf(key);
+              if (Thread.currentThread().isInterrupted()) {
+                throw new CancellationException();
+              }
+              // A replay writes what is beyond the saved state again.
+              if (era >= 1 && era <= eras.size() && !eras.get(era - 1).archived()) {
+                db.put(StoreOptions.WRITE, key, value);
+              }
+            });
+    KeyRanges archived =
+        KeyRanges.of(
+            eras.stream().filter(Era::archived).map(era -> KeyRanges.era(era.number())).toList());
+    try (WriteBatch batch = new WriteBatch()) {
+      recorder.lose(lost.minus(archived), (key, value) -> put(batch, key, value));
+      db.write(StoreOptions.WRITE, batch);
+    }
+    head = recorder.head();
+  }
+
+  /** Reads every table. Slow. */
+  boolean isSound() throws RocksDBException {
+    try {
+      db.verifyChecksum();
+      return true;
+    } catch (RocksDBException e) {
+      if (TableFiles.isDamage(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  /** For the writer thread. Returns whether the store now lacks less. */
+  boolean take(Supply supply) throws RocksDBException {
+    KeyRanges regained = supply.keys().within(head.lost());
+    for (Map.Entry<ByteString, ByteString> record : supply.records()) {
+      if (regained.ranges().contains(Supply.numberOf(record))) {
+        db.put(StoreOptions.WRITE, record.getKey().toByteArray(), record.getValue().toByteArray());
+      }
+    }
+    recorder.regain(regained);
+    head = recorder.head();
+    return !regained.isEmpty();
   }
 
   Head head() {
@@ -83,7 +180,7 @@ final class HistoryStore {
   }
 
   Cursor cursor() {
-    return Cursor.over(db);
+    return Cursor.over(db, () -> suspect.set(true));
   }
 
   /** For the writer thread. */
@@ -147,7 +244,7 @@ final class HistoryStore {
     }
   }
 
-  private static void delete(Path directory) throws IOException {
+  static void delete(Path directory) throws IOException {
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.history;
 
 import io.fenceline.receipt.Merkle;
 import io.fenceline.receipt.Roster;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,11 +24,11 @@ final class HistoryView implements AutoCloseable {
   private int versionsRead;
 
   /** Takes over a use of the store. */
-  HistoryView(HistoryStore store, List<Path> archives) {
+  HistoryView(HistoryStore store, Archives archives) {
     this.store = store;
     this.head = store.head();
     this.recent = store.recent();
-    this.records = new RecordLookup(store, archives);
+    this.records = new RecordLookup(store, archives, head.lost());
   }
 
   /** The chunk that holds a position. */

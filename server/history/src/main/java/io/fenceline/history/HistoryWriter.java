@@ -19,9 +19,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The one thread that changes the history, its bounded queue, and those who wait for it. */
 final class HistoryWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryWriter.class);
+
   private interface Step {
     void run() throws IOException, RocksDBException;
   }
@@ -58,6 +62,9 @@ final class HistoryWriter {
   /** Appends that may share one write, so that a backlog gets cheaper as it grows. */
   private volatile Queue<List<Event>> queued = new ConcurrentLinkedQueue<>();
 
+  /** The events since the checkpoint that is being salvaged. Only the writer's thread uses it. */
+  private @Nullable List<Event> sinceSalvage;
+
   private volatile HistoryStore store;
   private volatile @Nullable HistoryException stopped;
 
@@ -65,6 +72,11 @@ final class HistoryWriter {
     this.directory = directory;
     this.store = store;
     this.fatal = fatal;
+  }
+
+  /** For what needs no open database. */
+  HistoryStore store() {
+    return store;
   }
 
   Head head() {
@@ -115,13 +127,78 @@ final class HistoryWriter {
     });
   }
 
-  CompletableFuture<Void> load(Path snapshot) {
+  CompletableFuture<Void> load(Path snapshot, boolean salvage, Archives archives) {
     return between(() -> {
-      HistoryStore old = store;
-      store = HistoryStore.restore(directory, snapshot);
-      old.release();
-      waiters.forEach(each -> each.wake(1, Long.MAX_VALUE));
+      HistoryStore next =
+          salvage
+              ? HistoryStore.salvage(directory, snapshot)
+              : HistoryStore.restore(directory, snapshot);
+      keepWhatItLacks(next, archives);
+      replace(next);
     });
+  }
+
+  /** This store may have the last sound copy of what another node's snapshot has lost. */
+  private void keepWhatItLacks(HistoryStore next, Archives archives) throws RocksDBException {
+    try (HistoryView old = new HistoryView(acquire(), archives)) {
+      boolean more = !next.head().lost().isEmpty();
+      while (more) {
+        more = next.take(Supply.of(old, next.head().lost()));
+      }
+    } catch (HistoryException e) {
+      LOG.warn("cannot keep the records that a snapshot lacks: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * Replaces a damaged store with what can be read of it. The copy is made on the caller's thread,
+   * while appends go on, and is then given those too.
+   */
+  void salvage(HistoryStore damaged) throws IOException {
+    Path scratch = HistoryStore.scratch(directory);
+    List<Event> since = new ArrayList<>();
+    try {
+      between(
+              () -> {
+                orStop(damaged::markSavePoint);
+                damaged.checkpoint(scratch);
+                sinceSalvage = since;
+              })
+          .join();
+      HistoryStore next = HistoryStore.salvage(directory, scratch);
+      AtomicBoolean used = new AtomicBoolean();
+      try {
+        between(
+                () -> {
+                  sinceSalvage = null;
+                  if (damaged.equals(store)) {
+                    next.append(since);
+                    used.set(true);
+                    replace(next);
+                  }
+                })
+            .join();
+      } finally {
+        if (!used.get()) {
+          next.release();
+        }
+      }
+    } finally {
+      HistoryStore.delete(scratch);
+    }
+  }
+
+  /** Completes with whether the store now lacks less. */
+  CompletableFuture<Boolean> take(Supply supply) {
+    AtomicBoolean gained = new AtomicBoolean();
+    return submit(() -> orStop(() -> gained.set(store.take(supply)))).thenApply(_ -> gained.get());
+  }
+
+  private void replace(HistoryStore next) {
+    HistoryStore old = store;
+    store = next;
+    old.release();
+    waiters.forEach(each -> each.wake(1, Long.MAX_VALUE));
   }
 
   /**
@@ -141,7 +218,7 @@ final class HistoryWriter {
     if (closed.compareAndSet(false, true)) {
       thread.close();
       saver.close();
-      stop(new HistoryException("the history is closed"));
+      stop(isClosed());
       store.release();
     }
   }
@@ -156,6 +233,9 @@ final class HistoryWriter {
       return;
     }
     store.append(events);
+    if (sinceSalvage != null) {
+      sinceSalvage.addAll(events);
+    }
     for (Event event : events) {
       event
           .getSealed()
@@ -184,7 +264,8 @@ final class HistoryWriter {
     try {
       step.run();
     } catch (IOException | RocksDBException | RuntimeException | Error e) {
-      HistoryException failure = new HistoryException("the history has stopped", e);
+      HistoryException failure =
+          new HistoryException(HistoryException.Kind.PASSING, "the history has stopped", e);
       stop(failure);
       fatal.accept(failure);
       throw failure;
@@ -210,8 +291,12 @@ final class HistoryWriter {
           },
           thread);
     } catch (RejectedExecutionException e) {
-      return CompletableFuture.failedFuture(new HistoryException("the history is closed"));
+      return CompletableFuture.failedFuture(isClosed());
     }
+  }
+
+  private static HistoryException isClosed() {
+    return new HistoryException(HistoryException.Kind.PASSING, "the history is closed");
   }
 
   private void requireRunning() {

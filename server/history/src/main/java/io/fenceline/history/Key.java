@@ -10,7 +10,9 @@ import java.util.Arrays;
  */
 record Key(int era, Kind kind, int group, long number) {
   /** Each format only adds to what a record can say, so the same code reads them all. */
-  static final int FORMAT = 3;
+  static final int FORMAT = 4;
+
+  static final int BYTES = 17;
 
   /** The one record outside the eras, which count from 1. */
   static final Key SAVED_STATE = of(0, Kind.HEADER, 0);
@@ -55,6 +57,10 @@ record Key(int era, Kind kind, int group, long number) {
     return ByteBuffer.allocate(Integer.BYTES).putInt(era).array();
   }
 
+  static int eraOf(byte[] key) {
+    return ByteBuffer.wrap(key).getInt();
+  }
+
   static long numberOf(byte[] key) {
     return ByteBuffer.wrap(key).getLong(PREFIX_BYTES);
   }
@@ -82,7 +88,7 @@ record Key(int era, Kind kind, int group, long number) {
   }
 
   byte[] bytes() {
-    return ByteBuffer.allocate(PREFIX_BYTES + Long.BYTES)
+    return ByteBuffer.allocate(BYTES)
         .putInt(era)
         .put(kind.tag)
         .putInt(group)

@@ -5,9 +5,12 @@ import io.fenceline.receipt.Revoke;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,9 @@ final class PageSearch {
 
     /** {@link #chunks} has every chunk with the term up to this position. */
     private long known;
+
+    /** What {@link #next} last said. */
+    private long place;
 
     Term(int term) {
       this.term = term;
@@ -66,7 +72,13 @@ final class PageSearch {
   private final BiConsumer<Chunk, Revoke> finds;
   private final int slowStepsBefore;
   private final Query query;
-  private final List<Term> terms;
+
+  /** In order of their places, and at one place, first those that have a chunk there. */
+  private final Queue<Term> terms =
+      new PriorityQueue<>(
+          Comparator.<Term>comparingLong(term -> term.place)
+              .thenComparing(term -> !term.isIn(term.place)));
+
   private int found;
 
   /** Every position up to here has been dealt with. */
@@ -79,7 +91,7 @@ final class PageSearch {
     this.finds = finds;
     this.slowStepsBefore = view.slowSteps();
     this.query = query;
-    this.terms = Arrays.stream(Postings.termsFor(query)).mapToObj(Term::new).toList();
+    Arrays.stream(Postings.termsFor(query)).mapToObj(Term::new).forEach(terms::add);
     this.done = query.after();
   }
 
@@ -110,15 +122,24 @@ final class PageSearch {
     return done < end ? Long.valueOf(done) : null;
   }
 
+  /** Hands over every find up to a position, and reads each term's records once. */
+  void runToEnd(long end) {
+    while (done < end) {
+      found = 0;
+      step(view.head.eraOfPosition(done + 1), end);
+    }
+  }
+
   private void step(Era era, long end) {
     PositionSpan revokes = era.revokes();
     if (!revokes.mayMatch(query)) {
       done = revokes.last();
       return;
     }
-    long candidate = terms.stream().mapToLong(term -> term.next(era)).min().orElse(done + 1);
-    if (candidate > end
-        || (!terms.isEmpty() && terms.stream().noneMatch(term -> term.isIn(candidate)))) {
+    // Where part of the index is lost, every chunk is read.
+    boolean indexed = !terms.isEmpty() && !view.head.mayLackIndex(era.number());
+    long candidate = indexed ? nextCandidate(era) : done + 1;
+    if (candidate > end || (indexed && !terms.element().isIn(candidate))) {
       done = candidate;
       return;
     }
@@ -129,6 +150,16 @@ final class PageSearch {
     } else {
       done = zone.last();
     }
+  }
+
+  /** Moves on only the terms that the search has passed, since there may be thousands. */
+  private long nextCandidate(Era era) {
+    while (terms.element().place <= done) {
+      Term passed = terms.remove();
+      passed.place = passed.next(era);
+      terms.add(passed);
+    }
+    return terms.element().place;
   }
 
   private PositionSpan zone(Era era, long position) {

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * them.
  */
 final class Postings {
-  private static final int BUCKETS = 256;
+  static final int BUCKETS = 256;
   private static final int FULL = 1 << 15;
   private static final int CAPACITY = FULL + 2 * Chunk.MAX_REVOKES + 1;
 
@@ -124,6 +124,11 @@ final class Postings {
       terms.add(ofCase(caseReference));
     }
     return Ints.toArray(terms);
+  }
+
+  /** No record that is still to be stored has a number up to this one. */
+  long storedThrough(long lastPosition) {
+    return size == 0 ? lastPosition : positions[0] - 1;
   }
 
   boolean isFull() {

@@ -1,35 +1,54 @@
 package io.fenceline.history;
 
-import static java.util.Objects.requireNonNull;
-
-import java.nio.file.Path;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a record wherever its era is: in the store, or in an intact copy of its segment. */
 final class RecordLookup implements AutoCloseable {
   private final HistoryStore store;
-  private final List<Path> archives;
-  private final Map<Path, Cursor> segments = new HashMap<>();
-  private final Map<Path, HistoryException> unusable = new HashMap<>();
+  private final Archives archives;
+  private final KeyRanges lost;
+  private final Map<Integer, List<Archives.Copy>> segments = new HashMap<>();
   private @Nullable Cursor hot;
 
-  RecordLookup(HistoryStore store, List<Path> archives) {
+  /** Takes what was lost as of a moment before it reads anything. */
+  RecordLookup(HistoryStore store, Archives archives, KeyRanges lost) {
     this.store = store;
     this.archives = archives;
+    this.lost = lost;
   }
 
+  /** Throws if a lost record may have been the answer. */
   Optional<Cursor.Entry> ceiling(Key key) {
-    return read(key.era(), cursor -> cursor.ceiling(key));
+    Optional<Cursor.Entry> found = remaining(key);
+    if (!lost.isEmpty() && found.filter(entry -> firstOf(key, entry) <= key.number()).isEmpty()) {
+      requireNotLost(key, found.map(entry -> entry.number - 1).orElse(Long.MAX_VALUE));
+    }
+    return found;
   }
 
   Optional<Cursor.Entry> floor(Key key) {
-    return read(key.era(), cursor -> cursor.floor(key));
+    Optional<Cursor.Entry> found = read(key.era(), cursor -> cursor.floor(key));
+    if (!lost.isEmpty()) {
+      requireNotLost(key.at(found.map(entry -> entry.number + 1).orElse(0L)), key.number());
+    }
+    return found;
+  }
+
+  /** As {@link #ceiling}, among the records that were not lost. */
+  Optional<Cursor.Entry> remaining(Key key) {
+    return read(key.era(), cursor -> cursor.ceiling(key));
+  }
+
+  /** The first record at or after the key, which may be of a later era or beyond the head. */
+  Optional<Map.Entry<ByteString, ByteString>> first(byte[] from) {
+    return read(Key.eraOf(from), cursor -> cursor.first(from));
   }
 
   /** A record that must exist. */
@@ -47,9 +66,30 @@ final class RecordLookup implements AutoCloseable {
 
   @Override
   public void close() {
-    segments.values().forEach(Cursor::close);
+    segments.values().forEach(copies -> copies.forEach(Archives.Copy::close));
     if (hot != null) {
       hot.close();
+    }
+  }
+
+  /** The lowest number that a record answers for. No lost one can lie between that and its own. */
+  private long firstOf(Key key, Cursor.Entry entry) {
+    return switch (key.kind()) {
+      case REVOKES ->
+          Chunk.unpack(entry.number, entry.unpacker(), store.head().era(key.era()).founding())
+              .first();
+      case SEAL -> StoredSeal.firstOf(entry.number, entry.value);
+      case ROLL_CALL -> StoredRollCall.unpack(entry.number, entry.unpacker()).statement().first();
+      case ZONE -> PositionSpan.unpack(entry.unpacker()).first();
+      case HEADER, MANIFEST, EXCEPTIONS, REGISTRY, TILE, INDEX -> entry.number;
+    };
+  }
+
+  private void requireNotLost(Key from, long through) {
+    if (lost.meets(KeyRanges.run(from, through))) {
+      throw new HistoryException(
+          HistoryException.Kind.LOST,
+          "a damaged disk has lost this part of the history, and no other node has supplied it; 'fenceline status' names the receipts");
     }
   }
 
@@ -63,25 +103,25 @@ final class RecordLookup implements AutoCloseable {
   }
 
   private <T> T readArchive(Era era, Function<Cursor, T> read) {
-    List<Path> copies =
-        archives.stream().map(archive -> archive.resolve(era.segmentName())).toList();
-    for (Path copy : copies) {
+    List<Archives.Copy> copies =
+        segments.computeIfAbsent(
+            era.number(),
+            _ -> archives.directories().stream().map(at -> archives.new Copy(at, era)).toList());
+    List<String> causes = new ArrayList<>();
+    HistoryException.Kind kind = HistoryException.Kind.LASTING;
+    for (Archives.Copy copy : copies) {
       try {
-        if (!unusable.containsKey(copy)) {
-          return read.apply(segments.computeIfAbsent(copy, file -> Segment.open(file, era)));
-        }
+        return copy.read(read);
       } catch (HistoryException e) {
-        unusable.put(copy, e);
+        causes.add(String.valueOf(e.getMessage()));
+        kind = e.kind() == HistoryException.Kind.PASSING ? e.kind() : kind;
       }
     }
-    String causes =
-        copies.stream()
-            .map(copy -> requireNonNull(unusable.get(copy)).getMessage())
-            .collect(Collectors.joining("; "));
     throw new HistoryException(
+        kind,
         "this part of the history is in "
             + era.segmentName()
             + ", but "
-            + (copies.isEmpty() ? "no archive directory is set" : causes));
+            + (copies.isEmpty() ? "no archive directory is set" : String.join("; ", causes)));
   }
 }

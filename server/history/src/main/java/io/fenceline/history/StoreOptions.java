@@ -28,6 +28,14 @@ final class StoreOptions {
 
   static final ReadOptions READ = new ReadOptions();
 
+  private static final Options INSPECTION =
+      common()
+          .setTableFormatConfig(table().setNoBlockCache(true))
+          .setParanoidChecks(false)
+          .setSkipStatsUpdateOnDbOpen(true)
+          .setMaxOpenFiles(20)
+          .setMaxFileOpeningThreads(1);
+
   private StoreOptions() {}
 
   /** Indexes are cached like data, in parts, so that memory does not grow with the history. */
@@ -50,6 +58,11 @@ final class StoreOptions {
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
       return RocksDB.open(options, directory.toString());
     }
+  }
+
+  /** Opens a checkpoint without writing to it, even if some of its tables are damaged. */
+  static RocksDB inspect(Path checkpoint) throws RocksDBException {
+    return RocksDB.openReadOnly(INSPECTION, checkpoint.toString());
   }
 
   private static Options common() {

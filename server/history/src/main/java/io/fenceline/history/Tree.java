@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The Merkle tree, kept as tiles of 256 hashes at every eighth height, as in C2SP tlog-tiles. Full
@@ -53,6 +54,21 @@ final class Tree {
 
   long size() {
     return size;
+  }
+
+  /** The stored tiles that a leaf's proof reads. */
+  List<Tile> tilesAbove(long leaf) {
+    return IntStream.range(0, LEVELS)
+        .mapToObj(level -> new Tile(level, leaf >> (HEIGHT * (level + 1))))
+        .filter(tile -> tile.lastLeaf() < size)
+        .toList();
+  }
+
+  /** For each level, the first tile that is not stored. */
+  List<Tile> unfinishedTiles() {
+    return IntStream.range(0, LEVELS)
+        .mapToObj(level -> new Tile(level, size >> (HEIGHT * (level + 1))))
+        .toList();
   }
 
   /** The tree as it is now, for other threads to read. */

@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import com.google.common.base.Splitter;
 import io.fenceline.history.ArchivedFile;
+import io.fenceline.history.TableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,11 +45,10 @@ public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
     Files.write(backup.resolve(FILE), lines);
   }
 
-  /** The files that none of these places has. */
+  /** The files that none of these places has, or has only cut short. */
   public List<ArchivedFile> missingFrom(List<Path> places) {
     return files.stream()
-        .filter(
-            each -> places.stream().noneMatch(at -> at.resolve(each.name()).toFile().length() > 0))
+        .filter(each -> places.stream().noneMatch(at -> TableFiles.opens(at.resolve(each.name()))))
         .toList();
   }
 }

@@ -2,13 +2,17 @@ package io.fenceline.log;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import io.fenceline.history.History;
 import io.fenceline.protocol.DurableFiles;
+import io.fenceline.raft.storage.CorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Backups as files: a node's snapshot, with checksums that {@code sha256sum -c} can also read. */
@@ -25,6 +29,40 @@ public final class Backups {
       throw new IOException(backup + " is not a finished backup: it has no " + SUMS);
     }
     checkSums(backup, Files.readAllLines(backup.resolve(SUMS)));
+  }
+
+  /**
+   * Reads a backup's tables against their own checksums, since releases up to 0.3.0 sealed whatever
+   * was on the disk. It refuses one that is damaged beyond the history's records.
+   */
+  public static void checkTables(Path backup) throws IOException {
+    WorkingState.loadRocksDb();
+    try {
+      SavedStates.checkState(backup, SavedStates.damagedTables(backup));
+    } catch (CorruptionException e) {
+      throw new IOException("the backup was taken from a damaged disk: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Names what a restored backup's history lacks, if anything.
+   *
+   * @param directory as given to {@link #restore}
+   */
+  public static Optional<String> lostFrom(Path directory) throws IOException {
+    Path saved = directory.resolve(RESTORED).resolve(SavedStates.HISTORY);
+    Path scratch = Files.createTempDirectory(directory, "check");
+    try (History history = History.open(scratch, "", _ -> {})) {
+      if (SavedStates.damagedTables(saved).isEmpty()) {
+        history.load(saved);
+      } else {
+        history.salvage(saved);
+      }
+      history.mending().countLoss();
+      return history.mending().describeLoss();
+    } finally {
+      MoreFiles.deleteRecursively(scratch, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
   }
 
   /**

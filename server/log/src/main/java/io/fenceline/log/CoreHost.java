@@ -1,6 +1,9 @@
 package io.fenceline.log;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.Throwables;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.history.History;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.feed.AgentConnection;
@@ -12,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -19,6 +23,7 @@ import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +35,17 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   /** Such an entry is applied while the next is prepared, and not held back until all are. */
   private static final int LARGE_ENTRY_BYTES = 16 << 10;
 
+  /** Warnings travel with every probe. */
+  private static final int ARCHIVE_WARNINGS = 3;
+
+  private static final int WARNING_CHARACTERS = 300;
+
+  private interface Loading {
+    void run() throws IOException;
+  }
+
   private final WorkingState state;
+  private final LoggedWithdrawals withdrawals;
   private final AppendedEntries appended;
   private final CoreThread thread;
   private final Consumer<Core> afterStep;
@@ -39,11 +54,17 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   private final CompletableFuture<Core.Setting> setting = new CompletableFuture<>();
 
   private volatile BiConsumer<String, PeerMessage> onSigning = (_, _) -> {};
+  private volatile BiConsumer<String, PeerMessage> onRecords = (_, _) -> {};
   private @Nullable Core core;
   private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
 
-  CoreHost(WorkingState state, Consumer<Core> afterStep, Consumer<Throwable> onFatal) {
+  CoreHost(
+      WorkingState state,
+      LoggedWithdrawals withdrawals,
+      Consumer<Core> afterStep,
+      Consumer<Throwable> onFatal) {
     this.state = state;
+    this.withdrawals = withdrawals;
     this.afterStep = afterStep;
     appended = new AppendedEntries(state::readAhead, state.readers());
     thread = new CoreThread(this::step, onFatal);
@@ -54,8 +75,15 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     return thread;
   }
 
-  /** Messages about signatures go to {@code signing}, and never wait for the core. */
-  void start(Core.Setting ready, BiConsumer<String, PeerMessage> signing) {
+  /**
+   * Messages about signatures and lost records go to their own handlers, and never wait for the
+   * core.
+   */
+  void start(
+      Core.Setting ready,
+      BiConsumer<String, PeerMessage> signing,
+      BiConsumer<String, PeerMessage> records) {
+    onRecords = records;
     onSigning = signing;
     setting.complete(ready);
   }
@@ -71,7 +99,13 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   @Override
   public void appended(long index, ByteBuffer data) {
+    withdrawals.note(index, data);
     appended.add(index, data);
+  }
+
+  @Override
+  public void found(long index, ByteBuffer data) {
+    withdrawals.note(index, data);
   }
 
   /** The log prepares its next entries while these are applied, and no further ahead. */
@@ -131,21 +165,75 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   @Override
   public void load(Path directory) throws IOException {
+    replace("cannot load the snapshot in " + directory, () -> state.load(directory));
+  }
+
+  @Override
+  public void salvage(Path directory) throws IOException {
+    replace("cannot load the snapshot in " + directory, () -> state.salvage(directory));
+  }
+
+  @Override
+  public boolean begin() throws IOException {
+    boolean restored = state.hasBackup();
+    if (restored) {
+      replace("cannot load the restored backup", state::loadBackup);
+    }
+    return restored;
+  }
+
+  private void replace(String failure, Loading loading) throws IOException {
     Callable<Boolean> load =
         () -> {
           if (core != null) {
             core.retire("this node is loading a snapshot");
             core = null;
           }
-          state.load(directory);
+          loading.run();
           return true;
         };
     try {
       thread.await(thread.submit(load));
     } catch (CompletionException e) {
       thread.close();
-      throw new IOException("cannot load the snapshot in " + directory, e.getCause());
+      throw new IOException(failure + ": " + Throwables.getRootCause(e).getMessage(), e.getCause());
     }
+  }
+
+  @Override
+  public void checkFile(Path file) throws IOException {
+    SavedStates.checkFile(file);
+  }
+
+  @Override
+  public void checkState(Path directory, Set<Path> damaged) throws IOException {
+    SavedStates.checkState(directory, damaged);
+  }
+
+  @Override
+  public boolean mends(Path damaged) {
+    return state.mends(damaged);
+  }
+
+  @Override
+  public boolean isStalled() {
+    return thread.isStalled();
+  }
+
+  @Override
+  public List<String> warnings() {
+    History history = state.history();
+    return Stream.concat(
+            history
+                .mending()
+                .describeLoss()
+                .map(lost -> "a damaged disk has lost " + lost)
+                .stream(),
+            history.archiveTrouble().stream()
+                .limit(ARCHIVE_WARNINGS)
+                .map(cause ->
+                    Ascii.truncate(LogNode.ARCHIVE_WARNING + cause, WARNING_CHARACTERS, "...")))
+        .toList();
   }
 
   @Override
@@ -154,6 +242,8 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
       PeerMessage message = PeerMessage.parseFrom(bytes);
       if (message.hasSignRequest() || message.hasSignReply()) {
         onSigning.accept(node, message);
+      } else if (!message.getRecordsWanted().isEmpty() || !message.getRecordsSupplied().isEmpty()) {
+        onRecords.accept(node, message);
       } else if (setting.isDone()) {
         offer(running -> running.received(node, message));
       }

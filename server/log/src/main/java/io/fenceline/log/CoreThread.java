@@ -22,6 +22,7 @@ final class CoreThread implements Executor, AutoCloseable {
   private final Consumer<Throwable> onFatal;
   private final Thread thread = Thread.ofPlatform().name("log-core").daemon().unstarted(this::run);
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  private final StallWatch watch = new StallWatch();
   private volatile boolean running = true;
   private long steppedNanos;
   private long idleNanos;
@@ -34,6 +35,12 @@ final class CoreThread implements Executor, AutoCloseable {
 
   void start() {
     thread.start();
+    watch.watch(thread);
+  }
+
+  /** Any thread may call. */
+  boolean isStalled() {
+    return watch.isStalled();
   }
 
   /** For tasks whose number is already limited by their source. */
@@ -87,6 +94,7 @@ final class CoreThread implements Executor, AutoCloseable {
   @Override
   public void close() {
     running = false;
+    watch.close();
     stopped.join();
   }
 
@@ -111,5 +119,6 @@ final class CoreThread implements Executor, AutoCloseable {
   private void stepNow() {
     idleNanos = Math.min(STEP_NANOS, step.getAsLong());
     steppedNanos = System.nanoTime();
+    watch.stepped();
   }
 }

@@ -18,6 +18,7 @@ import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
@@ -49,6 +50,18 @@ public final class LogNode implements Service, AutoCloseable {
   /** The setting that lists the archive's directories, with commas between them. */
   public static final String ARCHIVE = "archive";
 
+  /** Begins each of a node's warnings that is about the archive. */
+  public static final String ARCHIVE_WARNING = "archive: ";
+
+  /** A setting whose key is this and a node's name says whose turn it is to add or remove it. */
+  public static final String MEMBER_TURN = Ledger.MEMBER_TURN;
+
+  /** Removes a setting that is never set. Its entry only marks a moment in the log. */
+  private static final Call MARK =
+      Call.newBuilder()
+          .setRequest(Request.newBuilder().setSetting(SettingRequest.newBuilder().setKey("mark")))
+          .build();
+
   private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -61,6 +74,8 @@ public final class LogNode implements Service, AutoCloseable {
   private final ReplicatedLog log;
 
   private final PeerSignatures signatures;
+  private final HistoryRepair repair;
+  private final LoggedWithdrawals loggedWithdrawals = new LoggedWithdrawals();
   private final Closer parts;
   private final Gauges gauges = new Gauges();
   private final HeapGoal heap = new HeapGoal();
@@ -99,12 +114,14 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(state::close);
     parts.register(
         ClockSampleFile.keep(options.directory().resolve("witnesses"), hostClocks, clock)::close);
-    host = new CoreHost(state, this::chores, onFatal);
+    host = new CoreHost(state, loggedWithdrawals, this::chores, onFatal);
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);
     signatures = new PeerSignatures(name, log, state.history(), options.signer());
     parts.register(signatures::close);
+    repair = new HistoryRepair(name, log, state, this::inTouch, this::snapshotNow);
+    parts.register(repair::close);
     AgentServer agents =
         new AgentServer(
             options.agentAddress(),
@@ -129,7 +146,9 @@ public final class LogNode implements Service, AutoCloseable {
             meters,
             host.thread(),
             entry -> CompletableFuture.supplyAsync(() -> state.readAhead(entry), state.readers())),
-        signatures::received);
+        signatures::received,
+        repair::received);
+    repair.start(onFatal);
   }
 
   public History history() {
@@ -194,7 +213,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   @Override
   public boolean inTouch() {
-    return !stopped.get() && log.leader().isPresent() && catchUp.isDone();
+    return !stopped.get() && log.leader().isPresent() && catchUp.isDone() && !host.isStalled();
   }
 
   @Override
@@ -214,22 +233,24 @@ public final class LogNode implements Service, AutoCloseable {
 
   @Override
   public CompletableFuture<Path> backUp() {
-    return call(CatchUp.SYNC.toBuilder())
-        .thenCompose(reply -> history().held(succeeded(reply).getAnswer().getEvent()))
+    return repair
+        .sought()
+        .thenCompose(_ -> mark())
         .thenComposeAsync(_ -> state.backUp(), host.thread());
   }
 
   @Override
-  public CompletableFuture<Void> addNode(String node, String address) {
+  public CompletableFuture<Void> addNode(String node, String address, String turn) {
     NodeStatus.Builder added = NodeStatus.newBuilder().setName(node).setAddress(address);
-    return MemberCalls.add(() -> call(Call.newBuilder().setAddNode(added)))
+    return MemberCalls.add(() -> call(Call.newBuilder().setAddNode(added).setTurn(turn)))
         .thenAccept(LogNode::succeeded);
   }
 
   @Override
-  public CompletableFuture<Void> removeNode(String node) {
+  public CompletableFuture<Void> removeNode(String node, String turn) {
     boolean member = log.nodes().stream().anyMatch(each -> each.name().equals(node));
-    return MemberCalls.remove(node, member, () -> call(Call.newBuilder().setRemoveNode(node)))
+    return MemberCalls.remove(
+            node, member, () -> call(Call.newBuilder().setRemoveNode(node).setTurn(turn)))
         .thenAccept(LogNode::succeeded);
   }
 
@@ -272,13 +293,27 @@ public final class LogNode implements Service, AutoCloseable {
     return reply;
   }
 
+  /** Completes once this node holds an entry that was put in order after this call. */
+  private CompletableFuture<Void> mark() {
+    return call(MARK.toBuilder())
+        .thenCompose(reply -> history().held(succeeded(reply).getAnswer().getEvent()))
+        .thenCompose(_ -> catchUp());
+  }
+
+  /** The log takes no snapshot unless an entry has come since the last. */
+  private CompletableFuture<Void> snapshotNow() {
+    return mark().thenCompose(_ -> log.compact());
+  }
+
+  /** In this order, since the ledger has a withdrawal before the other forgets it. */
   private boolean withdrawn(String credential) {
-    return state.ledger().withdrawn(credential);
+    return loggedWithdrawals.contains(credential) || state.ledger().withdrawn(credential);
   }
 
   /** Runs on the core's thread. */
   private void chores(Core core) {
     followArchiveSetting();
+    loggedWithdrawals.forget(state.ledger()::holds);
     catchUp.step(core, state.ledger(), log.leader().isPresent(), clock.bootNanos());
     barrier.step(core, state.ledger(), clock.bootNanos());
     boolean due = System.nanoTime() - lastChoresNanos >= CHORES_NANOS;

@@ -62,8 +62,12 @@ public interface Service {
    */
   CompletableFuture<Path> backUp();
 
-  /** Has the leader add a running node that was started to join. */
-  CompletableFuture<Void> addNode(String node, String address);
+  /**
+   * Has the leader add a running node that was started to join.
+   *
+   * @param turn what the caller has set the node's {@link LogNode#MEMBER_TURN} to
+   */
+  CompletableFuture<Void> addNode(String node, String address, String turn);
 
-  CompletableFuture<Void> removeNode(String node);
+  CompletableFuture<Void> removeNode(String node, String turn);
 }

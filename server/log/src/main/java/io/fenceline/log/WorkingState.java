@@ -7,6 +7,7 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.raft.storage.CorruptionException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -14,12 +15,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -27,17 +31,24 @@ import org.rocksdb.NativeLibraryLoader;
 
 /**
  * A node's ledger and history on disk, and their snapshots. None of it outlives the process: each
- * start begins empty, or from a restored backup, then loads the log's latest snapshot. The core
+ * start begins empty, and loads the log's latest snapshot, or else a restored backup. The core
  * thread makes every call, unless a method says otherwise.
  */
 final class WorkingState implements AutoCloseable {
-  private static final String LEDGER = "ledger";
-  private static final String HISTORY = "history";
+  private static final String LEDGER = SavedStates.LEDGER;
+  private static final String HISTORY = SavedStates.HISTORY;
+
+  /** Far more than the width of an acceptance's time. */
+  private static final long ACCEPTANCE_SLACK_MICROS = TimeUnit.MINUTES.toMicros(2);
+
   private static final Executor FINISHER =
       task -> Thread.ofPlatform().name("log-backup").daemon().start(task);
 
   private final Path ledgerDirectory;
   private final Path backups;
+  private final Path restored;
+  private final Consumer<Throwable> onFatal;
+  private final AtomicBoolean needsSnapshot = new AtomicBoolean();
   private final FileChannel lock;
   private final History history;
   private final ExecutorService saver =
@@ -73,18 +84,44 @@ final class WorkingState implements AutoCloseable {
     writes = new WriteBehind(store);
     ledger = openLedger();
     backups = directory.resolve(Backups.TAKEN);
-    if (Files.exists(directory.resolve(Backups.RESTORED))) {
-      load(directory.resolve(Backups.RESTORED));
-      LateSeals.apply(directory.resolve(Backups.RESTORED), ledger);
-      ledger.restore();
+    restored = directory.resolve(Backups.RESTORED);
+    this.onFatal = onFatal;
+  }
+
+  /** Any thread may call. */
+  boolean hasBackup() {
+    return !Files.notExists(restored);
+  }
+
+  /** Starts from the restored backup, for a new cluster to be founded on. */
+  void loadBackup() throws IOException {
+    Set<Path> damaged = SavedStates.damagedTables(restored);
+    SavedStates.checkState(restored, damaged);
+    replaceWith(restored, !damaged.isEmpty());
+    LateSeals.apply(restored, ledger);
+    ledger.restore(Math.max(0, history.lastAcceptedMicros().orElse(0) - ACCEPTANCE_SLACK_MICROS));
+    needsSnapshot.set(true);
+  }
+
+  /** Set while the log's latest snapshot, if any, is a worse start than a new one would be. */
+  AtomicBoolean needsSnapshot() {
+    return needsSnapshot;
+  }
+
+  /** Has the history repaired if the file is one of its tables. Any thread may call. */
+  boolean mends(Path damaged) {
+    boolean mendable = SavedStates.isHistory(damaged);
+    if (mendable) {
+      history.mending().suspect();
     }
+    return mendable;
   }
 
   /**
    * RocksDB's library is unpacked where TLS's is, since a data volume may forbid running programs.
    * It is deleted at once, or each killed node would leave a copy.
    */
-  private static void loadRocksDb() throws IOException {
+  static void loadRocksDb() throws IOException {
     Path temporary = Files.createTempDirectory("fenceline-rocksdb");
     try {
       NativeLibraryLoader.getInstance().loadLibrary(temporary.toString());
@@ -165,6 +202,7 @@ final class WorkingState implements AutoCloseable {
                 "its receipts did not complete within " + LateSeals.TIMEOUT_SECONDS + " s")
             : new IOException(failure);
       }
+      requireSound(backup);
       seals.writeTo(backup);
       List<String> directories = history.archiveDirectories().stream().map(Path::toString).toList();
       new ArchiveList(directories, history.checkArchive()).writeTo(backup);
@@ -179,12 +217,50 @@ final class WorkingState implements AutoCloseable {
     }
   }
 
+  /** Its tables are the node's own, so damage to them is dealt with here too. */
+  private void requireSound(Path backup) throws IOException {
+    Set<Path> damaged = SavedStates.damagedTables(backup);
+    if (!damaged.isEmpty() && damaged.stream().allMatch(this::mends)) {
+      throw new IOException("this node's history is damaged, and it is repairing that; try again");
+    }
+    try {
+      SavedStates.checkState(backup, damaged);
+    } catch (CorruptionException e) {
+      onFatal.accept(e);
+      throw e;
+    }
+  }
+
   private CompletableFuture<Void> track(CompletableFuture<Void> saved) {
     saving = CompletableFuture.allOf(saving, saved.exceptionally(_ -> null));
     return saved;
   }
 
   void load(Path snapshot) throws IOException {
+    replaceWith(snapshot, false);
+    forgetBackup();
+  }
+
+  /** The same for a snapshot in which some of the history's tables are damaged. */
+  void salvage(Path snapshot) throws IOException {
+    replaceWith(snapshot, true);
+    forgetBackup();
+    needsSnapshot.set(true);
+  }
+
+  /** Every snapshot of a restored cluster holds the backup. It is renamed, so as to go whole. */
+  private void forgetBackup() throws IOException {
+    Path spent = restored.resolveSibling(Backups.RESTORED + ".spent");
+    if (Files.exists(spent)) {
+      MoreFiles.deleteRecursively(spent, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    if (Files.exists(restored)) {
+      MoreFiles.deleteRecursively(
+          Files.move(restored, spent), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+  }
+
+  private void replaceWith(Path snapshot, boolean salvage) throws IOException {
     saving.join();
     setClosed(true);
     writes.close();
@@ -193,7 +269,11 @@ final class WorkingState implements AutoCloseable {
     History.copyDatabase(snapshot.resolve(LEDGER), ledgerDirectory);
     store = new RocksStore(ledgerDirectory);
     writes = new WriteBehind(store);
-    history.load(snapshot.resolve(HISTORY));
+    if (salvage) {
+      history.salvage(snapshot.resolve(HISTORY));
+    } else {
+      history.load(snapshot.resolve(HISTORY));
+    }
     ledger = openLedger();
     setClosed(false);
   }

@@ -28,6 +28,7 @@ class BackupTest extends OnOneNode {
     Path copy = directory.resolve("restored");
     Backups.restore(backUpWhileRevoking(), copy);
     try (WorkingState restored = open(copy)) {
+      restored.loadBackup();
       Ledger ledger = restored.ledger();
       restored.history().completion(1, BEFORE).get(1, TimeUnit.MINUTES);
       assertThat(restored.history().position()).isEqualTo(ledger.position());

@@ -33,7 +33,7 @@ class ConsentRecordsTest extends OnOneNode {
         .setCluster(7)
         .setRestoredCluster(node.ledger.cluster())
         .setRestoredEvent(node.ledger.event());
-    node.ledger.restore();
+    node.ledger.restore(0);
     node.ledger.apply(1, refound.build(), ReadAhead.NONE, false);
     assertThat(node.ledger.read(READ).getConsents(0).getRestored()).isTrue();
   }

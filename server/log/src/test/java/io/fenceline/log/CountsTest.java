@@ -77,7 +77,7 @@ class CountsTest extends OnOneNode {
     node.revoke(LABS);
     node.checkpoint(directory.resolve("backup"));
     try (OneNode restored = new OneNode(directory.resolve("backup"))) {
-      restored.ledger.restore();
+      restored.ledger.restore(0);
       restored.elect();
 
       assertThat(restored.ask(revoking("", target("", "diary", ""))).getTally().getEnded())

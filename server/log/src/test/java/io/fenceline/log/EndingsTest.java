@@ -255,6 +255,7 @@ class EndingsTest extends OnOneNode {
     Backups.restore(state.backUp().join(), copy);
     state.close();
     state = open(copy);
+    state.loadBackup();
     LogEntry.Builder refound = founding();
     refound
         .getFoundBuilder()

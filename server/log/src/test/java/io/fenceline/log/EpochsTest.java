@@ -145,7 +145,7 @@ class EpochsTest extends OnOneNode {
     node.checkpoint(directory.resolve("backup"));
     long lostReceipt = node.revoke(LABS);
     try (OneNode restored = new OneNode(directory.resolve("backup"))) {
-      restored.ledger.restore();
+      restored.ledger.restore(0);
       restored.elect();
       assertThat(restored.grant(LABS, 0).getTicket()).isEmpty();
       assertThat(restored.grant(LABS, 1).getTicket()).isEmpty();

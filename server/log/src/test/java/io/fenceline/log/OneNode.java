@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -296,12 +297,12 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   @Override
-  public CompletableFuture<Void> addNode(String node, String address) {
+  public CompletableFuture<Void> addNode(String node, String address, BooleanSupplier wanted) {
     throw new UnsupportedOperationException();
   }
 
   @Override
-  public CompletableFuture<Void> removeNode(String node) {
+  public CompletableFuture<Void> removeNode(String node, BooleanSupplier wanted) {
     throw new UnsupportedOperationException();
   }
 

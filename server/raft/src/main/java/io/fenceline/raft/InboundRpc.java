@@ -22,7 +22,9 @@ import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.transport.PeerServer;
 import io.fenceline.raft.transport.PeerServer.Call;
 import io.fenceline.raft.transport.pb.EntryId;
+import io.fenceline.raft.transport.pb.LoanRequest;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
+import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
@@ -43,6 +45,7 @@ record InboundRpc(
     Election election,
     CommitNotices commits,
     SnapshotSender snapshots,
+    SnapshotLender lender,
     Replica replica,
     Executor workers,
     Executor fileReader,
@@ -86,6 +89,7 @@ record InboundRpc(
       }
       case KIND_GET_FILE ->
           offload(fileReader, call, later -> snapshots.read(GetFileRequest.parseFrom(body)));
+      case KIND_LOAN -> offload(fileReader, call, later -> lend(call, LoanRequest.parseFrom(body)));
       default -> call.refuse("frames of kind " + call.frame().getKindValue() + " are not calls");
     }
   }
@@ -124,6 +128,13 @@ record InboundRpc(
       fatalErrors.fail(new IllegalStateException("cannot install a snapshot: " + e, e));
       throw e;
     }
+  }
+
+  private Message lend(Call call, LoanRequest request) throws IOException {
+    if (membership.get().all().stream().noneMatch(member -> member.name().equals(call.from()))) {
+      throw new IOException(call.from() + " is not a member here");
+    }
+    return lender.read(request);
   }
 
   private void vote(Call call, RequestVoteRequest request) {

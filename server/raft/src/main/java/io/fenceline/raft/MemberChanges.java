@@ -16,18 +16,20 @@ import io.fenceline.raft.transport.pb.ProbeReply;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Adds and removes members, one at a time, and refuses changes that would stop the log. */
 record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
   private static final int READY_TRIES = 50;
   private static final int READY_PAUSE_MILLIS = 100;
+  private static final String OVERTAKEN = "a later request about %s has overtaken this one";
 
   /** A lone node elects itself without asking, so the start gate could not hold its old disk. */
   private static final String NOT_ONE =
       "a log of one node and a log of several cannot become each other";
 
-  CompletableFuture<Void> add(String name, String address) {
+  CompletableFuture<Void> add(String name, String address, BooleanSupplier wanted) {
     return checked(() -> {
       Member member = new Member(Identity.checkName(name), address);
       Addresses.parse(address);
@@ -43,13 +45,14 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
       }
       checkArgument(members.size() > 1, NOT_ONE);
       return whenReady(member, READY_TRIES)
-          .thenComposeAsync(ready ->
-              JRaftNode.await(
-                  "add " + member, done -> jraft.node().addPeer(member.peerId(), done)));
+          .thenComposeAsync(ready -> {
+            checkArgument(wanted.getAsBoolean(), OVERTAKEN, name);
+            return jraft.add(member);
+          });
     });
   }
 
-  CompletableFuture<Void> remove(String name) {
+  CompletableFuture<Void> remove(String name, BooleanSupplier wanted) {
     return checked(() -> {
       Set<Member> members = leaderMembers();
       Optional<Member> found = members.stream().filter(m -> m.name().equals(name)).findAny();
@@ -62,6 +65,7 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
           reachable > (members.size() - 1) / 2,
           "without %s, too few of the members could be reached to make a majority",
           name);
+      checkArgument(wanted.getAsBoolean(), OVERTAKEN, name);
       return JRaftNode.await(
           "remove " + member, done -> jraft.node().removePeer(member.peerId(), done));
     });

@@ -62,6 +62,7 @@ final class PeerProbes {
   private final RestartMark mark;
   private final DiskMonitor disk;
   private final AdaptiveTimeout timeout;
+  private final Replica replica;
   private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private volatile ClockRate ownRate = ClockRate.POSSIBLE;
@@ -76,7 +77,9 @@ final class PeerProbes {
       StartGate gate,
       RestartMark mark,
       DiskMonitor disk,
-      AdaptiveTimeout timeout) {
+      AdaptiveTimeout timeout,
+      Replica replica) {
+    this.replica = replica;
     this.timeout = timeout;
     this.readNanos = System.nanoTime() - RECENT_NANOS;
     this.self = self;
@@ -215,6 +218,7 @@ final class PeerProbes {
         .setSyncedIndex(synced.index())
         .setSyncedTerm(synced.term())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
+        .addAllWarnings(replica.warnings())
         .build();
   }
 
@@ -248,7 +252,7 @@ final class PeerProbes {
     return switch (ownRate) {
       case FAST -> "its clock runs too fast against the majority's";
       case SLOW -> "its clock runs too slowly against the majority's";
-      case POSSIBLE -> stalled ? "its disk has stalled" : null;
+      case POSSIBLE -> stalled || replica.isStalled() ? "its disk has stalled" : null;
     };
   }
 
@@ -264,7 +268,8 @@ final class PeerProbes {
 
   ReplicatedLog.NodeView view(Member member) {
     if (member.equals(self.member())) {
-      return new ReplicatedLog.NodeView(member.name(), member.address(), true, ownTrouble());
+      return new ReplicatedLog.NodeView(
+          member.name(), member.address(), true, ownTrouble(), replica.warnings());
     }
     LastReply answer = heard.get(member);
     if (answer == null || !isRecent(answer)) {
@@ -272,7 +277,11 @@ final class PeerProbes {
     }
     String trouble = answer.probe().getTrouble();
     return new ReplicatedLog.NodeView(
-        member.name(), member.address(), true, trouble.isEmpty() ? null : trouble);
+        member.name(),
+        member.address(),
+        true,
+        trouble.isEmpty() ? null : trouble,
+        answer.probe().getWarningsList());
   }
 
   private boolean isRecent(LastReply answer) {

@@ -42,6 +42,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -132,13 +133,22 @@ public final class RaftLog implements ReplicatedLog {
     parts.push(marks);
     parts.push(this::leaveMark);
     RestartMark mark = marks.mark();
-    Storage storage = Storage.open(directory, disk, mark, self);
-    parts.push(storage.log());
     peers = new Peers(options, timeout);
     parts.push(peers);
+    Storage storage =
+        Storage.open(directory, disk, mark, self, replica, new SnapshotBorrower(self, peers, mark));
+    parts.push(storage.log());
+    storage.begin(replica, self.configured());
 
     jraft = new JRaftNode(self, storage);
-    SnapshotSender sender = new SnapshotSender(directory.snapshots(), fatalErrors::fail);
+    SnapshotSender sender =
+        new SnapshotSender(
+            directory.snapshots(),
+            (file, cause) -> {
+              if (!replica.mends(file)) {
+                fatalErrors.fail(cause);
+              }
+            });
     proposals = new Proposals(jraft.node(), replica);
     CommitNotices commits = new CommitNotices(self.member(), jraft, peers, proposals);
     LongSupplier millis = () -> NANOSECONDS.toMillis(options.clock().bootNanos());
@@ -146,7 +156,8 @@ public final class RaftLog implements ReplicatedLog {
     StartupRecovery recovery =
         new StartupRecovery(
             self, gate, mark, new RecoveryNode(jraft, peers, directory, timeout, trust), millis);
-    probes = new PeerProbes(self, options.clock(), jraft, peers, gate, mark, disk, timeout);
+    probes =
+        new PeerProbes(self, options.clock(), jraft, peers, gate, mark, disk, timeout, replica);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
     election =
         new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
@@ -173,6 +184,7 @@ public final class RaftLog implements ReplicatedLog {
             election,
             commits,
             sender,
+            new SnapshotLender(directory.snapshots()),
             replica,
             workers,
             fileReader,
@@ -197,6 +209,7 @@ public final class RaftLog implements ReplicatedLog {
           for (recovery.step(); !gate.isOpen(); recovery.step()) {
             Thread.sleep(StartupRecovery.PERIOD_MILLIS);
           }
+          marks.dropFromDisk();
         });
     fatalErrors.repeat("raft-probe", probes::periodMillis, probes::askNext);
     fatalErrors.repeat("raft-election", Election.PERIOD_MILLIS, election::step);
@@ -281,14 +294,14 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
-  public CompletableFuture<Void> addNode(String node, String address) {
-    return changes.add(node, address);
+  public CompletableFuture<Void> addNode(String node, String address, BooleanSupplier wanted) {
+    return changes.add(node, address, wanted);
   }
 
   @Override
-  public CompletableFuture<Void> removeNode(String node) {
+  public CompletableFuture<Void> removeNode(String node, BooleanSupplier wanted) {
     member(node).ifPresent(member -> leaving.put(node, member));
-    return changes.remove(node);
+    return changes.remove(node, wanted);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.storage.CorruptionException;
+import io.fenceline.raft.storage.StateChecks;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -8,10 +10,11 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the log replicates. It starts empty. All calls but {@link #received}, {@link #appended} and
- * {@link #abandoned} come from one thread, in log order, and an exception from them stops the node.
+ * What the log replicates. It starts empty, unless it has a state to {@link #begin} from. All calls
+ * but {@link #received}, {@link #appended} and {@link #abandoned} come from one thread, in log
+ * order, and an exception from them stops the node.
  */
-public interface Replica {
+public interface Replica extends StateChecks {
   /**
    * An entry that is on a majority's disks. Indexes rise, with gaps.
    *
@@ -26,6 +29,9 @@ public interface Replica {
    * thread, so it must not block.
    */
   default void appended(long index, ByteBuffer data) {}
+
+  /** This entry is on the disk at the start, and may never commit. No link is open yet. */
+  default void found(long index, ByteBuffer data) {}
 
   /** Whether followers should hear at once that this proposal's entry is committed. */
   default boolean isUrgent(Object proposal) {
@@ -49,6 +55,37 @@ public interface Replica {
 
   /** Replaces the state with what {@link #save} wrote, here or on another node. */
   void load(Path directory) throws IOException;
+
+  /** As {@link #load}, for a state with damaged files that {@link #checkState} has let pass. */
+  default void salvage(Path directory) throws IOException {
+    throw new CorruptionException(directory + " is damaged");
+  }
+
+  /**
+   * Called at a start with no snapshot to load. Returns whether the replica has a state of its own
+   * to begin from, which then becomes a new log's first snapshot.
+   */
+  default boolean begin() throws IOException {
+    return false;
+  }
+
+  /**
+   * A file of a snapshot that is being made or sent is damaged. Returns whether the replica will
+   * mend its state and ask for another snapshot. If not, the node stops. Any thread may call.
+   */
+  default boolean mends(Path damaged) {
+    return false;
+  }
+
+  /** Whether it is blocked, as by a disk, and so cannot lead. Any thread may call. */
+  default boolean isStalled() {
+    return false;
+  }
+
+  /** What an operator should know, though it does not unfit the node. Any thread may call. */
+  default List<String> warnings() {
+    return List.of();
+  }
 
   /** A message from another node. Called on a network thread, so it must not block. */
   void received(String node, byte[] message);

@@ -13,12 +13,15 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fenceline.raft.group.Member;
+import io.fenceline.raft.storage.CorruptionException;
 import io.fenceline.raft.storage.SnapshotFiles;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +107,7 @@ final class ReplicaDriver extends StateMachineAdapter {
         () -> {
           Path state = Files.createDirectories(SnapshotFiles.state(Path.of(writer.getPath())));
           CompletableFuture<Void> saving = replica.save(state);
-          fatalErrors.spawn("raft-snapshot", () -> done.run(outcome(() -> finish(saving, writer))));
+          fatalErrors.spawn("raft-snapshot", () -> done.run(finish(saving, writer)));
         };
     Status begun = outcome(begin);
     if (!begun.isOk()) {
@@ -112,9 +115,23 @@ final class ReplicaDriver extends StateMachineAdapter {
     }
   }
 
-  private void finish(CompletableFuture<Void> saving, SnapshotWriter writer) throws Exception {
-    saving.get();
-    snapshots.finish(writer);
+  private Status finish(CompletableFuture<Void> saving, SnapshotWriter writer) {
+    Set<Path> damaged = new HashSet<>();
+    Status finished =
+        outcome(() -> {
+          saving.get();
+          damaged.addAll(snapshots.finish(writer));
+          for (Path file : damaged) {
+            if (!replica.mends(file)) {
+              throw new CorruptionException(file + " is damaged");
+            }
+          }
+        });
+    if (damaged.isEmpty() || !finished.isOk()) {
+      return finished;
+    }
+    unsavedBytes.incrementAndGet();
+    return new Status(RaftError.EAGAIN, "the node has found damage, and is repairing itself");
   }
 
   @Override
@@ -123,14 +140,17 @@ final class ReplicaDriver extends StateMachineAdapter {
     LOG.info("{}: loading {}", self.name(), snapshot);
     unsavedBytes.set(0);
     return attempt(() -> {
-      snapshots.verify(snapshot);
-      replica.load(SnapshotFiles.state(snapshot));
+      if (snapshots.verify(snapshot)) {
+        replica.load(SnapshotFiles.state(snapshot));
+      } else {
+        replica.salvage(SnapshotFiles.state(snapshot));
+      }
     });
   }
 
   @Override
   public void onLeaderStart(long term) {
-    LOG.info("{}: leading in term {}", self.name(), term);
+    LOG.info("{}: elected in term {}", self.name(), term);
     leader = self;
     attempt(() -> replica.leading(term));
   }

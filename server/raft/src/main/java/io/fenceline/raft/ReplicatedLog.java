@@ -4,6 +4,7 @@ import io.fenceline.raft.time.Stamp;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One node's share of the replicated log. No method blocks, and any thread may call. */
@@ -44,11 +45,23 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Takes a snapshot and drops the entries that it covers. */
   CompletableFuture<Void> compact();
 
-  /** Adds a running node that was started to join. Leader only. */
-  CompletableFuture<Void> addNode(String node, String address);
+  /**
+   * Adds a running node that was started to join. Leader only.
+   *
+   * @param wanted asked, on any thread, at the last moment before the change begins
+   */
+  CompletableFuture<Void> addNode(String node, String address, BooleanSupplier wanted);
+
+  default CompletableFuture<Void> addNode(String node, String address) {
+    return addNode(node, address, () -> true);
+  }
 
   /** Removes a node. Leader only. */
-  CompletableFuture<Void> removeNode(String node);
+  CompletableFuture<Void> removeNode(String node, BooleanSupplier wanted);
+
+  default CompletableFuture<Void> removeNode(String node) {
+    return removeNode(node, () -> true);
+  }
 
   /** Hands the lead to one of these nodes, if this one leads and one is fit for it. */
   void handOver(List<String> nodes);
@@ -61,6 +74,16 @@ public interface ReplicatedLog extends AutoCloseable {
    * A member of the group.
    *
    * @param trouble what is known to be wrong, such as a closed gate or a drifting clock
+   * @param warnings see {@link Replica#warnings}
    */
-  record NodeView(String name, String address, boolean reachable, @Nullable String trouble) {}
+  record NodeView(
+      String name,
+      String address,
+      boolean reachable,
+      @Nullable String trouble,
+      List<String> warnings) {
+    public NodeView(String name, String address, boolean reachable, @Nullable String trouble) {
+      this(name, address, reachable, trouble, List.of());
+    }
+  }
 }

@@ -3,17 +3,26 @@ package io.fenceline.raft;
 import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
+import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.fenceline.raft.TestCluster.Node;
+import io.fenceline.raft.storage.CorruptionException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -179,6 +188,109 @@ class DamageTest {
       assertThat(broken.fatal.get(20, SECONDS)).hasMessage("out of order");
       broken.stop();
       cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  @Test
+  void aChangeOfLocaleIsNoDamageNorIsDataFromAReleaseThatWroteInOne() throws Exception {
+    Locale usual = Locale.getDefault();
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = cluster.commit(10);
+      cluster.assertAgree(cluster.nodes, accepted);
+      for (Node node : cluster.nodes) {
+        node.log.compact().get(20, SECONDS);
+      }
+      cluster.nodes.forEach(Node::stop);
+      writeInPersianDigits(file(cluster.nodes.getFirst(), "contents"));
+
+      Locale.setDefault(Locale.of("ar", "EG"));
+      for (Node node : cluster.nodes) {
+        node.start();
+        assertThat(node.directory.resolve("damaged-1")).doesNotExist();
+      }
+
+      cluster.assertAgree(cluster.nodes, accepted);
+    } finally {
+      Locale.setDefault(usual);
+    }
+  }
+
+  /** Only the sizes and the first line's numbers were formatted. */
+  private static void writeInPersianDigits(Path contents) throws IOException {
+    UnaryOperator<String> persian =
+        text ->
+            Pattern.compile("(?m)^\\d+(?=:)|(?<=entry |term )\\d+")
+                .matcher(text)
+                .replaceAll(number ->
+                    String.format(Locale.of("fa", "IR"), "%d", Long.valueOf(number.group())));
+    Files.writeString(contents, persian.apply(Files.readString(contents)));
+    String list = contents.resolveSibling("__raft_snapshot_meta").toString();
+    var table = new LocalSnapshotMetaTable(new com.alipay.sofa.jraft.option.RaftOptions());
+    table.loadFromFile(list);
+    for (String name : List.copyOf(table.listFiles())) {
+      LocalFileMeta meta = table.getFileMeta(name);
+      table.removeFile(name);
+      table.addFile(name, meta.toBuilder().setChecksum(persian.apply(meta.getChecksum())).build());
+    }
+    table.saveToFile(list);
+  }
+
+  @Test
+  void aListThatCannotBeReadStopsTheStartAndLeavesTheData() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = cluster.commit(10);
+      cluster.assertAgree(cluster.nodes, accepted);
+      Node node = cluster.others(cluster.leader()).getFirst();
+      node.log.compact().get(20, SECONDS);
+      node.stop();
+      // No permission keeps root out, but nobody can follow a link to itself.
+      Path list = file(node, "__raft_snap.*");
+      Path kept = Files.move(list, root.resolve("kept"));
+      Files.createSymbolicLink(list, list);
+
+      assertThatThrownBy(node::start).hasMessageContaining("symbolic links");
+
+      Files.move(kept, list, StandardCopyOption.REPLACE_EXISTING);
+      node.start();
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(node.directory.resolve("damaged-1")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aSnapshotThatWasSealedOverDamageIsReplaced() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Node node = cluster.nodes.getFirst();
+      node.replicas =
+          () ->
+              new ListReplica() {
+                @Override
+                public CompletableFuture<Void> save(Path directory) {
+                  assertThatCode(() -> Files.createFile(directory.resolve("bad.sst")))
+                      .doesNotThrowAnyException();
+                  return super.save(directory);
+                }
+              };
+      List<String> accepted = cluster.start().commit(10);
+      cluster.assertAgree(cluster.nodes, accepted);
+      for (Node each : cluster.nodes) {
+        each.log.compact().get(20, SECONDS);
+      }
+      node.stop();
+      node.replicas =
+          () ->
+              new ListReplica() {
+                @Override
+                public void checkFile(Path file) throws IOException {
+                  throw new CorruptionException(file + " fails its own checksums");
+                }
+              };
+
+      node.start();
+
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(node.directory.resolve("damaged-1"))
+          .isDirectoryRecursivelyContaining("glob:**/bad.sst");
     }
   }
 }

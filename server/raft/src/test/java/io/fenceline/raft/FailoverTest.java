@@ -168,4 +168,16 @@ class FailoverTest {
       throw new UnsupportedOperationException("the log sets no kernel timer");
     }
   }
+
+  @Test
+  void aLeaderWhoseReplicaIsBlockedHandsOver() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node blocked = cluster.leader();
+
+      blocked.replica.stalled = true;
+
+      cluster.leaderAmong(cluster.others(blocked));
+      assertThat(blocked.trouble()).contains("stalled");
+    }
+  }
 }

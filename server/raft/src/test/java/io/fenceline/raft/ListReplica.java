@@ -19,6 +19,7 @@ class ListReplica implements Replica {
   final List<String> messages = Collections.synchronizedList(new ArrayList<>());
   final AtomicInteger loads = new AtomicInteger();
   volatile long leadingTerm;
+  volatile boolean stalled;
 
   List<String> texts() {
     return List.copyOf(applied);
@@ -50,6 +51,11 @@ class ListReplica implements Replica {
   @Override
   public void leading(long term) {
     leadingTerm = term;
+  }
+
+  @Override
+  public boolean isStalled() {
+    return stalled;
   }
 
   @Override

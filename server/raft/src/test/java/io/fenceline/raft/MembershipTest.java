@@ -2,9 +2,11 @@ package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.harness.Latency;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import io.fenceline.raft.TestCluster.Node;
 import java.nio.file.Path;
@@ -112,5 +114,20 @@ class MembershipTest {
 
   private static void assertRefused(CompletableFuture<Void> change, String reason) {
     assertThatThrownBy(() -> change.get(20, SECONDS)).hasMessageContaining(reason);
+  }
+
+  @Test
+  void aDistantNodeCanBeAdded() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
+      List<String> accepted = cluster.commit(100);
+      Node distant = cluster.nodes.getLast();
+      cluster.slow(List.of(distant), cluster.running(), new Latency(150, 150, 0));
+      distant.start();
+      await().until(() -> distant.trouble().contains("waiting to be added"));
+
+      cluster.leader().log.addNode(distant.name, distant.address()).get(30, SECONDS);
+
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
   }
 }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.startup.TrustRequest;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -121,5 +124,26 @@ class RestartMarkTest {
                   .allMatch(view -> view.reachable() && view.trouble() == null));
     }
     return cluster;
+  }
+
+  @Test
+  void aStartThatFailsDoesNotUseUpTheMarkOnTheDisk() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = cluster.commit(10);
+      cluster.assertAgree(cluster.nodes, accepted);
+      cluster.nodes.getLast().stop();
+      Node node = cluster.nodes.getFirst();
+      await().until(() -> !node.viewOf(cluster.nodes.getLast()).reachable());
+      node.stop();
+      try (ServerSocket _ = new ServerSocket(node.port, 1, InetAddress.getLoopbackAddress())) {
+        assertThatThrownBy(node::start).isInstanceOf(IOException.class);
+      }
+      node.loseMemory();
+
+      node.start();
+
+      cluster.awaitOpen();
+      cluster.assertAgree(cluster.running(), accepted);
+    }
   }
 }

@@ -59,7 +59,8 @@ final class ScriptedPeers implements Outbound, AutoCloseable {
     var marks = new MarkFiles(root.resolve("mark"), directory.stopMark(), _ -> {});
     parts.register(marks::close);
     var disk = new DiskMonitor(() -> beforeSync.run(), _ -> {});
-    storage = Storage.open(directory, disk, marks.mark(), local);
+    storage =
+        Storage.open(directory, disk, marks.mark(), local, new ListReplica(), (_, _, _) -> false);
     parts.register(storage.log()::close);
     jraft = new JRaftNode(local, storage);
     parts.register(() -> jraft.stop().join());

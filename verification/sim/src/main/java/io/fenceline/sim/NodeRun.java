@@ -288,12 +288,12 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
   }
 
   @Override
-  public CompletableFuture<Void> addNode(String name, String address) {
+  public CompletableFuture<Void> addNode(String name, String address, BooleanSupplier wanted) {
     return removeNode(name);
   }
 
   @Override
-  public CompletableFuture<Void> removeNode(String name) {
+  public CompletableFuture<Void> removeNode(String name, BooleanSupplier wanted) {
     return CompletableFuture.failedFuture(new IllegalStateException("the group's size is fixed"));
   }
 

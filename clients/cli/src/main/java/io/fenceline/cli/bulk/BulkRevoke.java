@@ -94,6 +94,7 @@ public final class BulkRevoke {
       throws IOException {
     OptionalLong earlier = progress.firstReceipt(batch);
     if (earlier.isPresent()) {
+      fromEarlierRun += rows.size();
       return recall(earlier.getAsLong(), rows).thenApply(List::of);
     }
     if (!progress.isSplit(batch)) {
@@ -123,6 +124,9 @@ public final class BulkRevoke {
     if (accepted.repeated() && progress.isResumed()) {
       fromEarlierRun += rows.size();
     }
+    if (accepted.liveAgainChecked() != null) {
+      return recall(accepted.first(), rows);
+    }
     Set<Integer> liveAgain = accepted.liveAgain().stream().map(LiveAgain::index).collect(toSet());
     return revocation
         .complete()
@@ -131,7 +135,6 @@ public final class BulkRevoke {
   }
 
   private CompletableFuture<Done> recall(long firstReceipt, List<Row> rows) {
-    fromEarlierRun += rows.size();
     return client
         .completion(firstReceipt, firstReceipt + rows.size() - 1)
         .thenCompose(done -> client.summary(done.first(), done.last()))

@@ -32,6 +32,12 @@ public final class BackupCommand extends ClientCommand {
                     ? ""
                     : "\nOlder receipts are only in the archive. Copy that too: the backup needs %d of its files, which %s/ARCHIVE lists."
                         .formatted(archived.size(), backup.directory())));
-    return Exit.DONE;
+    if (backup.lost() != null) {
+      note(
+          "A damaged disk has lost "
+              + backup.lost()
+              + ". No running node has them, so the backup lacks them too. Keep your earlier backups.");
+    }
+    return backup.lost() == null ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 }

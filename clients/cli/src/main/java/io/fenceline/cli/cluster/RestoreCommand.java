@@ -48,7 +48,15 @@ public final class RestoreCommand extends BaseCommand {
             4. Grant again from your record of consent.
             """
                 .formatted(String.join(", ", restore.nodes()), restore.replaced(), directory.path));
-    return findsArchive(ArchiveList.read(backup)) ? Exit.DONE : Exit.LOOK_AGAIN;
+    if (restore.lost() != null) {
+      note(
+          "The backup was taken from a damaged disk, which had lost "
+              + restore.lost()
+              + ". The rest is restored.");
+    }
+    return findsArchive(ArchiveList.read(backup)) && restore.lost() == null
+        ? Exit.DONE
+        : Exit.LOOK_AGAIN;
   }
 
   /** A missing file must not keep a cluster down, since it can be put back at any time. */

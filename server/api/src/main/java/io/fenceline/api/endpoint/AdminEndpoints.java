@@ -19,22 +19,27 @@ import io.fenceline.history.ArchivedFile;
 import io.fenceline.log.ArchiveList;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Identity;
+import io.fenceline.protocol.pb.ClusterStatus;
+import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Membership, the archive, backups and compaction. Each is logged with who asked for it. */
-public record AdminEndpoints(LogClient log, HistoryReader receipts) {
+public record AdminEndpoints(String node, LogClient log, HistoryReader receipts) {
   private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
 
   public List<Endpoint> all() {
@@ -63,14 +68,32 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
   private Future<Reply> archive(ApiCall call) {
     return receipts
         .upToDate(call)
-        .map(_ -> log.service().settings().getOrDefault(LogNode.ARCHIVE, ""))
-        .map(Splitter.on(',').omitEmptyStrings()::splitToList)
-        .map(paths -> Reply.json(new Archive(paths, receipts.history().archiveTrouble())));
+        .compose(_ -> call.await(log.service().status()))
+        .map(status -> {
+          String setting = log.service().settings().getOrDefault(LogNode.ARCHIVE, "");
+          List<String> paths = Splitter.on(',').omitEmptyStrings().splitToList(setting);
+          return Reply.json(new Archive(paths, archiveTrouble(status)));
+        });
+  }
+
+  /** All of this node's, and then the first few of each other node's, under its name. */
+  private List<String> archiveTrouble(ClusterStatus status) {
+    List<String> trouble = new ArrayList<>(receipts.history().archiveTrouble());
+    for (NodeStatus other : status.getNodesList()) {
+      for (String warning : other.getWarningsList()) {
+        if (!other.getName().equals(node) && warning.startsWith(LogNode.ARCHIVE_WARNING)) {
+          trouble.add(
+              "on " + other.getName() + ": " + warning.substring(LogNode.ARCHIVE_WARNING.length()));
+        }
+      }
+    }
+    return trouble;
   }
 
   private Future<Reply> set(ApiCall call, String key, String value, String what) {
     SettingRequest.Builder setting = SettingRequest.newBuilder().setKey(key).setValue(value);
-    return log.submit(call, Request.newBuilder().setSetting(setting)).map(_ -> done(call, what));
+    return log.submit(call, LogClient.once(call).apply(Request.newBuilder().setSetting(setting)))
+        .map(_ -> done(call, what));
   }
 
   private Future<Reply> addNode(ApiCall call) {
@@ -78,12 +101,32 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
     return call.body()
         .map(body -> peerAddress(RequestReader.fields(body, List.of("address"))))
         .compose(at ->
-            perform(call, () -> log.service().addNode(name, at), "added " + name + " at " + at));
+            changeMember(
+                call,
+                name,
+                "added " + name + " at " + at,
+                turn -> log.service().addNode(name, at, turn)));
   }
 
   private Future<Reply> removeNode(ApiCall call) {
     String name = nodeName(call);
-    return perform(call, () -> log.service().removeNode(name), "removed " + name);
+    return changeMember(
+        call, name, "removed " + name, turn -> log.service().removeNode(name, turn));
+  }
+
+  /**
+   * Claims the turn to change this member, which a late copy of a call cannot do a second time. The
+   * leader makes the change only if no later call has claimed it since.
+   */
+  private Future<Reply> changeMember(
+      ApiCall call, String name, String what, Function<String, CompletableFuture<Void>> change) {
+    String key = LogClient.keyOf(call);
+    String turn = what + " " + (key.isEmpty() ? UUID.randomUUID() : key);
+    SettingRequest.Builder claim =
+        SettingRequest.newBuilder().setKey(LogNode.MEMBER_TURN + name).setValue(turn);
+    return log.submit(call, LogClient.once(call).apply(Request.newBuilder().setSetting(claim)))
+        .compose(_ -> call.await(change.apply(turn)).recover(AdminEndpoints::notDone))
+        .map(_ -> done(call, what));
   }
 
   private Future<Reply> compact(ApiCall call) {
@@ -96,11 +139,13 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
         .compose(directory -> call.offload(receipts.workers(), () -> describe(directory)));
   }
 
-  private static Reply describe(Path backup) {
+  private Reply describe(Path backup) {
     try {
       List<String> needed =
           ArchiveList.read(backup).files().stream().map(ArchivedFile::name).toList();
-      return Reply.json(new Backup(backup.toString(), needed));
+      return Reply.json(
+          new Backup(
+              backup.toString(), needed, receipts.history().mending().describeLoss().orElse(null)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -127,7 +172,7 @@ public record AdminEndpoints(LogClient log, HistoryReader receipts) {
     return Reply.json(Map.of("done", what));
   }
 
-  private static void note(ApiCall call, String what) {
+  static void note(ApiCall call, String what) {
     LOG.atInfo().addKeyValue("by", call.token()).addKeyValue("done", what).log("Administration");
   }
 

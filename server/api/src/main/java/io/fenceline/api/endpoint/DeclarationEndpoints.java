@@ -14,12 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.UnaryOperator;
 
 /** Declaring which components must be registered. */
 public record DeclarationEndpoints(LogClient log, Executor workers) {
-  private static final Logger LOG = LoggerFactory.getLogger(DeclarationEndpoints.class);
+
   private static final List<String> FIELDS = List.of("name", "kind", "owner", "count");
 
   public List<Endpoint> all() {
@@ -29,11 +28,13 @@ public record DeclarationEndpoints(LogClient log, Executor workers) {
   }
 
   private Future<Reply> declare(ApiCall call) {
+    UnaryOperator<Request.Builder> once = LogClient.once(call);
     return call.body()
-        .compose(
-            body -> log.submit(call, workers, () -> Request.newBuilder().setDeclare(read(body))))
+        .compose(body ->
+            log.submit(
+                call, workers, () -> once.apply(Request.newBuilder().setDeclare(read(body)))))
         .map(_ -> {
-          LOG.info("{} replaced the declared components", call.token().name());
+          AdminEndpoints.note(call, "replaced the declared components");
           return Reply.json(Map.of());
         });
   }

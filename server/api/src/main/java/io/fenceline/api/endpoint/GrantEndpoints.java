@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,10 +53,12 @@ public record GrantEndpoints(LogClient log, Executor workers) {
   }
 
   private Future<Reply> grant(ApiCall call) {
+    UnaryOperator<Request.Builder> once = LogClient.once(call);
     return call.body()
         .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
         .compose(item ->
-            log.submit(call, grants(List.of(item))).map(answer -> issued(item, state(answer, 0))));
+            log.submit(call, once.apply(grants(List.of(item))))
+                .map(answer -> issued(item, state(answer, 0))));
   }
 
   private static Reply issued(GrantItem item, GrantState state) {
@@ -72,11 +75,14 @@ public record GrantEndpoints(LogClient log, Executor workers) {
   }
 
   private Future<Reply> grantBatch(ApiCall call) {
+    UnaryOperator<Request.Builder> once = LogClient.once(call);
     boolean tickets = call.parameters().choice("tickets", "true", "false").equals("true");
     return call.body()
         .compose(body ->
             log.submit(
-                call, workers, () -> grants(RequestReader.batch(body, "grants", GRANT_WITH_EPOCH))))
+                call,
+                workers,
+                () -> once.apply(grants(RequestReader.batch(body, "grants", GRANT_WITH_EPOCH)))))
         .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
   }
 

@@ -6,24 +6,62 @@ import static io.fenceline.client.Problem.Kind.KEY_REUSED;
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAUTHENTICATED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.fenceline.api.http.ApiCall;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineException;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.vertx.core.Future;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Submits requests to the log, and turns its rejections into the API's refusals. */
 public record LogClient(Service service) {
   private static final int OVERLOADED_RETRY_MILLIS = 50;
+  private static final int CALL_KEY_BYTES = 16;
 
   Future<Answer> submit(ApiCall call, Request.Builder request) {
     return checked(call, call.await(service.submit(request.build(), call.token().id())));
+  }
+
+  /** The call's idempotency key, or nothing. Throws a refusal if it is malformed. */
+  static String keyOf(ApiCall call) {
+    Optional<String> key = call.header(ApiProtocol.IDEMPOTENCY_KEY);
+    if (key.isPresent() && !ApiProtocol.isIdempotencyKey(key.get())) {
+      throw INVALID.because(ApiProtocol.IDEMPOTENCY_KEY_RULE);
+    }
+    return key.orElse("");
+  }
+
+  /**
+   * Marks a request so that only its first copy takes effect, if the call has a key. The same key
+   * with another request is another call.
+   */
+  static UnaryOperator<Request.Builder> once(ApiCall call) {
+    String key = keyOf(call);
+    String caller = call.token().name() + '\0' + key + '\0';
+    return request ->
+        key.isEmpty()
+            ? request
+            : request.setCallKey(
+                ByteString.copyFrom(
+                    Hashing.sha256()
+                        .newHasher()
+                        .putString(caller, UTF_8)
+                        .putBytes(request.build().toByteArray())
+                        .hash()
+                        .asBytes(),
+                    0,
+                    CALL_KEY_BYTES));
   }
 
   /** Makes a large request, and hands it to the log, without using the event loop. */

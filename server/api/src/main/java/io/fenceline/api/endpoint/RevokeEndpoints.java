@@ -2,7 +2,7 @@ package io.fenceline.api.endpoint;
 
 import static io.fenceline.api.endpoint.RequestReader.Shape.TARGET;
 import static io.fenceline.api.http.Problems.unavailable;
-import static io.fenceline.client.Problem.Kind.INVALID;
+import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
@@ -16,6 +16,7 @@ import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Completion;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.LiveAgain;
 import io.fenceline.client.StillLive;
 import io.fenceline.protocol.pb.Answer;
@@ -23,6 +24,7 @@ import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Target;
 import io.fenceline.receipt.Receipt;
 import io.vertx.core.Future;
 import java.util.List;
@@ -64,8 +66,8 @@ public record RevokeEndpoints(
     int waitMillis = call.parameters().waitMillis();
     RevokeRequest.Builder request = request(call);
     return call.body()
-        .compose(
-            body -> log.submit(call, naming(request, List.of(RequestReader.one(body, TARGET)))))
+        .compose(body ->
+            log.submit(call, naming(call, request, List.of(RequestReader.one(body, TARGET)))))
         .compose(answer -> {
           Accepted accepted = RevokeReplies.accepted(answer, request.getTargetsList());
           return announce(call, answer, accepted, waitMillis, false)
@@ -97,7 +99,9 @@ public record RevokeEndpoints(
     return call.body()
         .compose(body ->
             log.submit(
-                call, workers, () -> naming(request, RequestReader.batch(body, "targets", TARGET))))
+                call,
+                workers,
+                () -> naming(call, request, RequestReader.batch(body, "targets", TARGET))))
         .compose(answer -> {
           Accepted accepted = RevokeReplies.accepted(answer, request.getTargetsList());
           request.clear();
@@ -143,18 +147,33 @@ public record RevokeEndpoints(
   }
 
   private static RevokeRequest.Builder request(ApiCall call) {
-    String key = call.header(ApiProtocol.IDEMPOTENCY_KEY).orElse("");
-    if (call.header(ApiProtocol.IDEMPOTENCY_KEY).isPresent()
-        && !ApiProtocol.isIdempotencyKey(key)) {
-      throw INVALID.because(ApiProtocol.IDEMPOTENCY_KEY_RULE);
-    }
     return RevokeRequest.newBuilder()
         .setRequester(call.token().name())
-        .setIdempotencyKey(key)
+        .setIdempotencyKey(LogClient.keyOf(call))
         .setCaseReference(call.parameters().caseReference().orElse(""));
   }
 
-  private static Request.Builder naming(RevokeRequest.Builder request, List<GrantItem> items) {
+  /**
+   * Why the caller may not revoke this, or null. A whole app needs a second role, since a caller
+   * that merely leaves a patient out would otherwise end every patient's grants for good.
+   */
+  static @Nullable FencelineException refusal(ApiCall call, Target target) {
+    boolean wholeApp = target.getPatient().isEmpty();
+    return wholeApp && !call.token().roles().contains(Role.ADMIN)
+        ? FORBIDDEN.because(
+            "a target without a patient is a whole app, and revoking one needs the role admin as well, which the %s lacks"
+                .formatted(call.token()))
+        : null;
+  }
+
+  private static Request.Builder naming(
+      ApiCall call, RevokeRequest.Builder request, List<GrantItem> items) {
+    for (GrantItem item : items) {
+      FencelineException refusal = refusal(call, item.getTarget());
+      if (refusal != null) {
+        throw refusal;
+      }
+    }
     return Request.newBuilder()
         .setRevoke(request.addAllTargets(Lists.transform(items, GrantItem::getTarget)));
   }

@@ -11,6 +11,7 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.GroupReplies;
 import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Answer;
@@ -23,6 +24,7 @@ import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,22 +54,33 @@ public record RevokeGroupEndpoint(
           if (!call.tryToHold((long) BYTES_PER_REVOKE * revokes.size())) {
             throw call.noMemory();
           }
-          RevokeGroup.Builder group =
-              RevokeGroup.newBuilder().setRequester(call.token().name()).addAllRevokes(revokes);
-          return log.submit(call, Request.newBuilder().setGroup(group))
-              .compose(answer -> accepted(call, revokes, answer));
+          // One that is forbidden must not take the others of its group with it.
+          RevokeGroup.Builder group = RevokeGroup.newBuilder().setRequester(call.token().name());
+          revokes.stream()
+              .filter(revoke -> RevokeEndpoints.refusal(call, revoke.getTargets(0)) == null)
+              .forEach(group::addRevokes);
+          Future<Answer> answered =
+              group.getRevokesCount() == 0
+                  ? Future.succeededFuture(Answer.getDefaultInstance())
+                  : log.submit(call, Request.newBuilder().setGroup(group));
+          return answered.compose(answer -> accepted(call, revokes, answer));
         });
   }
 
   private Future<Reply> accepted(ApiCall call, List<RevokeRequest> revokes, Answer whole) {
-    List<Answer> answers = whole.getEachList();
-    List<GroupReplies.Outcome> outcomes = new ArrayList<>(answers.size());
+    Iterator<Answer> answers = whole.getEachList().iterator();
+    List<GroupReplies.Outcome> outcomes = new ArrayList<>(revokes.size());
     boolean minimal =
         call.transport().header(ApiProtocol.PREFER).orElse("").equals(ApiProtocol.MINIMAL);
     Wait wait = new Wait(this, call);
     long elapsedNanos = call.elapsedNanos();
-    for (int i = 0; i < answers.size(); i++) {
-      Answer answer = answers.get(i);
+    for (int i = 0; i < revokes.size(); i++) {
+      FencelineException forbidden = RevokeEndpoints.refusal(call, revokes.get(i).getTargets(0));
+      if (forbidden != null) {
+        outcomes.add(new GroupReplies.Outcome(null, forbidden.problem()));
+        continue;
+      }
+      Answer answer = answers.next();
       if (answer.hasRejection()) {
         outcomes.add(
             new GroupReplies.Outcome(null, LogClient.refusal(answer.getRejection()).problem()));

@@ -32,7 +32,10 @@ final class RevokeReplies {
         tally.getEnded(),
         missed(tally, targets),
         liveAgain,
-        stillLive(answer));
+        stillLive(answer),
+        answer.getRepeated() && targets.size() > Math.max(1, answer.getLiveCount())
+            ? Integer.valueOf(answer.getLiveCount())
+            : null);
   }
 
   static Preview preview(Answer answer, List<Target> targets) {

@@ -10,6 +10,7 @@ import io.fenceline.client.Problem;
 import io.fenceline.history.HistoryException;
 import java.util.Arrays;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,6 +20,7 @@ public final class Problems {
   private static final Logger LOG = LoggerFactory.getLogger(Problems.class);
 
   private static final int UNAVAILABLE_RETRY_MILLIS = 20;
+  private static final int HISTORY_RETRY_MILLIS = 100;
 
   private Problems() {}
 
@@ -44,6 +46,14 @@ public final class Problems {
             : failure;
     return switch (cause) {
       case FencelineException refusal -> refusal.problem();
+      case HistoryException passing when passing.kind() == HistoryException.Kind.PASSING ->
+          UNAVAILABLE
+              .retryAfter(
+                  HISTORY_RETRY_MILLIS,
+                  "this node cannot read its history just now; try again, or try another")
+              .problem();
+      case RejectedExecutionException _ ->
+          unavailable("this node is stopping; try another").problem();
       case HistoryException damage ->
           INTERNAL.because("this node cannot read its history: " + damage.getMessage()).problem();
       default -> bug(label, cause).problem();

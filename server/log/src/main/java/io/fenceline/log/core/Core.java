@@ -41,11 +41,14 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A log node's logic, with no thread, socket or file of its own, so that a simulator can run it.
@@ -53,6 +56,7 @@ import org.jspecify.annotations.Nullable;
  * milliseconds. Loading a snapshot makes a new core.
  */
 public final class Core {
+  private static final Logger LOG = LoggerFactory.getLogger(Core.class);
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /**
@@ -142,6 +146,7 @@ public final class Core {
   }
 
   private void lead(long term) {
+    LOG.info("{}: leading in term {}", setting.node(), term);
     election = null;
     leader =
         new Leader(
@@ -164,6 +169,7 @@ public final class Core {
               .setLeaseMillis(setting.terms().leaseMillis())
               .setRestoredCluster(ledger.cluster())
               .setRestoredEvent(ledger.event())
+              .setAt(setting.time().get())
               .setSecret(ByteString.copyFrom(secret))
               .build());
     }
@@ -406,12 +412,21 @@ public final class Core {
         Sealer sealer = leader.sealer();
         reply.accept(Calls.question(() -> progress(sealer, call.getProgress())));
       }
-      case ADD_NODE ->
-          whenDone(log.addNode(call.getAddNode().getName(), call.getAddNode().getAddress()), reply);
-      case REMOVE_NODE -> whenDone(log.removeNode(call.getRemoveNode()), reply);
+      case ADD_NODE -> {
+        String node = call.getAddNode().getName();
+        whenDone(log.addNode(node, call.getAddNode().getAddress(), hasTurn(call, node)), reply);
+      }
+      case REMOVE_NODE ->
+          whenDone(
+              log.removeNode(call.getRemoveNode(), hasTurn(call, call.getRemoveNode())), reply);
       case KIND_NOT_SET ->
           reply.accept(Calls.rejected(Rejection.Kind.KIND_INVALID, "the call is of no known kind"));
     }
+  }
+
+  /** A change of members is no request in the ledger, so it is made only in its claimed turn. */
+  private BooleanSupplier hasTurn(Call call, String node) {
+    return () -> call.getTurn().equals(ledger.settings().get(Ledger.MEMBER_TURN + node));
   }
 
   private Reply status() {

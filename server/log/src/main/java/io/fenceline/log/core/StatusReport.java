@@ -1,7 +1,7 @@
 package io.fenceline.log.core;
 
 import static java.util.Comparator.comparing;
-import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Describes the cluster for operators, in a size that does not grow with its trouble. */
 final class StatusReport {
@@ -52,7 +53,10 @@ final class StatusReport {
               .setName(node.name())
               .setAddress(node.address())
               .setReachable(node.reachable())
-              .setTrouble(requireNonNullElse(node.trouble(), "")));
+              .setTrouble(
+                  Stream.concat(Stream.ofNullable(node.trouble()), node.warnings().stream())
+                      .collect(joining("; ")))
+              .addAllWarnings(node.warnings()));
     }
     long lagging =
         hosts.all().stream()

@@ -10,6 +10,7 @@ import io.fenceline.protocol.pb.Request;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Weighs each request on its way to the {@link Intake}, and refuses one that is too heavy for any
@@ -24,18 +25,21 @@ public final class RequestWeigher {
 
   private final RequestCosts costs;
   private final Intake intake;
+  private final Predicate<Request> isRepeat;
 
   /** What unanswered grant requests may add to patients' rows, which the ledger does not show. */
   private final Map<String, Integer> growing = new HashMap<>();
 
-  public RequestWeigher(RequestCosts costs, Intake intake) {
+  /** A request that {@code isRepeat} has taken effect, and so is never refused as too heavy. */
+  public RequestWeigher(RequestCosts costs, Predicate<Request> isRepeat, Intake intake) {
+    this.isRepeat = isRepeat;
     this.costs = costs;
     this.intake = intake;
   }
 
   public void offer(Request request, Consumer<Reply> reply, long nowNanos) {
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
-    if (excess != null) {
+    if (excess != null && !isRepeat.test(request)) {
       reply.accept(Reply.newBuilder().setRejection(excess).build());
       return;
     }

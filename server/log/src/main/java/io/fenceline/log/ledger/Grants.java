@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import com.google.common.base.Utf8;
+import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
 import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.EpochRecord;
@@ -123,6 +124,20 @@ final class Grants {
     }
     patients.distinct().stream().filter(Patient::hasGrown).forEach(costs::record);
     patients.write();
+    return states;
+  }
+
+  /** Answers items that have been applied before, from the state as it is now. */
+  List<GrantState> again(List<GrantItem> items, long nowMicros) {
+    List<GrantState> states = new ArrayList<>(lookup(Lists.transform(items, GrantItem::getTarget)));
+    for (int i = 0; i < items.size(); i++) {
+      GrantItem item = items.get(i);
+      if (states.get(i).getEpoch() != item.getEpoch()
+          || EndDates.hasPassed(states.get(i).getEndsMicros(), nowMicros)
+          || EndDates.hasPassed(item.getEndsMicros(), nowMicros)) {
+        states.set(i, states.get(i).toBuilder().clearTicket().clearEndsMicros().build());
+      }
+    }
     return states;
   }
 

@@ -15,12 +15,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps a retried revoke from acting twice. Keys are kept in two generations, and age by the count
- * of later requests: a wall clock that jumped ahead would forget them all at once.
- */
+/** Keeps a retried revoke from acting twice. */
 final class IdempotencyKeys {
-  private static final int HASH_BYTES = 16;
 
   /** Many more than keys are in flight. A key that shares one with another is only read again. */
   private static final int BUCKETS = 1 << 16;
@@ -28,14 +24,13 @@ final class IdempotencyKeys {
   /** For each bucket of hashes, the count of keyed requests when it last got a key. */
   private final long[] lastUsed = new long[BUCKETS];
 
-  private final Rows rows;
+  private final KeyGenerations generations;
   private final HeadRow.Builder head;
-  private final long keysPerGeneration;
 
   IdempotencyKeys(Rows rows, HeadRow.Builder head, long keysPerGeneration) {
-    this.rows = rows;
+    this.generations = new KeyGenerations(rows, Rows.KEY, keysPerGeneration);
     this.head = head;
-    this.keysPerGeneration = keysPerGeneration;
+
     Arrays.fill(lastUsed, head.getKeyedRequests());
   }
 
@@ -82,41 +77,19 @@ final class IdempotencyKeys {
 
   /** The key's row, if it was among the first so many. Any thread may call. */
   @Nullable KeyRow stored(HashedKey key, long keyedRequests) {
-    int generation = (int) (keyedRequests / keysPerGeneration);
-    for (int age = 0; age < 2 && age <= generation; age++) {
-      byte[] stored = rows.get(rowKey(generation - age, key));
-      if (stored != null) {
-        return Rows.parse(KeyRow.parser(), stored);
-      }
-    }
-    return null;
+    byte[] stored = generations.get(key.hash().asBytes(), keyedRequests);
+    return stored == null ? null : Rows.parse(KeyRow.parser(), stored);
   }
 
   KeyRow remember(HashedKey key, KeyRow.Builder outcome) {
     KeyRow row = outcome.setFingerprint(key.fingerprint()).build();
-    rows.put(rowKey(generation(), key), row);
-    head.setKeyedRequests(head.getKeyedRequests() + 1);
+    head.setKeyedRequests(generations.put(key.hash().asBytes(), row, head.getKeyedRequests()));
     lastUsed[bucket(key)] = head.getKeyedRequests();
-    if (head.getKeyedRequests() % keysPerGeneration == 0 && generation() >= 2) {
-      rows.deleteRange(Rows.key(Rows.KEY, generation() - 2), Rows.key(Rows.KEY, generation() - 1));
-    }
     return row;
   }
 
   private static int bucket(HashedKey key) {
     return key.hash().asInt() & (BUCKETS - 1);
-  }
-
-  private int generation() {
-    return (int) (head.getKeyedRequests() / keysPerGeneration);
-  }
-
-  private static byte[] rowKey(int generation, HashedKey key) {
-    byte[] prefix = Rows.key(Rows.KEY, generation);
-    return ByteBuffer.allocate(prefix.length + HASH_BYTES)
-        .put(prefix)
-        .put(key.hash().asBytes(), 0, HASH_BYTES)
-        .array();
   }
 
   static long fingerprint(List<Target> targets) {

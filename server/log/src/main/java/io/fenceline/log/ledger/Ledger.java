@@ -40,8 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
   public static final String WITHDRAWN = "withdrawn/";
 
+  /** A setting whose key is this and a node's name says whose turn it is to add or remove it. */
+  public static final String MEMBER_TURN = "member-turn/";
+
   /** Of the log's entries and the messages between log nodes. Earlier entries still apply. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   /**
    * How much is remembered.
@@ -78,6 +81,8 @@ public final class Ledger {
   private final Revokes revokes;
   private final Version1Requests version1;
   private final IdempotencyKeys keys;
+  private final CallKeys calls;
+  private final Gaps gaps = new Gaps(head);
   private final RevokeRequests revokeRequests;
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
@@ -117,6 +122,8 @@ public final class Ledger {
     revokes = new Revokes(rows, epochs, apps, epochs.early(), recent);
     version1 = new Version1Requests(rows, epochs, recent);
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
+    calls =
+        new CallKeys(new KeyGenerations(rows, Rows.CALL_KEY, retention.idempotencyKeys()), head);
     revokeRequests = new RevokeRequests(keys, revokes, recent, this::revoked);
     ends = new EndDates(rows, epochs, costs, revokeRequests);
     grants = new Grants(rows, epochs, costs, ends);
@@ -137,8 +144,13 @@ public final class Ledger {
     }
   }
 
-  /** Makes this state, read from a backup, the starting point of a new cluster's log. */
-  public void restore() {
+  /**
+   * Makes this state, read from a backup, the starting point of a new cluster's log.
+   *
+   * @param takenAfterMicros a time before the backup was taken, or 0
+   */
+  public void restore(long takenAfterMicros) {
+    gaps.noteBackup(takenAfterMicros);
     head.setRestoring(true);
     commit(0);
   }
@@ -166,7 +178,7 @@ public final class Ledger {
     // The seals that complete a backup are in no log, and have index 0.
     checkState(index == 0 || !holds(index), "entry %s would be applied twice", index);
     if (entry.getVersion() != 1 || (isUpgraded() && entry.hasRequest())) {
-      if (entry.getVersion() != 2) {
+      if (entry.getVersion() < 2 || entry.getVersion() > FORMAT_VERSION) {
         checkVersion("a log entry", entry.getVersion(), FORMAT_VERSION);
       }
       upgradeFromVersion2();
@@ -228,7 +240,15 @@ public final class Ledger {
       answer.addAllStillLive(
           revokes.nearMisses().ofAll(Requests.targets(request), answer.getTally()));
     }
+    if (request.hasSync() || request.hasList()) {
+      answer.addAllGaps(gaps.all());
+    }
     return answer.setEvent(head.getEvent()).setIndex(head.getAppliedIndex()).build();
+  }
+
+  /** Whether this is a revoke whose key has been used, and so has its answer whatever it costs. */
+  public boolean isRepeatedRevoke(Request request) {
+    return request.hasRevoke() && revokeRequests.isRepeat(request.getRevoke());
   }
 
   public boolean founded() {
@@ -370,6 +390,7 @@ public final class Ledger {
               + " the same one on every node of a restored cluster, and none on any other");
     }
     if (head.getRestoring()) {
+      gaps.noteRestore(founded);
       long skipped = positionsSkipped(founded.getCluster());
       recent.skip(skipped);
       head.setSkippedPositions(head.getSkippedPositions() + skipped);
@@ -386,11 +407,24 @@ public final class Ledger {
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     stamps.beginTagsIfDue(ordered.getOrdered(), registry.tables(), this::highestStamp);
     grants.noteRequest(ordered.getOrdered());
+    gaps.noteRequest(ordered.getOrdered());
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
-      answer.setRejection(excess);
+      if (isRepeatedRevoke(request)) {
+        revokeRequests.repeatCostly(request.getRevoke(), costs, answer, answered);
+      } else {
+        answer.setRejection(excess);
+      }
+      return;
+    }
+    if (calls.hasApplied(request)) {
+      if (answered) {
+        answer.addAllGrants(
+            grants.again(
+                request.getGrant().getItemsList(), ordered.getOrdered().getEarliestMicros()));
+      }
       return;
     }
     if (Requests.revokes(request)) {
@@ -422,6 +456,7 @@ public final class Ledger {
         case LOOKUP, PREVIEW, LIST, READ_CONSENTS, SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
       }
+      calls.remember(request);
     } catch (Rejected e) {
       answer.setRejection(e.rejection());
     }

@@ -7,6 +7,7 @@ import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Revoked;
@@ -75,6 +76,39 @@ record RevokeRequests(
     }
     answer.setFirstPosition(event.getFirst());
     revoked.accept(event.setCaseReference(request.getCaseReference()));
+  }
+
+  boolean isRepeat(RevokeRequest request) {
+    HashedKey key = HashedKey.of(request.getRequester(), request);
+    return key != null && keys.earlier(key) != null;
+  }
+
+  /**
+   * Answers a repeat whose patients' rows have since grown past what one request may touch. It only
+   * reads them, and so may go through twice as much. It counts live grants as far as that allows.
+   */
+  void repeatCostly(
+      RevokeRequest request, RequestCosts costs, Answer.Builder answer, boolean answered) {
+    HashedKey key = requireNonNull(HashedKey.of(request.getRequester(), request));
+    try {
+      answer.mergeFrom(repeated(key.requireOwn(requireNonNull(keys.earlier(key)))).build());
+    } catch (Rejected e) {
+      answer.setRejection(e.rejection());
+      return;
+    }
+    if (answered) {
+      List<Target> counted = request.getTargetsList();
+      while (RequestCosts.excess(costs.of(revoking(counted), Map.of()) / 2) != null) {
+        counted = counted.subList(0, counted.size() / 2);
+      }
+      answer.addAllLive(revokes.liveUnder(counted));
+    }
+  }
+
+  private static Request revoking(List<Target> targets) {
+    return Request.newBuilder()
+        .setRevoke(RevokeRequest.newBuilder().addAllTargets(targets))
+        .build();
   }
 
   /** Revokes that the log makes by itself, and so have no key. */

@@ -25,6 +25,7 @@ final class Rows {
   static final byte LOAD = 'l';
   static final byte CONSENT = 'n';
   static final byte PATIENT = 'p';
+  static final byte CALL_KEY = 'q';
   static final byte SETTING = 's';
   static final byte TABLE = 't';
   static final byte END_DATE = 'x';

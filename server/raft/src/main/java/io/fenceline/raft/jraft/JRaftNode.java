@@ -29,6 +29,7 @@ import io.fenceline.raft.transport.PeerTimings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -63,6 +64,7 @@ public final class JRaftNode {
       new TimerFactory.ElectionTimers(new ManualTimer(), new ManualTimer());
   private volatile Membership recentMembership;
   private volatile boolean started;
+  private final AtomicInteger adding = new AtomicInteger();
 
   public JRaftNode(LocalNode self, Storage storage) {
     this.self = self;
@@ -107,6 +109,9 @@ public final class JRaftNode {
            */
           @Override
           public int getElectionTimeoutMs() {
+            if (adding.get() > 0 && node.getNodeState() == State.STATE_LEADER) {
+              return PeerTimings.CALL_TIMEOUT + usualMillis();
+            }
             boolean following = node.getNodeState() == State.STATE_FOLLOWER;
             return following && leaderless.getAsBoolean() && started ? 0 : usualMillis();
           }
@@ -165,6 +170,16 @@ public final class JRaftNode {
 
   public NodeImpl node() {
     return node;
+  }
+
+  /**
+   * The library drops a newcomer that is silent for an election timeout, which makes no allowance
+   * for one distant node. So a leader's is longer meanwhile. Its lease is timed apart from that.
+   */
+  public CompletableFuture<Void> add(Member member) {
+    adding.incrementAndGet();
+    return await("add " + member, done -> node.addPeer(member.peerId(), done))
+        .whenComplete((_, _) -> adding.decrementAndGet());
   }
 
   public Election.Role role() {

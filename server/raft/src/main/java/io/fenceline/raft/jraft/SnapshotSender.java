@@ -15,31 +15,32 @@ import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the files of snapshots that this node has asked followers to install. It checks each file
- * as it goes, so damage stops the node that has it and does not spread.
+ * as it goes, so that damage does not spread.
  */
 public final class SnapshotSender {
   public static final int CHUNK_BYTES = 1 << 20;
 
   private final Path snapshots;
-  private final Consumer<Throwable> fatal;
+  private final BiConsumer<Path, CorruptionException> onDamage;
   private final Map<Long, Transfer> transfers = new ConcurrentHashMap<>();
 
-  public SnapshotSender(Path snapshots, Consumer<Throwable> fatal) {
+  public SnapshotSender(Path snapshots, BiConsumer<Path, CorruptionException> onDamage) {
     this.snapshots = snapshots;
-    this.fatal = fatal;
+    this.onDamage = onDamage;
   }
 
   /** Serves the request's snapshot until the returned reply has its outcome. */
   ReplyHandler offer(InstallSnapshotRequest request, ReplyHandler reply) {
     long reader = Long.parseLong(request.getUri().substring(request.getUri().lastIndexOf('/') + 1));
-    String name = Snapshot.JRAFT_SNAPSHOT_PREFIX + request.getMeta().getLastIncludedIndex();
-    transfers.put(reader, new Transfer(snapshots.resolve(name)));
+    transfers.put(
+        reader,
+        new Transfer(SnapshotFiles.at(snapshots, request.getMeta().getLastIncludedIndex())));
     return new ReplyHandler(
         body -> {
           transfers.remove(reader);
@@ -66,7 +67,7 @@ public final class SnapshotSender {
     try {
       return transfer.read(request.getFilename(), request.getOffset());
     } catch (CorruptionException e) {
-      fatal.accept(e);
+      onDamage.accept(transfer.snapshot.resolve(request.getFilename()), e);
       throw e;
     }
   }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides what a starting node must respect, from the others' answers. Its own disk is not trusted
@@ -57,15 +58,38 @@ public final class RecoveryQuorum {
     return fromLeader(self, answers, term(answers)).orElseGet(() -> fromAll(own, answers, earlier));
   }
 
-  /** If an operator says so, a majority is enough. It may lack an accepted entry. */
+  /**
+   * If an operator says so, a majority that have their data is enough. It may lack an accepted
+   * entry.
+   */
   static Outcome fromRunning(Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
     Membership members = longest(answers).membership();
     Predicate<Member> running = member -> answeredTwice(member, answers, earlier);
-    return members.isQuorum(running)
+    if (!members.isQuorum(running)) {
+      return new Waiting(
+          "only %s can be reached, which is no majority"
+              .formatted(String.join(", ", names(members, running))));
+    }
+    Predicate<Member> lost = running.and(member -> !hasItsData(answers.get(member)));
+    return members.isQuorum(running.and(lost.negate()))
         ? unlessMostAreLost(answers)
         : new Waiting(
-            "only %s can be reached, which is no majority"
-                .formatted(String.join(", ", names(members, running))));
+            "%s lost its data, and the other running nodes are no majority, so they may lack an accepted revoke"
+                .formatted(String.join(" and ", names(members, lost))));
+  }
+
+  /** Whether those that have answered and have their data meet every majority. */
+  public static boolean holdEveryAcceptedEntry(Map<Member, PeerState> answers) {
+    return !answers.isEmpty()
+        && !longest(answers).membership().couldBeQuorum(member -> !hasItsData(answers.get(member)));
+  }
+
+  /** False if it is silent, or knows that its disk is empty, was set aside or is an old one. */
+  private static boolean hasItsData(@Nullable PeerState answer) {
+    return answer != null
+        && !answer.repairing()
+        && !answer.last().equals(LogEnd.EMPTY)
+        && answer.proof().disk() != MarkProof.Disk.OLD;
   }
 
   /**
@@ -139,6 +163,10 @@ public final class RecoveryQuorum {
     String waiting = "waiting to hear from " + String.join(", ", silent);
     if (!members.isQuorum(running) || longest(answers).last().equals(LogEnd.EMPTY)) {
       return new Waiting(waiting);
+    }
+    if (own.repairing() || own.last().equals(LogEnd.EMPTY)) {
+      String how = own.repairing() ? "it found damage and set it aside" : "its disk is empty";
+      return new Waiting("it has lost its data (%s), so it is %s".formatted(how, waiting));
     }
     String why =
         switch (own.proof().disk()) {

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
  * <pre>
  * lock
  * run          names this run, for a {@link TrustRequest}
- * stopped      the {@link RestartMark} of an orderly stop, until the next start
+ * stopped      the {@link RestartMark} of an orderly stop, until the node next takes part
  * repairing    there from when damage was found until the node has caught up
  * damaged-N/   data that was set aside; never read or deleted
  * data/        format, vote, entries/, snapshots/
@@ -61,10 +61,15 @@ public final class DataDirectory implements AutoCloseable {
     return data().resolve("snapshots");
   }
 
+  /** Where a snapshot that does not come from the library is put together. */
+  Path nextSnapshot() {
+    return data().resolve("next-snapshot");
+  }
+
   /** Checks the format's version, or writes it if there is no data yet. */
   void prepare() throws IOException {
     Path file = data().resolve("format");
-    if (!Files.exists(file) && !Files.exists(entries())) {
+    if (Files.notExists(file) && Files.notExists(entries())) {
       Files.createDirectories(snapshots());
       DurableFiles.replace(file, ("fenceline log " + VERSION + "\n").getBytes(ISO_8859_1));
       for (Path directory = root; directory != null; directory = directory.getParent()) {
@@ -73,7 +78,8 @@ public final class DataDirectory implements AutoCloseable {
         }
       }
     }
-    Matcher format = FORMAT.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+    Matcher format =
+        FORMAT.matcher(Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1));
     if (!format.matches()) {
       throw new CorruptionException(file + " is missing or unreadable");
     }
@@ -88,13 +94,26 @@ public final class DataDirectory implements AutoCloseable {
   Path setAside() throws IOException {
     DurableFiles.replace(repairMarker(), new byte[0]);
     repairing = true;
+    Path aside = Files.move(data(), nextAside(), ATOMIC_MOVE);
+    DurableFiles.sync(root);
+    return aside;
+  }
+
+  /** Moves only the snapshots out of the way, and returns where they are now. */
+  Path setSnapshotsAside() throws IOException {
+    Path aside = Files.move(snapshots(), nextAside(), ATOMIC_MOVE);
+    Files.createDirectories(snapshots());
+    DurableFiles.sync(data());
+    DurableFiles.sync(root);
+    return aside;
+  }
+
+  private Path nextAside() {
     int number = 1;
     while (Files.exists(root.resolve("damaged-" + number))) {
       number++;
     }
-    Path aside = Files.move(data(), root.resolve("damaged-" + number), ATOMIC_MOVE);
-    DurableFiles.sync(root);
-    return aside;
+    return root.resolve("damaged-" + number);
   }
 
   public boolean isRepairing() {

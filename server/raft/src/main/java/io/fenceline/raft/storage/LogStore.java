@@ -12,6 +12,7 @@ import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.LogEntryCorruptedException;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
+import io.fenceline.raft.Replica;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Membership;
 import java.io.IOException;
@@ -56,26 +57,28 @@ public final class LogStore implements LogStorage, AutoCloseable {
 
   private long deletedBefore = 1;
 
-  public LogStore(Path directory, boolean mayBeNew, DiskMonitor disk, RestartMark mark)
+  LogStore(Path directory, boolean mayBeNew, DiskMonitor disk, RestartMark mark, Replica replica)
       throws IOException {
     this.mark = mark;
     this.db = new EntryDb(directory, mayBeNew);
     this.disk = disk;
     try {
-      scan(directory);
+      scan(directory, replica);
     } catch (IOException e) {
       db.close();
       throw e;
     }
   }
 
-  private void scan(Path directory) throws IOException {
+  private void scan(Path directory, Replica replica) throws IOException {
     var indexes = new LongSummaryStatistics();
     db.forEach(entry -> {
       indexes.accept(entry.getId().getIndex());
       stored = LogEnd.of(entry.getId());
       if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
         configurations.add(entry);
+      } else if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
+        replica.found(entry.getId().getIndex(), entry.getData().asReadOnlyBuffer());
       }
     });
     if (indexes.getCount() > 0) {

@@ -26,6 +26,7 @@ public final class MarkFiles implements AutoCloseable {
   private final RandomAccessFile inMemory;
   private final Consumer<Throwable> fatal;
   private final RestartMark mark;
+  private boolean onDiskIsOld = true;
 
   public MarkFiles(Path memoryFile, Path onDisk, Consumer<Throwable> fatal) throws IOException {
     this.onDisk = onDisk;
@@ -36,7 +37,14 @@ public final class MarkFiles implements AutoCloseable {
     inMemory = new RandomAccessFile(own.toFile(), "rw");
     mark = new RestartMark(left, read(onDisk), new SecureRandom(), this::write);
     Files.move(own, memoryFile, ATOMIC_MOVE);
-    Files.deleteIfExists(onDisk);
+  }
+
+  /** Call once the node takes part. Until then, a start that fails has used nothing up. */
+  public synchronized void dropFromDisk() throws IOException {
+    if (onDiskIsOld) {
+      onDiskIsOld = false;
+      Files.deleteIfExists(onDisk);
+    }
   }
 
   public RestartMark mark() {
@@ -47,6 +55,7 @@ public final class MarkFiles implements AutoCloseable {
   public void leaveOnDisk(Map<String, Long> silentMillis) throws IOException {
     Mark last = mark.end(silentMillis);
     if (last != null) {
+      dropFromDisk();
       DurableFiles.replace(onDisk, encode(last));
     }
   }

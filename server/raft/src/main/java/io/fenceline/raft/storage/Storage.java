@@ -1,16 +1,21 @@
 package io.fenceline.raft.storage;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
+import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
-import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import io.fenceline.protocol.DurableFiles;
+import io.fenceline.raft.Replica;
 import io.fenceline.raft.group.LocalNode;
+import io.fenceline.raft.group.Membership;
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,19 +25,38 @@ public final class Storage extends DefaultJRaftServiceFactory {
 
   private final VoteStore vote;
   private final LogStore log;
-  private final SnapshotFiles snapshots = new SnapshotFiles();
+  private final SnapshotFiles snapshots;
+  private final DataDirectory directory;
+  private long snapshotIndex;
+
+  /** The other nodes, as one with a damaged snapshot and a sound log needs them. */
+  public interface Lenders {
+    /**
+     * Waits until another node's snapshot that covers this index is in the directory and has passed
+     * the check. Returns false instead once enough others have shown that they hold every accepted
+     * entry.
+     */
+    boolean borrow(long index, Path directory, IOConsumer<Path> check) throws IOException;
+  }
 
   /**
-   * Opens the data. Damaged data is set aside, which leaves an empty disk for the start gate to
-   * deal with, unless there is no other node to repair it from.
+   * Opens the data. A damaged snapshot is replaced, and the log and the vote are kept. Failing
+   * that, or if those are damaged, all is set aside, which leaves an empty disk for the start gate
+   * to deal with. A node that has no other to repair it from does neither.
    */
   public static Storage open(
-      DataDirectory directory, DiskMonitor disk, RestartMark mark, LocalNode self)
+      DataDirectory directory,
+      DiskMonitor disk,
+      RestartMark mark,
+      LocalNode self,
+      Replica replica,
+      Lenders lenders)
       throws IOException {
+    boolean alone = self.configured().current().size() == 1;
     try {
-      return new Storage(directory, disk, mark);
+      return new Storage(directory, disk, mark, replica, alone ? (_, _, _) -> false : lenders);
     } catch (CorruptionException e) {
-      if (self.configured().current().size() == 1) {
+      if (alone) {
         throw new IOException(
             e.getMessage() + "; no other node has a copy, so restore from a backup", e);
       }
@@ -42,47 +66,92 @@ public final class Storage extends DefaultJRaftServiceFactory {
           self.name(),
           e.getMessage(),
           aside);
-      return new Storage(directory, disk, mark);
+      return new Storage(directory, disk, mark, replica, lenders);
     }
   }
 
-  private Storage(DataDirectory directory, DiskMonitor disk, RestartMark mark) throws IOException {
+  private Storage(
+      DataDirectory directory, DiskMonitor disk, RestartMark mark, Replica replica, Lenders lenders)
+      throws IOException {
+    this.directory = directory;
+    snapshots = new SnapshotFiles(replica);
     directory.prepare();
     vote = new VoteStore(directory.vote(), disk, mark);
-    long snapshotIndex = verifyLatestSnapshot(directory.snapshots());
-    log = new LogStore(directory.entries(), vote.getTerm() == 0 && snapshotIndex == 0, disk, mark);
-    boolean hasEntries = snapshotIndex > 0 || log.getLastLogIndex() > 0;
-    if (hasEntries && vote.getTerm() == 0) {
+    // What a save or an install left behind when it was cut short.
+    FileUtils.deleteDirectory(
+        Files.createDirectories(directory.snapshots()).resolve("temp").toFile());
+    snapshotIndex = SnapshotFiles.latest(directory.snapshots());
+    log =
+        new LogStore(
+            directory.entries(), vote.getTerm() == 0 && snapshotIndex == 0, disk, mark, replica);
+    try {
+      if ((snapshotIndex > 0 || log.getLastLogIndex() > 0) && vote.getTerm() == 0) {
+        throw new CorruptionException(directory.vote() + " is missing");
+      }
+      verifyOrReplaceSnapshot(lenders);
+      FileUtils.deleteDirectory(directory.nextSnapshot().toFile());
+      DurableFiles.sync(directory.entries().resolve(".."));
+    } catch (IOException | RuntimeException e) {
       log.close();
-      throw new CorruptionException(directory.vote() + " is missing");
+      throw e;
     }
-    if (log.getFirstLogIndex() > snapshotIndex + 1) {
-      log.close();
-      throw new CorruptionException(
-          "no snapshot in %s covers the entries before %d"
-              .formatted(directory.snapshots(), log.getFirstLogIndex()));
-    }
-    DurableFiles.sync(directory.entries().resolve(".."));
   }
 
-  /** Returns the index of the last entry that it covers, or 0 if there is no snapshot. */
-  private long verifyLatestSnapshot(Path directory) throws IOException {
-    // What a save or an install left behind when it was cut short.
-    FileUtils.deleteDirectory(Files.createDirectories(directory).resolve("temp").toFile());
-    String prefix = Snapshot.JRAFT_SNAPSHOT_PREFIX;
-    long latest = 0;
-    try (DirectoryStream<Path> all = Files.newDirectoryStream(directory, prefix + "*")) {
-      for (Path snapshot : all) {
-        String index = snapshot.getFileName().toString().substring(prefix.length());
-        latest = Math.max(latest, Long.parseLong(index));
+  private void verifyOrReplaceSnapshot(Lenders lenders) throws IOException {
+    long beforeLog = log.getFirstLogIndex() - 1;
+    try {
+      if (beforeLog > snapshotIndex) {
+        throw new CorruptionException(
+            "no snapshot in " + directory.snapshots() + " covers the entries through " + beforeLog);
       }
-    } catch (NumberFormatException e) {
-      throw new IOException(directory + " holds something that is not a snapshot", e);
+      if (snapshotIndex > 0) {
+        snapshots.verify(SnapshotFiles.at(directory.snapshots(), snapshotIndex));
+      }
+    } catch (CorruptionException e) {
+      LOG.error("{}. Looking for a sound snapshot on the other nodes", e.getMessage());
+      // With the log, it must hold all that the damaged one did.
+      long needed = log.getLastLogIndex() >= snapshotIndex ? beforeLog : snapshotIndex;
+      if (!lenders.borrow(Math.max(1, needed), directory.nextSnapshot(), snapshots::verify)) {
+        throw e;
+      }
+      Path aside = directory.setSnapshotsAside();
+      adoptNextSnapshot();
+      LOG.warn("another node's snapshot has replaced the damaged one, which is now in {}", aside);
     }
-    if (latest > 0) {
-      snapshots.verify(directory.resolve(prefix + latest));
+  }
+
+  /**
+   * Has a replica that has no snapshot {@link Replica#begin}. If it has a state and the log is new,
+   * that becomes the snapshot of entry 1. No node is then ever sent the entries without the state.
+   */
+  public void begin(Replica replica, Membership founders) throws IOException {
+    if (snapshotIndex > 0 || !replica.begin()) {
+      return;
     }
-    return latest;
+    if (log.getLastLogIndex() == 0 && vote.getTerm() <= 1 && !directory.isRepairing()) {
+      Path next = directory.nextSnapshot();
+      replica.save(Files.createDirectories(SnapshotFiles.state(next))).join();
+      SnapshotMeta.Builder meta =
+          SnapshotMeta.newBuilder().setLastIncludedIndex(1).setLastIncludedTerm(1);
+      founders.current().forEach(member -> meta.addPeers(member.peerId().toString()));
+      snapshots.finish(next, meta.build());
+      adoptNextSnapshot();
+    }
+  }
+
+  /** Leaves the disk as a crash does between the install of a snapshot and the log's reset. */
+  private void adoptNextSnapshot() throws IOException {
+    SnapshotMeta meta = SnapshotFiles.meta(directory.nextSnapshot());
+    long term = meta.getLastIncludedTerm();
+    if (term > vote.getTerm() && !vote.setTermAndVotedFor(term, PeerId.emptyPeer())) {
+      throw new IOException("cannot write " + directory.vote());
+    }
+    snapshotIndex = meta.getLastIncludedIndex();
+    Files.move(
+        directory.nextSnapshot(),
+        SnapshotFiles.at(directory.snapshots(), snapshotIndex),
+        ATOMIC_MOVE);
+    DurableFiles.sync(directory.snapshots());
   }
 
   public VoteStore vote() {

@@ -23,7 +23,7 @@ final class SyncedSequence implements AutoCloseable {
   static long read(Path directory) throws IOException {
     Path path = directory.resolve(NAME);
     try {
-      byte[] bytes = Files.exists(path) ? Files.readAllBytes(path) : new byte[0];
+      byte[] bytes = Files.notExists(path) ? new byte[0] : Files.readAllBytes(path);
       byte[] number = Checksums.unseal(bytes, path);
       return number.length == Long.BYTES ? ByteBuffer.wrap(number).getLong() : 0;
     } catch (CorruptionException e) {

@@ -30,7 +30,7 @@ public final class VoteStore implements RaftMetaStorage {
     this.mark = mark;
     this.file = file;
     this.disk = disk;
-    if (Files.exists(file)) {
+    if (!Files.notExists(file)) {
       String line = new String(Checksums.unseal(Files.readAllBytes(file), file), UTF_8);
       int space = line.indexOf(' ');
       if (space < 0) {

@@ -90,6 +90,35 @@ class RecoveryQuorumTest {
   }
 
   @Test
+  void trustCountsNoNodeThatHasLostItsData() {
+    MarkProof old = new MarkProof(1, MarkProof.Disk.OLD, FIVE, List.of(), 0, Map.of());
+    answers.put(N.get(1), shut(1, LONG));
+    for (PeerState lost :
+        List.of(
+            shut(1, LogEnd.EMPTY),
+            new PeerState(1, 7, SHORT, false, false, true, FIVE, MarkProof.NONE, Set.of()),
+            new PeerState(1, 7, SHORT, false, false, false, FIVE, old, Set.of()))) {
+      answers.put(N.get(2), lost);
+      assertThat(RecoveryQuorum.fromRunning(answers, answers).toString())
+          .contains("n2 lost its data");
+    }
+    answers.put(N.get(3), shut(1, SHORT));
+    assertThat(RecoveryQuorum.fromRunning(answers, answers))
+        .isEqualTo(new RecoveryQuorum.Floor(7, LONG));
+  }
+
+  @Test
+  void aNodeThatHasSetItsDataAsideSaysSo() {
+    answers.putAll(Map.of(N.get(1), shut(1, LONG), N.get(2), shut(1, LONG)));
+    answers.put(
+        SELF,
+        new PeerState(1, 0, LogEnd.EMPTY, false, false, true, FIVE, MarkProof.NONE, Set.of()));
+    assertThat(RecoveryQuorum.decide(SELF, answers, answers).toString())
+        .contains("it has lost its data")
+        .doesNotContain("node trust");
+  }
+
+  @Test
   void theGateAdmitsVotesOnlyAboveTheFloorsTermAndFromItsLog() {
     StartGate gate = new StartGate();
     assertThat(gate.admits(vote(8, LONG))).isFalse();

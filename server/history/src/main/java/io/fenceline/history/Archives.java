@@ -1,0 +1,120 @@
+package io.fenceline.history;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The archive's directories, as readers use them. A mount can stop answering for good, and a thread
+ * that reads it cannot be interrupted. So reads run on threads of their own, under a time limit,
+ * and a directory gets no more of them while one is overdue.
+ */
+final class Archives {
+  private static final long READ_MILLIS = 2_000;
+
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("archive-reader-", 1).daemon().factory());
+  private final Multiset<Path> overdue = ConcurrentHashMultiset.create();
+  private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+  private volatile List<Path> directories = List.of();
+
+  List<Path> directories() {
+    return directories;
+  }
+
+  void use(List<Path> next) {
+    directories = List.copyOf(next);
+  }
+
+  List<String> trouble() {
+    return overdue.elementSet().stream().map(Archives::isSilent).sorted().toList();
+  }
+
+  /** The names of the files in which a read has failed since the last call. */
+  List<String> takeDoubted() {
+    List<String> names = List.copyOf(doubted);
+    doubted.removeAll(names);
+    return names;
+  }
+
+  private static String isSilent(Path directory) {
+    return directory + " has stopped answering";
+  }
+
+  /** One reader's use of one directory's copy of an era. */
+  final class Copy implements AutoCloseable {
+    private final Path directory;
+    private final Era era;
+    private @Nullable HistoryException failure;
+
+    /** Only the reading threads use these, under this object's lock. */
+    private @Nullable Cursor cursor;
+
+    private boolean closed;
+
+    Copy(Path directory, Era era) {
+      this.directory = directory;
+      this.era = era;
+    }
+
+    /** Once it has thrown, it always does. */
+    <T> T read(Function<Cursor, T> read) {
+      if (failure == null && !overdue.contains(directory)) {
+        CompletableFuture<T> result = CompletableFuture.supplyAsync(() -> readNow(read), threads);
+        try {
+          return requireNonNull(
+              Uninterruptibles.getUninterruptibly(result, READ_MILLIS, MILLISECONDS));
+        } catch (TimeoutException _) {
+          overdue.add(directory);
+          var _ = result.whenComplete((_, _) -> overdue.remove(directory));
+        } catch (ExecutionException e) {
+          doubted.add(era.segmentName());
+          failure =
+              e.getCause() instanceof HistoryException known
+                  ? known
+                  : new HistoryException("cannot read " + directory, e);
+        }
+      }
+      if (failure == null) {
+        failure = new HistoryException(HistoryException.Kind.PASSING, isSilent(directory));
+      }
+      throw failure;
+    }
+
+    private synchronized <T> T readNow(Function<Cursor, T> read) {
+      checkState(!closed, "the reader has given up");
+      if (cursor == null) {
+        cursor = Segment.open(era.fileIn(directory), era);
+      }
+      return read.apply(cursor);
+    }
+
+    @Override
+    public void close() {
+      threads.execute(this::closeNow);
+    }
+
+    private synchronized void closeNow() {
+      closed = true;
+      if (cursor != null) {
+        cursor.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package io.fenceline.log;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Tells when a thread is blocked, as in a read from a disk that has stopped answering.
+ *
+ * <p>A thread that is only busy, or short of processors, must not count, or a busy machine would
+ * lose its leader for nothing. So it must have neither stepped nor used any processor time. And the
+ * time is counted in this watch's own looks, which a pause of the whole process stops too.
+ */
+final class StallWatch implements AutoCloseable {
+  private static final long LOOK_MILLIS = 50;
+  private static final int LOOKS = 12;
+
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("log-watch").daemon().factory());
+  private final AtomicInteger stillLooks = new AtomicInteger();
+  private long cpuNanos;
+
+  void watch(Thread thread) {
+    var _ =
+        timer.scheduleWithFixedDelay(() -> look(thread), LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS);
+  }
+
+  /** The watched thread calls this whenever it has got somewhere. */
+  void stepped() {
+    stillLooks.set(0);
+  }
+
+  boolean isStalled() {
+    return stillLooks.get() >= LOOKS;
+  }
+
+  private void look(Thread thread) {
+    long before = cpuNanos;
+    cpuNanos = threads.getThreadCpuTime(thread.threadId());
+    stillLooks.updateAndGet(looks -> cpuNanos == before ? Math.min(looks + 1, LOOKS) : 0);
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+  }
+}

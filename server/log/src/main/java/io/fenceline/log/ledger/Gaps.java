@@ -1,0 +1,52 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.Gap;
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.Moment;
+import java.util.List;
+
+/** The times between which restores have dropped the history. Earlier entries recorded none. */
+record Gaps(HeadRow.Builder head) {
+  private static final int FIRST_ENTRY_VERSION = 4;
+
+  List<Gap> all() {
+    return isUnrecorded() ? List.of(Gap.getDefaultInstance()) : List.copyOf(head.getGapsList());
+  }
+
+  void noteRequest(Moment ordered) {
+    if (RowsVersion.entries(head) >= FIRST_ENTRY_VERSION) {
+      recordEarlierRestores(ordered);
+      head.setLastOrderedMicros(ordered.getEarliestMicros());
+    }
+  }
+
+  /** A backup from an earlier release does not say when it was taken, but it was after this. */
+  void noteBackup(long afterMicros) {
+    if (head.getLastOrderedMicros() == 0) {
+      head.setLastOrderedMicros(afterMicros);
+    }
+  }
+
+  /** Call before the restore raises the epochs. */
+  void noteRestore(Founded founded) {
+    if (founded.hasAt()) {
+      recordEarlierRestores(founded.getAt());
+      head.addGaps(
+          Gap.newBuilder()
+              .setFromMicros(head.getLastOrderedMicros())
+              .setUntilMicros(founded.getAt().getLatestMicros()));
+      head.setLastOrderedMicros(founded.getAt().getEarliestMicros());
+    }
+  }
+
+  private void recordEarlierRestores(Moment before) {
+    if (isUnrecorded()) {
+      head.addGaps(Gap.newBuilder().setUntilMicros(before.getLatestMicros()));
+    }
+  }
+
+  private boolean isUnrecorded() {
+    return head.getEpochFloor() > 0 && head.getGapsCount() == 0;
+  }
+}

@@ -1,0 +1,39 @@
+package io.fenceline.log.ledger;
+
+import com.google.common.primitives.Bytes;
+import com.google.protobuf.MessageLite;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows under hashed keys, kept in two generations. They age by the count of later keys: a wall
+ * clock that jumped ahead would forget them all at once.
+ */
+record KeyGenerations(Rows rows, byte family, long keysPerGeneration) {
+  private static final int HASH_BYTES = 16;
+
+  /** The key's row, if it was among the first so many. Any thread may call. */
+  byte @Nullable [] get(byte[] hash, long count) {
+    int generation = generation(count);
+    byte[] row = rows.get(rowKey(generation, hash));
+    return row != null || generation == 0 ? row : rows.get(rowKey(generation - 1, hash));
+  }
+
+  /** Stores the key that follows so many others, and returns the new count. */
+  long put(byte[] hash, MessageLite row, long count) {
+    rows.put(rowKey(generation(count), hash), row);
+    int next = generation(count + 1);
+    if ((count + 1) % keysPerGeneration == 0 && next >= 2) {
+      rows.deleteRange(Rows.key(family, next - 2), Rows.key(family, next - 1));
+    }
+    return count + 1;
+  }
+
+  private int generation(long count) {
+    return (int) (count / keysPerGeneration);
+  }
+
+  private byte[] rowKey(int generation, byte[] hash) {
+    return Bytes.concat(Rows.key(family, generation), Arrays.copyOf(hash, HASH_BYTES));
+  }
+}

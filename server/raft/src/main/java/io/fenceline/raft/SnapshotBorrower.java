@@ -1,0 +1,180 @@
+package io.fenceline.raft;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.fenceline.protocol.DurableFiles;
+import io.fenceline.raft.group.LocalNode;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.startup.PeerState;
+import io.fenceline.raft.startup.RecoveryQuorum;
+import io.fenceline.raft.storage.CorruptionException;
+import io.fenceline.raft.storage.RestartMark;
+import io.fenceline.raft.storage.SnapshotFiles;
+import io.fenceline.raft.storage.Storage;
+import io.fenceline.raft.transport.PeerTimings;
+import io.fenceline.raft.transport.Peers;
+import io.fenceline.raft.transport.ReplyHandler;
+import io.fenceline.raft.transport.pb.Kind;
+import io.fenceline.raft.transport.pb.LoanReply;
+import io.fenceline.raft.transport.pb.LoanRequest;
+import io.fenceline.raft.transport.pb.PeerStateReply;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.apache.commons.io.function.IOConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds a replacement for a damaged snapshot, before the node starts.
+ *
+ * <p>Setting all data aside would give up a sound log and a vote, and if a majority did so, the log
+ * could not start again. So the node first asks for another's snapshot, which needs no leader. It
+ * gives its data up only if those that answer, and have theirs, meet every majority. A node answers
+ * nobody while it is here, so two cannot count on each other.
+ */
+final class SnapshotBorrower implements Storage.Lenders {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotBorrower.class);
+  private static final int PAUSE_MILLIS = 200;
+  private static final int ROUNDS_PER_WARNING = 50;
+
+  private record Offer(Member lender, long index) {}
+
+  private final LocalNode self;
+  private final Peers peers;
+  private final RestartMark mark;
+  private final Set<Offer> unsound = new HashSet<>();
+
+  SnapshotBorrower(LocalNode self, Peers peers, RestartMark mark) {
+    this.self = self;
+    this.peers = peers;
+    this.mark = mark;
+  }
+
+  @Override
+  public boolean borrow(long index, Path directory, IOConsumer<Path> check) throws IOException {
+    Set<Member> others = new HashSet<>(self.configured().all());
+    try {
+      for (int round = 1; ; round++) {
+        others.remove(self.member());
+        Map<Member, PeerState> answers = ask(others);
+        for (Member lender : answers.keySet()) {
+          if (borrowFrom(lender, index, directory, check)) {
+            return true;
+          }
+        }
+        // Asked anew, since a loan that failed may have taken long.
+        if (RecoveryQuorum.holdEveryAcceptedEntry(ask(answers.keySet()))) {
+          return false;
+        }
+        answers.values().forEach(answer -> others.addAll(answer.membership().all()));
+        if (round % ROUNDS_PER_WARNING == 0) {
+          LOG.warn(
+              "{}: its snapshot is damaged, and it keeps its data until another node has a sound one of entry {} or later. Start the other nodes",
+              self.name(),
+              index);
+        }
+        Thread.sleep(PAUSE_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("stopped while looking for a sound snapshot");
+    }
+  }
+
+  private Map<Member, PeerState> ask(Set<Member> members) throws InterruptedException, IOException {
+    Map<Member, PeerState> answers = new HashMap<>();
+    for (Member member : members) {
+      try {
+        ByteString answer = call(member, Kind.KIND_PEER_STATE, mark.request());
+        answers.put(member, PeerState.of(PeerStateReply.parseFrom(answer)));
+      } catch (ExecutionException e) {
+        LOG.debug("{} gave no answer", member, e);
+      }
+    }
+    return answers;
+  }
+
+  /** Files that an earlier try brought are kept, since a lender replaces its snapshot often. */
+  private boolean borrowFrom(Member lender, long least, Path directory, IOConsumer<Path> check)
+      throws IOException, InterruptedException {
+    Offer offer;
+    try {
+      offer = new Offer(lender, lend(lender, LoanRequest.newBuilder()).getIndex());
+    } catch (ExecutionException e) {
+      LOG.debug("{} lends no snapshot", lender, e);
+      return false;
+    }
+    if (offer.index() < least || unsound.contains(offer)) {
+      return false;
+    }
+    try {
+      copy(offer, SnapshotFiles.LIST, directory);
+      copy(offer, SnapshotFiles.CONTENTS, directory);
+      for (Map.Entry<String, String> file : SnapshotFiles.listed(directory).entrySet()) {
+        Path copy = directory.resolve(file.getKey());
+        if (Files.notExists(copy) || !SnapshotFiles.syncAndRead(copy).equals(file.getValue())) {
+          copy(offer, file.getKey(), directory);
+        }
+      }
+      check.accept(directory);
+      DurableFiles.sync(directory.resolve(SnapshotFiles.LIST));
+      DurableFiles.sync(directory);
+      return true;
+    } catch (CorruptionException e) {
+      LOG.warn("the snapshot of {} is damaged too: {}", lender.name(), e.getMessage());
+      unsound.add(offer);
+    } catch (ExecutionException e) {
+      LOG.info("{} stopped lending its snapshot: {}", lender.name(), e.getMessage());
+    }
+    return false;
+  }
+
+  private void copy(Offer offer, String name, Path directory)
+      throws IOException, InterruptedException, ExecutionException {
+    Path file = directory.resolve(name).normalize();
+    if (!file.startsWith(directory)) {
+      throw new CorruptionException(name + " is outside the snapshot");
+    }
+    MoreFiles.createParentDirectories(file);
+    // A new file, since the checksum of one that was checked is remembered.
+    Files.deleteIfExists(file);
+    LoanRequest.Builder request = LoanRequest.newBuilder().setIndex(offer.index()).setName(name);
+    try (OutputStream out = Files.newOutputStream(file)) {
+      ByteString chunk;
+      do {
+        chunk = lend(offer.lender(), request).getChunk();
+        chunk.writeTo(out);
+        request.setOffset(request.getOffset() + chunk.size());
+      } while (!chunk.isEmpty());
+    }
+  }
+
+  private LoanReply lend(Member lender, LoanRequest.Builder request)
+      throws InterruptedException, ExecutionException, IOException {
+    return LoanReply.parseFrom(call(lender, Kind.KIND_LOAN, request.build()));
+  }
+
+  private ByteString call(Member member, Kind kind, MessageLite request)
+      throws InterruptedException, ExecutionException {
+    CompletableFuture<ByteString> answer = new CompletableFuture<>();
+    peers
+        .link(member, Peers.Lane.FILES)
+        .call(
+            kind,
+            request.toByteString(),
+            PeerTimings.CALL_TIMEOUT,
+            new ReplyHandler(
+                answer::complete, reason -> answer.completeExceptionally(new IOException(reason))));
+    return answer.get();
+  }
+}

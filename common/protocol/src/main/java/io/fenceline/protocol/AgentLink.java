@@ -16,9 +16,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
  * every timeout up to a millisecond, and its sockets cannot limit TCP's retries.
  */
 public final class AgentLink {
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
-  /** A log node still serves the agents of the release before its own. */
+  /** A log node still serves the agents of the two releases before its own. */
   public static final int OLDEST_VERSION = 2;
 
   private static final int UNREACHABLE_MILLIS =

@@ -320,6 +320,25 @@ class EndDatesTest extends OnOneNode {
   }
 
   @Test
+  void eachRevokeOfAMassIsFedWithOneChangeOfItsOwnAndTheRestAreMarked() {
+    OneNode.Agent agent = overdueMass(10_000);
+    node.pass(500);
+
+    Map<Long, Integer> ownCells = new HashMap<>();
+    for (Feed feed : agent.heard(ToAgent::hasFeed, ToAgent::getFeed)) {
+      for (int i = 0; i < feed.getCellsCount(); i++) {
+        int change = i;
+        if (feed.getAnnouncedList().stream()
+            .noneMatch(run -> run.getFirst() <= change && change <= run.getLast())) {
+          Integer other = ownCells.put(feed.getAfter() + feed.getOffsets(i), feed.getCells(i));
+          assertThat(other).as("a second grant under one revoke").isIn(null, feed.getCells(i));
+        }
+      }
+    }
+    assertThat(ownCells.values()).hasSize(10_000).doesNotHaveDuplicates();
+  }
+
+  @Test
   void aMassOfEndsThatWereAllExtendedLeavesNothingToDo() {
     grantMass(20_000, _ -> 1_000);
     for (int first = 0; first < 20_000; first += 5_000) {

@@ -64,6 +64,58 @@ class SealsTest extends OnOneNode {
   }
 
   @Test
+  void aSealNamesWorkThatAnAgentReportedBeforeItWasReplaced() {
+    var first = host("a", 1);
+    node.revoke(LABS, NOTES, OTHER);
+    Laggard.Builder holding = laggard(1, 2, Cause.CAUSE_UNSPECIFIED).addHeld(1).setHoldsAllAfter(2);
+    report(first, 3, holding.build());
+
+    report(successor("a", 1), 3);
+
+    StoppedWork stoppedByTheSeal = StoppedWork.newBuilder().setComponent(1).build();
+    assertThat(node.sealOf(1).orElseThrow().getOpenWorkList()).containsExactly(stoppedByTheSeal);
+    assertThat(node.sealOf(2).orElseThrow().getOpenWorkList()).isEmpty();
+    assertThat(node.sealOf(3).orElseThrow().getOpenWorkList()).containsExactly(stoppedByTheSeal);
+  }
+
+  @Test
+  void workThatOutlivesItsAgentKeepsTheTimesThatTheNextOneReports() {
+    var first = host("a", 1);
+    node.revoke(LABS);
+    Laggard holding = laggard(1, 1, Cause.CAUSE_BLOCKED_AT_HOST).addHeld(1).build();
+    report(first, 1, holding);
+    var next = successor("a", 1);
+    report(next, 1, holding);
+    node.pass(1_000);
+
+    FromAgent.Builder message = report(1, roster(next).getVersion());
+    message
+        .getReportBuilder()
+        .addOpenWorkBuilder()
+        .setComponent(1)
+        .setFirst(1)
+        .setLast(1)
+        .setKilledEarlierNanos(0);
+    long heardMicros = node.wallMicros() + 1_000;
+    next.say(message);
+
+    assertThat(node.sealOf(1).orElseThrow().getOpenWorkList())
+        .containsExactly(
+            StoppedWork.newBuilder()
+                .setComponent(1)
+                .setStoppedMicros(heardMicros)
+                .setKilledMicros(heardMicros)
+                .build());
+  }
+
+  private OneNode.Agent successor(String name, long generation) {
+    var agent = node.connect(name, generation, 2);
+    agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    return agent;
+  }
+
+  @Test
   void aRollCallWaitsForTheAnswersButNotForTheSeal() {
     var a = host("a", 1);
     node.revoke(LABS, NOTES);

@@ -1,11 +1,13 @@
 package io.fenceline.agent.core;
 
 import io.fenceline.protocol.pb.Feed;
+import java.util.BitSet;
 
 /** The cells that one feed raised, prepared once for the scans of all slots. */
 final class Changes {
   private final Feed feed;
   private final CellFilter filter;
+  private final BitSet announced = new BitSet();
   private boolean anyApp;
 
   Changes(Feed feed) {
@@ -15,6 +17,7 @@ final class Changes {
       filter.add(cell(i));
       anyApp |= cell(i) < 0;
     }
+    feed.getAnnouncedList().forEach(run -> announced.set(run.getFirst(), run.getLast() + 1));
   }
 
   int count() {
@@ -27,6 +30,11 @@ final class Changes {
 
   long revoke(int change) {
     return feed.getAfter() + feed.getOffsets(change);
+  }
+
+  /** Whether the change only rides on its revoke, which is another grant's. */
+  boolean isAnnounced(int change) {
+    return announced.get(change);
   }
 
   boolean mayRaise(int cell) {

@@ -126,6 +126,9 @@ final class Holds {
       throws DamagedFileException {
     Map<Integer, Span> stale = findStale(slot, table, changes);
     for (int i = 0; stale != null && i < changes.count(); i++) {
+      if (changes.isAnnounced(i)) {
+        continue;
+      }
       Span tickets = stale.get(changes.cell(i));
       if (tickets != null) {
         hold(changes.revoke(i), leaseAskedNanos, tickets);

@@ -3,6 +3,7 @@ package io.fenceline.agent.core;
 import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.RunReader;
+import io.fenceline.protocol.pb.ChangeRun;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.PackedCells;
 import io.fenceline.protocol.pb.TablePart;
@@ -107,6 +108,11 @@ final class TableFeed {
       int offset = feed.getOffsets(i);
       require(
           offset > 0 && offset <= feed.getThrough() - feed.getAfter(), "a change outside its feed");
+    }
+    for (ChangeRun run : feed.getAnnouncedList()) {
+      require(
+          0 <= run.getFirst() && run.getFirst() <= run.getLast() && run.getLast() < changes,
+          "an announcement outside its feed");
     }
   }
 

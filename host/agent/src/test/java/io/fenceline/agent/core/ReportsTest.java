@@ -305,6 +305,28 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
+  void anAnnouncedEndAbortsItsEffectAndHoldsOnlyItsOwnRevoke() throws Exception {
+    Component component = enrolled();
+    Permit permit = component.begin(7);
+    Feed.Builder carrier = Feed.newBuilder().setThrough(1).setDigest(1).setGrantCount(GRANTS);
+    carrier.addOffsets(1).addCells(7).addEpochs(1).addOffsets(1).addCells(2).addEpochs(1);
+    carrier.addAnnouncedBuilder().setFirst(0).setLast(0);
+    deliver(0, ToAgent.newBuilder().setFeed(carrier).build());
+    run(10);
+    assertThat(permit.abortedBy()).isNotNull();
+    assertThat(component.receipt(1)).as("another grant's receipt").isEqualTo(BLOCKED_AT_HOST);
+
+    Feed.Builder own = Feed.newBuilder().setAfter(1).setThrough(2).setDigest(2);
+    own.setGrantCount(GRANTS).addOffsets(1).addCells(7).addEpochs(1);
+    deliver(0, ToAgent.newBuilder().setFeed(own).build());
+    run(10);
+    assertThat(component.receipt(2)).isEqualTo(PENDING);
+    permit.close();
+    run(2);
+    assertThat(component.receipt(2)).isEqualTo(BLOCKED_AT_HOST);
+  }
+
+  @Test
   void packedFeedHoldsItsRevokesForAnEffectThatItMadeStale() throws Exception {
     Component component = enrolled();
     Permit permit = component.begin(7);

@@ -197,7 +197,7 @@ public final class EndDates {
           return;
         } else if (live) {
           int grant = ending.getGrant();
-          revokes.recent().change(grant, epochs.stamps().raised(epochs.cells().get(grant)));
+          revokes.recent().announce(grant, epochs.stamps().raised(epochs.cells().get(grant)));
         }
       }
       from = endings.size() < BATCH ? below : keyAfter(endings.getLast());

@@ -1,8 +1,10 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.protocol.CellPacker;
+import io.fenceline.protocol.pb.ChangeRun;
 import io.fenceline.protocol.pb.Feed;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /** The latest revokes as changes of cells, in rings of fixed size. The feed is read from here. */
 public final class RecentRevokes {
@@ -13,6 +15,7 @@ public final class RecentRevokes {
   private final long[] changesThrough;
   private final int[] cells;
   private final int[] epochs;
+  private final BitSet announced = new BitSet();
   private long start;
   private long position;
   private long digest;
@@ -83,12 +86,24 @@ public final class RecentRevokes {
     long change = changesThrough[slot(after)];
     for (long revoke = after + 1; revoke <= through; revoke++) {
       for (; change < changesThrough[slot(revoke)]; change++) {
+        if (announced.get(slot(change))) {
+          markAnnounced(feed, feed.getCellsCount());
+        }
         feed.addOffsets((int) (revoke - after))
             .addCells(cells[slot(change)])
             .addEpochs(epochs[slot(change)]);
       }
     }
     return feed;
+  }
+
+  private static void markAnnounced(Feed.Builder feed, int change) {
+    int runs = feed.getAnnouncedCount();
+    ChangeRun.Builder run =
+        runs > 0 && feed.getAnnouncedOrBuilder(runs - 1).getLast() == change - 1
+            ? feed.getAnnouncedBuilder(runs - 1)
+            : feed.addAnnouncedBuilder().setFirst(change);
+    run.setLast(change);
   }
 
   /** The same revokes, as the last epoch of each cell that they changed. */
@@ -112,6 +127,16 @@ public final class RecentRevokes {
 
   /** Adds a change to the revoke that {@link #endRevoke} will close. */
   void change(int cell, int epoch) {
+    add(cell, epoch, false);
+  }
+
+  /** Adds another grant's change, which that revoke only carries, and a later one will repeat. */
+  void announce(int cell, int epoch) {
+    add(cell, epoch, true);
+  }
+
+  private void add(int cell, int epoch, boolean isAnnounced) {
+    announced.set(slot(changes), isAnnounced);
     cells[slot(changes)] = cell;
     epochs[slot(changes)] = epoch;
     changes++;

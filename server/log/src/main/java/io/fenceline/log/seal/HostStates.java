@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.pb.DepartedRow;
+import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.Report;
@@ -112,6 +113,9 @@ public final class HostStates {
   public void refresh(TableKey key, long nowNanos) {
     TableRow row = ledger.registry().table(key);
     HostState host = byKey.get(key);
+    if (host != null && (row == null || row.getIncarnation() != host.row().getIncarnation())) {
+      keepHolds(host);
+    }
     if (row == null) {
       byName.remove(key.host(), byKey.remove(key));
       byNumber.remove(host == null ? 0 : host.row().getNumber());
@@ -121,6 +125,17 @@ public final class HostStates {
       byNumber.put(row.getNumber(), byKey.get(key));
     } else {
       host.changed(row);
+    }
+  }
+
+  /** An agent that is gone will never report that its holds have ended, nor will the next know. */
+  private void keepHolds(HostState host) {
+    for (Laggard laggard : host.laggards()) {
+      laggard.getHeldList().forEach(held -> work.addUnfinished(laggard.getComponent(), held, held));
+      if (laggard.hasHoldsAllAfter()) {
+        long first = Math.max(laggard.getHoldsAllAfter() + 1, ledger.firstOpen());
+        work.addUnfinished(laggard.getComponent(), first, host.reportedThrough());
+      }
     }
   }
 

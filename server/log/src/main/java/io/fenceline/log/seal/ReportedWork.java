@@ -1,6 +1,9 @@
 package io.fenceline.log.seal;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
 import com.google.common.collect.TreeRangeMap;
@@ -35,6 +38,11 @@ final class ReportedWork {
               .thenComparingInt(Key::component));
   private final RangeMap<Long, List<StoppedWork>> byPosition = TreeRangeMap.create();
 
+  /**
+   * The components that held a revoke when their agent was last heard, with no time of stopping.
+   */
+  private final RangeMap<Long, Set<Integer>> unfinished = TreeRangeMap.create();
+
   ReportedWork(Supplier<Moment> time) {
     this.time = time;
   }
@@ -59,28 +67,44 @@ final class ReportedWork {
         (earlier, _) -> ImmutableList.<StoppedWork>builder().addAll(earlier).add(work).build());
   }
 
+  void addUnfinished(int component, long first, long last) {
+    if (first <= last) {
+      unfinished.merge(
+          Ledger.positions(first, last),
+          Set.of(component),
+          (earlier, _) -> ImmutableSet.<Integer>builder().addAll(earlier).add(component).build());
+    }
+  }
+
   void forgetBefore(long position) {
+    unfinished.remove(Range.lessThan(position));
     byPosition.remove(Range.lessThan(position));
     known.headSet(new Key(position, Long.MIN_VALUE, Integer.MIN_VALUE)).clear();
   }
 
   /** Adds the positions at which a new seal must start, so that its revokes share their work. */
   void addCuts(Range<Long> within, Set<Long> cuts) {
-    for (Range<Long> range : byPosition.subRangeMap(within).asMapOfRanges().keySet()) {
-      cuts.add(range.lowerEndpoint());
-      cuts.add(range.upperEndpoint());
+    for (RangeMap<Long, ?> work : List.of(byPosition, unfinished)) {
+      for (Range<Long> range : work.subRangeMap(within).asMapOfRanges().keySet()) {
+        cuts.add(range.lowerEndpoint());
+        cuts.add(range.upperEndpoint());
+      }
     }
   }
 
   /** Adds to the seal's open work, and leaves each component there once, with its last stop. */
   void explain(Seal.Builder seal) {
     List<StoppedWork> found = byPosition.get(seal.getFirst());
-    if (found == null && seal.getOpenWorkCount() == 0) {
+    Set<Integer> held = requireNonNullElse(unfinished.get(seal.getFirst()), Set.of());
+    if (found == null && held.isEmpty() && seal.getOpenWorkCount() == 0) {
       return;
     }
     Map<Integer, StoppedWork> byComponent = new TreeMap<>();
     Stream.concat(Stream.ofNullable(found).flatMap(List::stream), seal.getOpenWorkList().stream())
         .forEach(work -> byComponent.merge(work.getComponent(), work, ReportedWork::later));
+    held.forEach(component ->
+        byComponent.putIfAbsent(
+            component, StoppedWork.newBuilder().setComponent(component).build()));
     seal.clearOpenWork().addAllOpenWork(byComponent.values());
   }
 

@@ -9,6 +9,9 @@
   </parent>
   <artifactId>fenceline-api</artifactId>
   <description>The HTTP API that log nodes serve.</description>
+  <properties>
+    <selenium.version>4.53.0</selenium.version>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
@@ -70,7 +73,13 @@
     <dependency>
       <groupId>org.seleniumhq.selenium</groupId>
       <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
+      <version>${selenium.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-firefox-driver</artifactId>
+      <version>${selenium.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -3,6 +3,7 @@ package io.fenceline.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import io.fenceline.harness.FreePorts;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import java.util.Map;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
@@ -19,10 +21,45 @@ import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.firefox.FirefoxDriver;
+import org.openqa.selenium.firefox.FirefoxOptions;
+import org.openqa.selenium.firefox.GeckoDriverService;
+import org.openqa.selenium.remote.RemoteWebDriver;
 
-/** The console in headless Chromium. */
+/** The console in a headless browser, which is Chromium unless a test asks for Firefox. */
 final class Browser implements AutoCloseable {
-  final ChromeDriver driver = chromium();
+  final RemoteWebDriver driver;
+
+  Browser() {
+    this(chromium());
+  }
+
+  private Browser(RemoteWebDriver driver) {
+    this.driver = driver;
+  }
+
+  static Browser firefox() {
+    FirefoxOptions options =
+        new FirefoxOptions()
+            .setBinary(onPath("firefox-esr").toPath())
+            .addArguments("--headless", "--width=1320", "--height=1290")
+            // Whatever is not for loopback goes to a closed port there.
+            .addPreference("network.proxy.type", 1)
+            .addPreference("network.proxy.socks", "127.0.0.1")
+            .addPreference("network.proxy.socks_port", FreePorts.one())
+            .addPreference("network.proxy.socks5_remote_dns", true)
+            .addPreference("network.proxy.failover_direct", false);
+    options.setAcceptInsecureCerts(true);
+    return new Browser(
+        new FirefoxDriver(
+            new GeckoDriverService.Builder().usingDriverExecutable(onPath("geckodriver")).build(),
+            options));
+  }
+
+  /** Only in Chromium. */
+  Map<String, Object> devTools(String command, Map<String, Object> parameters) {
+    return ((ChromeDriver) driver).executeCdpCommand(command, parameters);
+  }
 
   /** Opens a node's console in a new tab, which has a session of its own, and closes the last. */
   void open(ServerConfig node) {
@@ -34,7 +71,7 @@ final class Browser implements AutoCloseable {
 
   void signIn(ServerConfig node, String token) {
     open(node);
-    find("#token").sendKeys(token + "\n");
+    find("#token").sendKeys(token, Keys.ENTER);
   }
 
   /** Fills the search form with just these fields, and submits it. */
@@ -77,7 +114,7 @@ final class Browser implements AutoCloseable {
   }
 
   void usePhoneScreen() {
-    driver.executeCdpCommand(
+    devTools(
         "Emulation.setDeviceMetricsOverride",
         Map.of("width", 360, "height", 740, "deviceScaleFactor", 1, "mobile", true));
   }
@@ -122,6 +159,6 @@ final class Browser implements AutoCloseable {
         .findFirst()
         .orElseThrow(() ->
             new IllegalStateException(
-                program + " is not on the PATH: install chromium and chromium-driver"));
+                program + " is not on the PATH: install it, as .ci/run does"));
   }
 }

@@ -51,7 +51,7 @@ class ConsoleCaseIT {
 
   @Test
   void aCaseHasItsTotalItsMissesAndItsBundle(@TempDir Path downloads) throws Exception {
-    browser.driver.executeCdpCommand(
+    browser.devTools(
         "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", "" + downloads));
     for (int batch = 0; batch < 2; batch++) {
       List<Target> rows = rows(6_000 * batch, 6_000);
@@ -69,7 +69,7 @@ class ConsoleCaseIT {
     browser.search(Map.of("case", "2027/014"));
     browser.shows(
         "#case",
-        "Complete, but 12 revokes ended nothing",
+        "Complete so far, but 12 revokes ended nothing",
         "12,000 revokes ended 11,988 live grants",
         "1 to 10 of 12");
     browser.shows("#misses tr:first-child", "p999", "never granted");
@@ -125,10 +125,10 @@ class ConsoleCaseIT {
     browser.usePhoneScreen();
     assertWordsAreWhole("receipt-phone");
     // The width of A4 between its margins, and the dialog's own edges.
-    browser.driver.executeCdpCommand(
+    browser.devTools(
         "Emulation.setDeviceMetricsOverride",
         Map.of("width", 708, "height", 1000, "deviceScaleFactor", 1, "mobile", false));
-    browser.driver.executeCdpCommand("Emulation.setEmulatedMedia", Map.of("media", "print"));
+    browser.devTools("Emulation.setEmulatedMedia", Map.of("media", "print"));
     assertWordsAreWhole("receipt-print");
 
     browser.signIn(cluster.files.config("n1"), token);

@@ -149,7 +149,7 @@ class ConsoleReceiptsIT {
 
   @Test
   void aPendingReceiptIsFollowedAndSavedOnlyWithItsProof(@TempDir Path downloads) throws Exception {
-    browser.driver.executeCdpCommand(
+    browser.devTools(
         "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", "" + downloads));
     Ticket ticket = Ticket.parse(await(client.grant(Grant.of("cy", "held", "labs"))));
     browser.search(Map.of("patient", "cy"));

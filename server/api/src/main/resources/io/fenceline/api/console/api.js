@@ -9,12 +9,14 @@
  * @typedef {{components: number, declarations: Shortfall[]}} Absent
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,
  *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
- *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent}} Status
- * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number}} Member
+ *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent,
+ *   credentials?: {in_trouble: number}}} Status
+ * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number,
+ *   enforcement: string}} Member
  * @typedef {{earliest: string, latest: string}} Moment
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
  *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
- *   format: number, completed?: Moment, restored?: boolean, absent?: Absent,
+ *   format: number, registry_version: number, completed?: Moment, restored?: boolean, absent?: Absent,
  *   expired_hosts: {host: string}[], open_work?: {component: Member, killed_by?: string}[],
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
  * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
@@ -32,6 +34,17 @@ const TIMEOUT_MILLIS = 5000;
 /** For answers that may have to read the archive. */
 const SLOW_TIMEOUT_MILLIS = 60000;
 
+/**
+ * It is kept nowhere but here. A tab has separate storage for each node, so a sign-out at one node could not
+ * remove what another had stored.
+ */
+let token = "";
+
+/** @param {string} value */
+export function useToken(value) {
+  token = value;
+}
+
 /** The node answered, and said no. */
 export class Refusal extends Error {
   /** @param {number} status @param {string} detail */
@@ -46,7 +59,7 @@ export async function ask(path, body, timeout = TIMEOUT_MILLIS) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
-    headers: { authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    headers: { authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(timeout),
   }).catch((cause) => {
     throw new Error("this node does not answer", { cause });

@@ -68,7 +68,7 @@ const add = (sum, next) => ({
 /** @param {boolean} current */
 export function drawCase(current) {
   byId("case").hidden = !shown;
-  if (!shown) return;
+  if (!shown) return fill("misses", [], row, "");
   const { sum, firstMiss, saving, saved } = shown;
   show("case-state", toned(current ? state(shown) : UNKNOWN));
   show("case-total", sum?.last_stale ? total(shown.selection, sum, sum.last_stale) : "");
@@ -93,7 +93,11 @@ function state({ sum, error }) {
     sum.ended_nothing.length > 0 && `${counted(sum.ended_nothing.length, "revoke")} ended nothing`,
     sum.most_absent > 0 && `up to ${counted(sum.most_absent, "declared component")} absent`,
   ].filter(Boolean);
-  return buts.length ? { tone: "warn", text: `Complete, but ${buts.join(", and ")}.` } : { tone: "good", text: "Complete." };
+  // Never green, as the log cannot know how many revokes the case is meant to have.
+  const soFar = "A file that is still being run adds more, so compare the count with its rows before you save the bundle.";
+  return buts.length
+    ? { tone: "warn", text: `Complete so far, but ${buts.join(", and ")}. ${soFar}` }
+    : { tone: "faint", text: `Complete so far. ${soFar}` };
 }
 
 /** @param {Case["selection"]} selection @param {CaseSummary} sum @param {string} lastStale @returns {string} */
@@ -101,7 +105,7 @@ function total({ from, until }, sum, lastStale) {
   const within = from || until ? "In this range of time, its" : "Its";
   // Rounded up, since the claim must hold.
   const stale = utc(new Date(Date.parse(lastStale) + 1000).toISOString());
-  return `${within} ${counted(sum.revokes, "revoke")} ended ${counted(sum.ended, "live grant")}. The last moment at which stale work could run is ${stale}.`;
+  return `${within} ${counted(sum.revokes, "revoke")} ended ${counted(sum.ended, "live grant")}. The last moment at which stale guarded work could run is ${stale}.`;
 }
 
 /** @param {Miss} miss @returns {Row} */

@@ -6,21 +6,45 @@ import { endedState } from "./wording.js";
 
 const FOLLOW_MILLIS = 500;
 const dialog = /** @type {HTMLDialogElement} */ (byId("receipt"));
-const frame = /** @type {HTMLIFrameElement} */ (byId("page"));
 const save = /** @type {HTMLButtonElement} */ (byId("save"));
 
 /** Counts openings and closings, so that a late answer is not drawn into another receipt's place. */
 let opening = 0;
+
+/** @type {HTMLIFrameElement | undefined} */
+let frame;
+
+/**
+ * Each page gets a frame of its own. A frame that is used again adds to the tab's history, from which a browser
+ * restores the page after a reload, or on Back.
+ * @param {string} page empty for none
+ */
+function showPage(page) {
+  if (page === (frame?.srcdoc ?? "")) return;
+  frame?.remove();
+  frame = undefined;
+  if (!page) return;
+  const properties = { id: "page", title: "Receipt", sandbox: "allow-same-origin allow-modals", srcdoc: page };
+  frame = dialog.appendChild(/** @type {HTMLIFrameElement} */ (make("iframe", properties)));
+}
+
+/** Leaves nothing of the receipt in the page. */
+export function closeDialog() {
+  opening++;
+  showPage("");
+  say("faint", "");
+  dialog.close();
+}
 
 /** @param {number} id @returns {HTMLElement} */
 export const receiptLink = (id) =>
   make("button", { className: "link", ariaLabel: `Receipt ${id}`, onclick: () => open(id) }, String(id));
 
 export function startDialog() {
-  byId("close").onclick = () => dialog.close();
-  byId("print").onclick = () => frame.contentWindow?.print();
+  byId("close").onclick = closeDialog;
+  byId("print").onclick = () => frame?.contentWindow?.print();
   dialog.onclose = () => {
-    if (!dialog.open) opening++;
+    if (!dialog.open) closeDialog();
     // The link that opened it may have gone meanwhile.
     if (document.activeElement === document.body) byId("receipts").parentElement?.focus();
   };
@@ -28,12 +52,17 @@ export function startDialog() {
 
 /** @param {number} id */
 function open(id) {
-  frame.srcdoc = "";
+  const mine = ++opening;
+  showPage("");
   save.disabled = true;
-  save.onclick = () => download(id).catch((error) => say("bad", `Nothing was saved: ${messageOf(error)}.`));
+  save.onclick = async () => {
+    /** @type {import("./dom.js").State} */
+    const { tone, text } = await download(id).catch((error) => ({ tone: "bad", text: `Nothing was saved: ${messageOf(error)}.` }));
+    if (mine === opening) say(tone, text);
+  };
   say("faint", "Loading.");
   dialog.showModal();
-  void follow(id, ++opening);
+  void follow(id, mine);
 }
 
 /** @param {import("./dom.js").Tone} tone @param {string} text */
@@ -47,7 +76,7 @@ async function follow(id, mine) {
     const receipt = await api.receipt(id);
     const page = await pageOf(id);
     if (mine !== opening) return;
-    if (frame.srcdoc !== page) frame.srcdoc = page;
+    showPage(page);
     if (receipt.completed) {
       const ended = endedState(receipt);
       say("warn", ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
@@ -59,7 +88,7 @@ async function follow(id, mine) {
     say("warn", "Pending, so it has no proof to save yet.");
   } catch (error) {
     if (mine !== opening) return;
-    frame.srcdoc = "";
+    showPage("");
     say("bad", `Cannot show receipt ${id}: ${messageOf(error)}.`);
     if (error instanceof api.Refusal && error.status < 429) return;
   }
@@ -73,13 +102,13 @@ const rollCall = (id) => api.ask(`v1/roll-calls/${id}`).then((response) => respo
 async function addRollCall(id, mine) {
   if (!(await rollCall(id))) return;
   const page = await pageOf(id);
-  if (mine === opening && frame.srcdoc !== page) frame.srcdoc = page;
+  if (mine === opening) showPage(page);
 }
 
 /** @param {number} id */
 const pageOf = async (id) => (await api.ask(`v1/receipts/${id}?format=html`)).text();
 
-/** @param {number} id */
+/** @param {number} id @returns {Promise<import("./dom.js").State>} */
 async function download(id) {
   const file = await (await api.ask(`v1/receipts/${id}?format=full`)).blob();
   const receipt = JSON.parse(await file.text());
@@ -88,6 +117,6 @@ async function download(id) {
   keep(file, `receipt-${id}.json`);
   if (call) keep(call, `receipt-${id}.roll-call`);
   const also = call ? ` and receipt-${id}.roll-call` : "";
-  if (api.hasRollCall(receipt) && !call) say("warn", `Saved receipt-${id}.json. Its roll call could not be fetched.`);
-  else say("faint", `Saved receipt-${id}.json${also}.`);
+  if (api.hasRollCall(receipt) && !call) return { tone: "warn", text: `Saved receipt-${id}.json. Its roll call could not be fetched.` };
+  return { tone: "faint", text: `Saved receipt-${id}.json${also}.` };
 }

@@ -5,7 +5,7 @@
 import * as api from "./api.js";
 import { receiptLink } from "./dialog.js";
 import { byId, count, counted, duration, fill, make, messageOf, show, toned } from "./dom.js";
-import { absentState, componentState, currentHosts, hostState, nodeState, silent, UNKNOWN } from "./wording.js";
+import { absentState, componentState, currentHosts, hostState, nodeState, silent, UNKNOWN, weakness, withWeakness } from "./wording.js";
 
 const REGISTRY_REFRESH_MILLIS = 3000;
 const LINKS_SHOWN = 8;
@@ -14,6 +14,8 @@ const LINKS_SHOWN = 8;
 let members = new Map();
 /** The declarations that the members do not meet. @type {import("./api.js").Shortfall[]} */
 let unmet = [];
+/** @type {Member[]} */
+let weak = [];
 let version = -1;
 let fetchedAt = -Infinity;
 let ifNoMembers = "Loading.";
@@ -26,15 +28,23 @@ export async function refreshRegistry(status) {
     const registry = await api.registry();
     members = new Map(registry.components.map((member) => [member.number, member]));
     unmet = registry.absent?.declarations ?? [];
+    weak = registry.components.filter(weakness);
     version = registry.version;
     ifNoMembers = "No component matches.";
   } catch (error) {
     members = new Map();
     unmet = [];
+    weak = [];
     version = -1;
     ifNoMembers = `Cannot list them: ${messageOf(error)}.`;
   }
 }
+
+/**
+ * The components that are not fully guarded, as far as the list that was last read shows them in that registry version.
+ * @param {number} [asked] none for the list as it is @returns {Member[]}
+ */
+export const weakGuardsAt = (asked = version) => (asked === version ? weak : []);
 
 /** @param {Status} status @param {boolean} current if not, only names are shown */
 export function drawFleet(status, current) {
@@ -70,7 +80,7 @@ function drawComponents(status, current) {
   }));
   const present = [...members.values()].map((member) => ({
     member,
-    state: componentState(tables.get(member.table), laggards.get(member.number)),
+    state: withWeakness(member, componentState(tables.get(member.table), laggards.get(member.number))),
   }));
   const rows = [...lacking, ...present]
     .filter(({ member: m }) => `${m.name} ${m.kind} ${m.owner} ${m.host}`.toLowerCase().includes(filter))

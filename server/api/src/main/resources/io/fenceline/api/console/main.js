@@ -1,17 +1,20 @@
 // Signs in, and keeps the page current or says that it is not.
 
 import * as api from "./api.js";
-import { startDialog } from "./dialog.js";
+import { closeDialog, startDialog } from "./dialog.js";
 import { byId, codeOf, counted, messageOf, show, toned } from "./dom.js";
-import { drawFleet, refreshRegistry } from "./fleet.js";
+import { drawFleet, refreshRegistry, weakGuardsAt } from "./fleet.js";
 import { drawPace, measurePace } from "./pace.js";
-import { drawReceipts, latest, refreshReceipts, startReceipts } from "./receipts.js";
+import { drawReceipts, forgetReceipts, latest, refreshReceipts, startReceipts } from "./receipts.js";
 import { headlines } from "./wording.js";
 
 const REFRESH_MILLIS = 700;
 
 /** A status is current for this long after it was asked for, however long its answer took. */
 const CURRENT_MILLIS = 2000;
+
+/** The token may have been withdrawn meanwhile, so patients stay on show for only so long without a confirmed status. */
+const TRUSTED_MILLIS = 15000;
 
 const main = /** @type {HTMLElement} */ (document.querySelector("main"));
 
@@ -22,6 +25,8 @@ let askedAt = 0;
 /** Why the last request gave no confirmed status, if it did not. */
 let doubt = "";
 let drawnAsCurrent = false;
+/** When the patients leave the page, unless a status is confirmed first. A hidden page asks for none. */
+let trustedUntil = Infinity;
 
 const isCurrent = () => !doubt && Math.abs(Date.now() - askedAt) < CURRENT_MILLIS;
 
@@ -32,6 +37,7 @@ async function refresh() {
   if (answer.leader || !askedAt) status = answer;
   if (answer.leader) {
     askedAt = asked;
+    trustedUntil = asked + TRUSTED_MILLIS;
     measurePace(status);
     // A receipt is held for seconds at most, so the fleet's view never waits for these.
     void refreshRegistry(status).then(draw);
@@ -53,7 +59,7 @@ function draw() {
 function drawHeader(current) {
   /** @type {import("./dom.js").State[]} */
   const [worst, ...others] = current
-    ? headlines(status)
+    ? headlines(status, weakGuardsAt())
     : [{ tone: "bad", text: `Cannot confirm: ${doubt || "this node has not answered in time"}` }];
   const since = askedAt ? `last confirmed at ${new Date(askedAt).toISOString().slice(11, 19)} UTC` : "never confirmed";
   const facts = current ? `leader ${status.leader} · ${counted(status.grants, "live grant")}` : since;
@@ -78,14 +84,25 @@ async function keepFresh() {
 /** A frozen node sends no error, so age alone must be enough. */
 function expire() {
   if (drawnAsCurrent && !isCurrent()) draw();
+  if (!document.hidden && Date.now() > trustedUntil) {
+    trustedUntil = Infinity;
+    closeDialog();
+    forgetReceipts();
+    draw();
+  }
 }
 
-/** Reloads, so that nothing that the token could see stays in the page. @param {string} why */
-function signOut(why) {
-  sessionStorage.removeItem("token");
-  sessionStorage.setItem("why", why);
+/** The page must be loaded anew after this. */
+function forgetEverything() {
+  api.useToken("");
+  closeDialog();
   main.remove();
-  /** @type {HTMLDialogElement} */ (byId("receipt")).close();
+}
+
+/** @param {string} why */
+function signOut(why) {
+  sessionStorage.setItem("why", why);
+  forgetEverything();
   location.reload();
 }
 
@@ -96,21 +113,25 @@ async function signIn(token) {
   try {
     const [odd] = token.match(/[^!-~]/u) ?? [];
     if (odd) throw new Error(`no token holds "${odd}" (${codeOf(odd)}); copy it again from its file, whole`);
-    sessionStorage.setItem("token", token);
+    api.useToken(token);
     await refresh();
   } catch (error) {
-    sessionStorage.removeItem("token");
+    api.useToken("");
     show("sign-in-error", `Not signed in: ${messageOf(error)}.`);
     button.disabled = false;
     return;
   }
+  /** @type {HTMLFormElement} */ (byId("sign-in")).reset();
   byId("sign-in").hidden = true;
   byId("sign-out").hidden = false;
   main.hidden = false;
   draw();
   setTimeout(keepFresh, REFRESH_MILLIS);
   setInterval(expire, 100);
-  document.addEventListener("visibilitychange", expire);
+  document.addEventListener("visibilitychange", () => {
+    if (!document.hidden) trustedUntil = Date.now() + TRUSTED_MILLIS;
+    expire();
+  });
 }
 
 byId("sign-in").onsubmit = (event) => {
@@ -126,5 +147,6 @@ startReceipts(() => {
   refreshReceipts(status, draw);
   draw();
 });
-const kept = sessionStorage.getItem("token");
-if (kept) void signIn(kept);
+// A browser may keep a page that was left, and bring it back as it was.
+addEventListener("pagehide", forgetEverything);
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());

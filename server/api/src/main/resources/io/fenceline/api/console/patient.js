@@ -3,12 +3,13 @@
 /** @import {Grant, GrantHistory, Receipt} from "./api.js" */
 /** @import {Row} from "./dom.js" */
 import { receiptLink } from "./dialog.js";
-import { byId, counted, fill, make, named, show, toned, utc } from "./dom.js";
-import { grantState, reach, UNKNOWN } from "./wording.js";
+import { byId, counted, fill, make, named, show, toned } from "./dom.js";
+import { ending, grantState, UNKNOWN } from "./wording.js";
 
 /** @param {GrantHistory | undefined} history @param {Record<string, string>} query @param {boolean} current */
 export function drawPatient(history, query, current) {
   byId("patient").hidden = !history;
+  show("patient-title", history ? make("span", {}, "The grants of patient ", named(query.patient)) : "");
   const receipts = new Map(history?.receipts.map((receipt) => [receipt.id, receipt]));
   const never = `Never granted: this patient has given no grant to ${query.app ? "this app" : "any app"}.`;
   const grants = (history?.grants ?? []).map((grant, place) => ({ grant, place }));
@@ -33,7 +34,7 @@ function row(key, grant, receipts, current) {
   /** @param {string} lead @returns {(id: number) => HTMLElement} */
   const line = (lead) => (id) => {
     const receipt = /** @type {Receipt} */ (receipts.get(id));
-    return make("li", {}, lead, receiptLink(id), `, a revoke of ${reach(receipt)}, at ${utc(receipt.accepted.latest)}`);
+    return make("li", {}, lead, receiptLink(id), `, ${ending(receipt)}`);
   };
   const endings = [...grant.perhaps_ended_by.map(line("perhaps receipt ")), ...grant.ended_by.map(line("receipt "))];
   if (grant.ended_by_restores) endings.push(make("li", {}, "a restore from a backup, which has no receipt"));

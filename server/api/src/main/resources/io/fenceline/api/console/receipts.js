@@ -6,8 +6,9 @@ import * as api from "./api.js";
 import { drawCase, refreshCase, selectCase } from "./case.js";
 import { receiptLink } from "./dialog.js";
 import { byId, duration, fill, messageOf, show, targetCells, toned } from "./dom.js";
+import { weakGuardsAt } from "./fleet.js";
 import { drawPatient } from "./patient.js";
-import { endedForPatient, endedState, outcome } from "./wording.js";
+import { endedOfSearch, endedState, liveAgain, outcome } from "./wording.js";
 
 /**
  * A question, and its last answer. One that has been replaced is no longer drawn, however late it is answered.
@@ -37,15 +38,18 @@ let focusedId = 0;
 export function startReceipts(onSearch) {
   form.onsubmit = (event) => {
     event.preventDefault();
-    const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).replace(PADDING, "")]);
+    // The browser's own check would stop here, and leave the last answer under the new question.
+    const invalid = form.querySelector("input:invalid")?.parentElement?.textContent?.trim();
+    const fields = invalid ? [] : [...new FormData(form)].map(([name, value]) => [name, String(value).replace(PADDING, "")]);
     query = Object.fromEntries(fields.filter(([, value]) => value));
     for (const name of ["from", "until"]) if (query[name]) query[name] += ":00Z";
     selectCase(query, onSearch);
     shown = Object.keys(query).length ? listing(query, 0) : latest;
+    if (invalid) shown = { ask: () => Promise.reject(new Error(`"${invalid}" is not finished, or not valid`)) };
     onSearch();
   };
-  byId("more").onclick = () => {
-    if (shown.page?.next === undefined) return;
+  byId("more").onclick = ({ detail: clicks }) => {
+    if (shown.page?.next === undefined || clicks > 1) return;
     shown = listing(query, shown.page.next);
     onSearch();
   };
@@ -53,6 +57,14 @@ export function startReceipts(onSearch) {
     const row = /** @type {Element} */ (target).closest("#receipts tr");
     focusedId = row instanceof HTMLElement ? Number(row.dataset.key) : 0;
   });
+}
+
+/** Drops every answer, and the search that was typed. */
+export function forgetReceipts() {
+  form.reset();
+  query = {};
+  selectCase(query, () => {});
+  shown = Object.assign(latest, { page: undefined, version: undefined });
 }
 
 /** @param {Record<string, string>} fields @param {number} after @returns {Listing} */
@@ -123,7 +135,7 @@ export function drawReceipts(status, current) {
   drawPatient(history, query, current);
   drawCase(current);
   byId("found").hidden = byId("patient").hidden && byId("case").hidden;
-  fill("receipts", drawn, (receipt) => row(receipt, history?.grants, current), ifEmpty(status, current));
+  fill("receipts", drawn, (receipt) => row(receipt, history, current), ifEmpty(status, current));
   show("search-error", shown !== latest && shown.error ? `Cannot search: ${shown.error}.` : "");
   show("search-note", shown.page ? caveat(current) : "");
 
@@ -149,10 +161,13 @@ function caveat(current) {
   return "Revokes of a whole patient are left out, though one may have ended grants to this app. Add the patient to see them.";
 }
 
-/** @param {Receipt} receipt @param {Grant[] | undefined} grants if a patient was searched for @param {boolean} current @returns {Row} */
-function row(receipt, grants, current) {
-  const ended = grants ? endedForPatient(receipt, grants) : endedState(receipt);
-  const again = receipt.completed && grants?.some((grant) => grant.live && mayHaveEnded(receipt, grant));
+/** @param {Receipt} receipt @param {GrantHistory | undefined} history if a patient was searched for @param {boolean} current @returns {Row} */
+function row(receipt, history, current) {
+  const grants = (history?.grants ?? []).filter(({ target }) => !query.scope || wordsOf(target.scope) === wordsOf(query.scope));
+  const wider = history && /** @type {const} */ (["patient", "app", "scope"]).some((part) => query[part] && !receipt.target[part]);
+  const ended = wider ? endedOfSearch(receipt, grants, history.omitted_through) : endedState(receipt);
+  const again = receipt.completed ? liveAgain(grants.filter((grant) => mayHaveEnded(receipt, grant))) : "";
+  const verdict = outcome(receipt, current, weakGuardsAt(receipt.registry_version), again);
   const millis = api.took(receipt);
   const cells = [
     receiptLink(receipt.id),
@@ -160,7 +175,7 @@ function row(receipt, grants, current) {
     ...targetCells(receipt.target),
     receipt.requester,
     toned(again ? { ...ended, tone: "faint" } : ended),
-    toned(again ? { tone: "warn", text: "complete, but the grant is live now" } : outcome(receipt, current)),
+    toned(ended.tone === "warn" ? { ...verdict, tone: "warn" } : verdict),
     millis === undefined ? "" : duration(api.stoppedWithin(receipt)),
     millis === undefined ? "" : duration(millis),
   ];
@@ -169,3 +184,6 @@ function row(receipt, grants, current) {
 
 /** @param {Receipt} receipt @param {Grant} grant @returns {boolean} */
 const mayHaveEnded = ({ id }, grant) => grant.ended_by.includes(id) || grant.perhaps_ended_by.includes(id);
+
+/** A scope is a set of words. @param {string} scope @returns {string} */
+const wordsOf = (scope) => [...new Set(scope.normalize().split(" "))].filter(Boolean).sort().join(" ");

@@ -1,11 +1,14 @@
 // What the console says about receipts, components, hosts, log nodes and the whole. It claims only what the API's data shows.
 
-/** @import {Absent, Grant, Host, Laggard, LogNode, Receipt, Status} from "./api.js" */
+/** @import {Absent, Grant, Host, Laggard, LogNode, Member, Receipt, Status} from "./api.js" */
 /** @import {State} from "./dom.js" */
 import { count, counted, duration, utc } from "./dom.js";
 
 /** Agents renew several times a second. */
 const SILENT_MILLIS = 1000;
+
+/** Who revokes a grant at its end. No token can have this name. */
+const END_DATE = "(end date)";
 
 /** Stands for any state while the view cannot be confirmed. @type {State} */
 export const UNKNOWN = { tone: "faint", text: "unknown" };
@@ -36,38 +39,67 @@ export function grantState({ live, ends, ended_by, ended_by_restores }, pending)
   return { tone: "warn", text: `LIVE${until}${ended_by.length || ended_by_restores ? ", granted again" : ""}` };
 }
 
-/** @param {Receipt} receipt @returns {string} */
-export function reach({ target }) {
+/** How a receipt's revoke came to end a grant, and when. @param {Receipt} receipt @returns {string} */
+export function ending({ target, requester, requested, accepted }) {
+  if (requester !== END_DATE) return `a revoke of ${reach(target)}, at ${utc(accepted.latest)}`;
+  // Grants that end together share a request, whose time spans their dates.
+  const [first, last] = [utc(requested.earliest), utc(requested.latest)];
+  return first === last ? `its end date, ${first}` : `its end date, between ${first} and ${last}`;
+}
+
+/** @param {Receipt["target"]} target @returns {string} */
+function reach(target) {
   if (!target.patient) return "the whole app";
   if (!target.app) return "the whole patient";
   return target.scope ? "this grant" : "all of the patient's grants to this app";
 }
 
-/** @param {Receipt} receipt @param {Grant[]} grants those of the patient who was searched for @returns {State} */
-export function endedForPatient(receipt, grants) {
-  if (receipt.target.patient) return endedState(receipt);
-  const own = grants.filter((grant) => grant.ended_by.includes(receipt.id)).length;
-  return own ? { tone: "good", text: `${counted(own, "grant")} of this patient` } : { tone: "faint", text: "cannot tell" };
+/**
+ * What a revoke that is wider than the search ended of it. The receipt's own count has other grants in it too.
+ * @param {Receipt} receipt @param {Grant[]} grants those that were searched for
+ * @param {number} [omittedThrough] the last revoke that was not examined @returns {State}
+ */
+export function endedOfSearch({ id }, grants, omittedThrough = 0) {
+  const own = grants.filter((grant) => grant.ended_by.includes(id)).length;
+  if (own) return { tone: "good", text: `${counted(own, "grant")} of this patient` };
+  return id <= omittedThrough || grants.some((grant) => grant.perhaps_ended_by.includes(id))
+    ? { tone: "faint", text: "cannot tell" }
+    : { tone: "warn", text: "nothing that you searched for" };
 }
 
-/** @param {Receipt} receipt @param {boolean} current @returns {State} */
-export function outcome(receipt, current) {
+/** Which of the grants that a revoke ended have been given again. @param {Grant[]} ended @returns {string} empty for none */
+export function liveAgain(ended) {
+  const live = ended.filter((grant) => grant.live).length;
+  if (!live) return "";
+  return ended.length === 1 ? "the grant is live now" : `${count(live)} of its ${count(ended.length)} grants ${live === 1 ? "is" : "are"} live now`;
+}
+
+/**
+ * @param {Receipt} receipt @param {boolean} current @param {Member[]} weak those of its components that are known not to be fully guarded
+ * @param {string} again as `liveAgain` gives it @returns {State}
+ */
+export function outcome(receipt, current, weak, again) {
   const { total } = receipt.counts;
   if (!receipt.completed) return { tone: "warn", text: current ? "pending" : "pending when last seen" };
-  if (endedState(receipt).tone === "warn") return { tone: "warn", text: "complete, but it ended nothing" };
-  if (receipt.absent) return { tone: "warn", text: `complete, but ${absent(receipt.absent)}` };
-  if (!total) return { tone: "warn", text: "complete, but no component was registered" };
-  const remarks = unusual(receipt);
-  return { tone: remarks.length ? "warn" : "good", text: [`complete: all ${count(total)} stopped`, ...remarks].join("; ") };
+  const buts = [
+    again,
+    endedState(receipt).tone === "warn" && "it ended nothing",
+    receipt.absent && absent(receipt.absent),
+    !total && "no component was registered",
+  ].filter(Boolean);
+  const remarks = unusual(receipt, weak);
+  const verdict = buts.length ? `complete, but ${buts.join(", and ")}` : `complete: all ${count(total)} stopped their guarded work`;
+  return { tone: buts.length || remarks.length ? "warn" : "good", text: [verdict, ...remarks].join("; ") };
 }
 
-/** Who held a complete receipt up. @param {Receipt} receipt @returns {string[]} */
-function unusual({ open_work: work = [], expired_hosts: hosts }) {
+/** Who held a complete receipt up, or was not held in full. @param {Receipt} receipt @param {Member[]} weak @returns {string[]} */
+function unusual({ open_work: work = [], expired_hosts: hosts }, weak) {
   /** @param {string[]} names @returns {string} */
   const some = (names) => (names.length > 1 ? `${names[0]} and others` : names[0]);
   const killed = work.filter((each) => each.killed_by).map((each) => each.component.name);
   const worked = work.filter((each) => !each.killed_by).map((each) => each.component.name);
   return [
+    weak.length > 0 && `${some(weak.map(({ name }) => name))} not fully guarded`,
     killed.length > 0 && `${some(killed)} killed at the deadline`,
     worked.length > 0 && `${some(worked)} had work open`,
     hosts.length > 0 && `lease expired on host ${some(hosts.map(({ host }) => host))}`,
@@ -100,6 +132,21 @@ export function componentState(host, laggard) {
   return { rank: 1, tone: "faint", text: laggard ? "catching up" : "no revoke waits for it" };
 }
 
+/** What a component's guard lacks, against the default. @param {Member} member @returns {string} empty for nothing */
+export function weakness({ enforcement }) {
+  if (enforcement === "kernel-timer" || enforcement === "receiver-gated") return "";
+  if (enforcement.endsWith("-observing")) return "observing";
+  if (enforcement.endsWith("-sinks-only") || enforcement === "receiver") return "no gate";
+  return enforcement === "self-reported" ? "trusted to stop itself" : `enforcement "${enforcement}"`;
+}
+
+/** @param {Member} member @param {State & {rank: number}} state @returns {State & {rank: number}} */
+export function withWeakness(member, state) {
+  const lack = weakness(member);
+  if (!lack) return state;
+  return { rank: state.rank + 0.5, tone: state.tone === "bad" ? "bad" : "warn", text: `${state.text}; not fully guarded: ${lack}` };
+}
+
 /** @param {number} registered @param {number} declared @returns {State & {rank: number}} */
 export function absentState(registered, declared) {
   return { rank: 5, tone: "bad", text: `absent: ${count(registered)} of ${count(declared)} registered` };
@@ -118,8 +165,11 @@ export function currentHosts(status) {
   return status.hosts.filter((host) => !host.lease_expired || !leased.has(host.host));
 }
 
-/** All that is wrong, the worst first; or that nothing is. @param {Status} status @returns {State[]} */
-export function headlines(status) {
+/**
+ * All that is wrong, the worst first; or that nothing is. A weaker guard is a setting and no fault, so it comes last.
+ * @param {Status} status @param {Member[]} weak @returns {State[]}
+ */
+export function headlines(status, weak) {
   const hosts = currentHosts(status);
   const leased = hosts.filter((host) => !host.lease_expired);
   const fenced = hosts.length - leased.length;
@@ -132,6 +182,7 @@ export function headlines(status) {
   const quiet = leased.filter(silent).length;
   const hostTroubles = leased.filter((host) => host.trouble).length;
   const nodeTroubles = status.nodes.filter((node) => node.reachable && node.trouble).length;
+  const credentials = status.credentials?.in_trouble ?? 0;
 
   /** @type {[boolean, State["tone"], string][]} */
   const checks = [
@@ -145,9 +196,12 @@ export function headlines(status) {
     [down > 0 && spare > 0, "warn", unreachable],
     [nodeTroubles > 0, "warn", `${counted(nodeTroubles, "log node")} in trouble`],
     [hostTroubles > 0, "warn", `${counted(hostTroubles, "host")} in trouble`],
+    [credentials > 0, "warn", `${counted(credentials, "credential")} in trouble: "fenceline status" says why`],
     [stopped > 0, "warn", `${counted(stopped, "component")} fenced`],
     [!hosts.length, "warn", "No host has joined"],
   ];
   const wrong = checks.filter(([holds]) => holds).map(([, tone, text]) => ({ tone, text }));
-  return wrong.length ? wrong : [{ tone: "good", text: "Healthy: every log node and host answers" }];
+  /** @type {State[]} */
+  const states = wrong.length ? wrong : [{ tone: "good", text: "Healthy: every log node and host answers" }];
+  return weak.length ? [...states, { tone: "warn", text: `${counted(weak.length, "component")} not fully guarded` }] : states;
 }

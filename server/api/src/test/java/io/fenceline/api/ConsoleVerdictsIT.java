@@ -1,0 +1,210 @@
+package io.fenceline.api;
+
+import static io.fenceline.api.Browser.soon;
+import static io.fenceline.client.FencelineClient.await;
+import static java.time.temporal.ChronoUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.receipt.Declaration;
+import io.fenceline.receipt.Target;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+
+/** The console's verdicts are true of the question that stands above them. */
+@Timeout(90)
+class ConsoleVerdictsIT {
+  private static Cluster cluster;
+  private static FencelineClient client;
+  private static Browser browser;
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = Cluster.start(directory, 1);
+    cluster.startAgent("host");
+    var options = GuardOptions.of(cluster.table("host"), "portal-1", "web", "ops");
+    Guard guard =
+        cluster.closing(
+            Guard.open(options.withEnforcement(Enforcement.RECEIVER).withoutInterception()));
+    assertThat(guard.awaitLease(Cluster.START)).isTrue();
+    client = cluster.client(cluster.files.profile());
+    browser = cluster.closing(new Browser());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @BeforeEach
+  void signIn() throws Exception {
+    browser.signIn(cluster.files.config("n1"), cluster.profile("auditor", Role.AUDIT).token());
+    browser.shows("#cluster", "leader");
+  }
+
+  @Test
+  void aComponentWithNoGateIsNamed() {
+    grant("ada", "steps", "labs");
+    client.revoke(Targets.patient("ada")).await();
+    browser.search(Map.of("patient", "ada"));
+
+    browser.shows("header", "1 component not fully guarded");
+    browser.shows("#components", "portal-1", "no gate");
+    browser.shows("#receipts .warn", "guarded work", "portal-1 not fully guarded");
+  }
+
+  @Test
+  void aRevokeOfThePatientIsNotCreditedToAnAppThatTheyNeverHad() {
+    grant("bo", "other", "labs");
+    client.revoke(Targets.patient("bo")).await();
+
+    browser.search(Map.of("patient", "bo", "app", "never"));
+
+    browser.shows("#grants", "Never granted");
+    browser.shows("#receipts [data-label='Ended']", "nothing that you searched for");
+    assertThat(browser.count("#receipts .good")).isZero();
+  }
+
+  @Test
+  void oneScopeThatIsGrantedAgainHidesNeitherTheOtherNorAnAbsence() {
+    grant("cy", "diary", "labs");
+    grant("cy", "diary", "meds notes");
+    await(client.declare(List.of(new Declaration("billing", "", "finance", 1))));
+    client.revoke(new Target("cy", "diary", "")).await();
+    await(client.declare(List.of()));
+    await(client.grant(new Grant(Targets.grant("cy", "diary", "labs"), 1)));
+
+    browser.search(Map.of("patient", "cy", "app", "diary", "scope", "notes meds"));
+    browser.shows("#receipts", "complete");
+    assertThat(browser.text("#receipts")).contains("absent").doesNotContain("live now");
+
+    browser.search(Map.of("patient", "cy", "app", "diary"));
+    browser.shows("#receipts", "1 of its 2 grants is live now", "1 declared component absent");
+  }
+
+  @Test
+  void aCaseIsCompleteOnlySoFar() {
+    grant("di", "steps", "labs");
+    client.revoke(Targets.patient("di"), "first-row", "running").await();
+
+    browser.search(Map.of("case", "running"));
+
+    browser.shows("#case", "Complete so far", "still being run");
+    assertThat(browser.count("#case .good")).isZero();
+  }
+
+  @Test
+  void anUnfinishedDateLeavesNoAnswerUnderAnotherName() {
+    grant("eve", "first-app", "labs");
+    browser.search(Map.of("patient", "eve"));
+    browser.shows("#grants", "first-app");
+    browser.shows("#patient h3", "eve");
+
+    browser.find("[name=from]").sendKeys("01012027");
+    browser.find("[name=patient]").clear();
+    browser.find("[name=patient]").sendKeys("fay", Keys.ENTER);
+
+    browser.shows("#search-error", "From (UTC)");
+    assertThat(browser.text("main")).doesNotContain("first-app");
+  }
+
+  @Test
+  void aDoubleClickTurnsOnePage() {
+    client
+        .revokeBatch(
+            IntStream.range(0, 160).mapToObj(i -> Targets.grant("p" + i, "pages", "s")).toList())
+        .await();
+    browser.search(Map.of("app", "pages"));
+    browser.shows("#receipts", "p49");
+
+    new Actions(browser.driver).click(browser.find("#more")).perform();
+    browser.shows("#receipts", "p50");
+    browser.driver.executeAsyncScript(
+        """
+        document.getElementById("more").dispatchEvent(new MouseEvent("click", { detail: 2 }));
+        setTimeout(arguments[0], 1000);
+        """);
+
+    assertThat(browser.text("#receipts")).contains("p50").doesNotContain("p100");
+  }
+
+  @Test
+  void aSlowSaveLeavesAnotherReceiptsWarningAlone(@TempDir Path downloads) {
+    browser.devTools(
+        "Browser.setDownloadBehavior", Map.of("behavior", "allow", "downloadPath", "" + downloads));
+    grant("gil", "steps", "labs");
+    long saved = client.revoke(Targets.patient("gil")).await().id();
+    client.revoke(Targets.patient("gil")).await();
+    browser.search(Map.of("patient", "gil"));
+    soon(() -> assertThat(browser.count("#receipts button")).isEqualTo(2));
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        const released = new Promise((resolve) => { window.release = resolve; });
+        window.fetch = async (path, request) => {
+          if (path.endsWith("format=full")) await released;
+          return real(path, request);
+        };
+        """);
+    browser.find("#receipts tr:first-child button").click();
+    soon(() -> assertThat(browser.find("#save").isEnabled()).isTrue());
+    browser.find("#save").click();
+    browser.find("#close").click();
+    browser.find("#receipts tr:last-child button").click();
+    browser.shows("#receipt-note", "ended nothing");
+
+    browser.driver.executeScript("release()");
+    soon(() -> assertThat(downloads.resolve("receipt-" + saved + ".json")).isNotEmptyFile());
+
+    assertThat(browser.text("#receipt-note")).contains("ended nothing");
+  }
+
+  @Test
+  void aGrantThatRanOutIsSaidToHaveEndedAtItsDate() {
+    Instant ends = Instant.now().plusSeconds(5).truncatedTo(SECONDS);
+    await(client.grant(Grant.of("hal", "steps", "labs").until(ends)));
+
+    browser.search(Map.of("patient", "hal"));
+
+    browser.shows("#grants", "its end date, " + ends.toString().replace('T', ' ').replace("Z", ""));
+    assertThat(browser.text("#grants")).doesNotContain("a revoke of");
+  }
+
+  @Test
+  void aCredentialThatSoonEndsIsInTheHeadline() {
+    browser.shows("#health", "Healthy");
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        window.fetch = async (path, request) => {
+          const response = await real(path, request);
+          if (path !== "v1/status") return response;
+          const status = await response.json();
+          status.credentials.in_trouble++;
+          return Response.json(status);
+        };
+        """);
+
+    browser.shows("#health", "1 credential in trouble");
+  }
+
+  private static void grant(String patient, String app, String scope) {
+    await(client.grant(Grant.of(patient, app, scope)));
+  }
+}

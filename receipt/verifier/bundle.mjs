@@ -2,8 +2,9 @@
 import { createHash } from 'node:crypto';
 import { gunzipSync } from 'node:zlib';
 import { base64, check, micros, moment, only, optionalTime, parseStrictly, same, sha256, text, u64 } from './encodings.mjs';
+import { weakGuards } from './guards.mjs';
 import { declarationsHash, memberBytes, registryLeaf, revokeLeaf, sealLeaf, statementFields } from './leaves.mjs';
-import { checkConsistency, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
+import { checkConsistency, checkGrowthAlone, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
 import { summarize } from './summary.mjs';
 import { openLog } from './trust.mjs';
 
@@ -15,7 +16,10 @@ const MAX_EXCEPTIONS = 100_000_000;
 /** Sorts the lines by kind, and gives each seal and roll call its lists. @param {Buffer} file */
 function read(file) {
   check(file.length <= MAX_BYTES, 'a bundle has at most 48 MiB');
-  const bytes = gunzipSync(file, { maxOutputLength: MAX_UNPACKED_BYTES });
+  const { buffer: bytes, engine } = /** @type {any} */ (gunzipSync(file, { maxOutputLength: MAX_UNPACKED_BYTES, info: true }));
+  // The library passes over zeroes after the stream, and goes on into a second stream.
+  const whole = engine.bytesWritten === file.length && file.readUInt32LE(file.length - 4) === bytes.length;
+  check(whole, 'something was added after its end');
   /** @type {Record<string, any[]>} in the order that they must have */
   const parts = { bundle: [], summary: [], registry: [], seal: [], roll_call: [], request: [], hashes: [] };
   const order = Object.keys(parts);
@@ -119,6 +123,9 @@ function revokesOf(request, selection) {
 function addStatements(parts, add) {
   const listed = [...parts.seal, ...parts.roll_call].reduce((n, s) => n + s.lists.components.length + s.lists.tables.length, 0);
   check(listed <= MAX_EXCEPTIONS, 'its seals and roll calls list too many exceptions');
+  for (const each of [parts.seal, parts.roll_call]) {
+    check(each.every((s, i) => i === 0 || each[i - 1].first < s.first), 'a seal or a roll call is out of order');
+  }
   for (const { line, lists } of parts.seal) {
     only(line, 'leaf first last at', 'blocked_at_host restored open_work');
     const { leaf, ...seal } = line;
@@ -172,12 +179,15 @@ export function verifyBundle(file, trust, kept) {
   checkLeaves(log, sorted, parts.hashes.flatMap((line) => line.map((/** @type {string} */ hash) => base64(hash, 32))));
   const summary = sum.finish();
   same(parts.summary[0], summary, 'the summary');
-  if (header.consistency) only(header.consistency, 'from to path');
-  if (kept) checkConsistency(openLog(kept, { ...trust, witnesses: [] }, false), log, header.consistency);
+  // The auditor vouches for what they kept, which may be older than their witnesses and their withdrawals.
+  if (kept) checkConsistency(openLog(kept, { ...trust, withdrawn: [], witnesses: [] }, false), log, header.consistency);
+  if ('consistency' in header) checkGrowthAlone(log, header.consistency);
+  const unchecked = header.consistency ? '; its proof from an earlier checkpoint was not checked, as none was given' : '';
   const uncounted = summary.uncounted ? `, apart from those of ${summary.uncounted} revokes that did not count them` : '';
-  return `${summary.revokes} revokes ended ${summary.ended} live grants${uncounted}; all ${summary.components} components ` +
+  return `${summary.revokes} revokes ended ${summary.ended} live grants${uncounted}; the guarded work of all ${summary.components} components ` +
     `stopped by ${summary.last_stale}; ${summary.not_heard_from.length} not heard from` +
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +
-    (kept ? '; it extends the kept checkpoint' : '') + `; signed by ${log.signers}`;
+    weakGuards(parts.registry.flatMap((step) => step.joined)) +
+    (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}`;
 }

@@ -79,3 +79,6 @@ export function parseStrictly(bytes) {
   check(!/null|\d[.eE]/.test(given), 'there is a null, a fraction or an exponent');
   return value;
 }
+
+/** Anyone's text, with only plain characters left to print. @param {string} value */
+export const plain = (value) => value.replace(/[^\x20-\x7e]/g, '?');

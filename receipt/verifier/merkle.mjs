@@ -54,8 +54,25 @@ export function checkConsistency(older, newer, proof) {
   const reason = 'its history does not extend the kept checkpoint';
   if (older.size >= newer.size) return check(older.size === newer.size && older.root.equals(newer.root), reason);
   check(proof && BigInt(proof.from) === older.size && BigInt(proof.to) === newer.size, 'it has no proof from the kept checkpoint');
+  checkPath(older, newer, proof, reason);
+}
+
+/** Checks as much of a consistency proof as can be checked without the older root. @param {Log} newer @param {any} proof */
+export function checkGrowthAlone(newer, proof) {
+  const reason = 'its proof from an earlier checkpoint was changed';
+  only(proof, 'from to path');
+  [proof.from, proof.to].forEach(u64);
+  const size = BigInt(proof.from);
+  check(BigInt(proof.to) === newer.size && size >= 1n && size <= newer.size, reason);
+  if (size === newer.size) check(proof.path.length === 0, reason);
+  else checkPath({ size }, newer, proof, reason);
+}
+
+/** @param {{size: bigint, root?: Buffer}} older @param {Log} newer @param {any} proof @param {string} reason */
+function checkPath(older, newer, proof, reason) {
   const path = proof.path.map((/** @type {string} */ step) => base64(step, 32));
-  if ((older.size & (older.size - 1n)) === 0n) path.unshift(older.root);
+  const fromRoot = (older.size & (older.size - 1n)) === 0n;
+  if (fromRoot) path.unshift(older.root ?? sha256());
   let [index, last] = [older.size - 1n, newer.size - 1n];
   while (index & 1n) [index, last] = [index >> 1n, last >> 1n];
   let [first, second] = [path[0], path[0]];
@@ -69,5 +86,7 @@ export function checkConsistency(older, newer, proof) {
     }
     [index, last] = [index >> 1n, last >> 1n];
   }
-  check(last === 0n && first?.equals(older.root) && second.equals(newer.root), reason);
+  check(last === 0n && first, reason);
+  if (older.root) check(first.equals(older.root), reason);
+  if (older.root || !fromRoot) check(second.equals(newer.root), reason);
 }

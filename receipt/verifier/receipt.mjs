@@ -1,6 +1,7 @@
 // Verifies a receipt and its roll call, as docs/receipt-format.md describes.
 import { existsSync, readFileSync } from 'node:fs';
 import { check, micros, only, parseStrictly, same } from './encodings.mjs';
+import { weakGuards } from './guards.mjs';
 import { declarationsHash, registryDigest, registryLeaf, revokeLeaf, sealLeaf, shortfalls, statementFields } from './leaves.mjs';
 import { checkLeaf } from './merkle.mjs';
 import { openLog } from './trust.mjs';
@@ -124,5 +125,6 @@ export function verifyReceipt(file, bytes, trust) {
   const absent = lacking ? `; declared components absent: ${lacking}` : '';
   const beside = rollCallOf(file);
   const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';
-  return `receipt ${r.id}: all ${r.counts.total} components stopped by ${r.last_stale}${called}${work}${ended}${restored}${absent}; signed by ${log.signers}`;
+  return `receipt ${r.id}: the guarded work of all ${r.counts.total} components stopped by ${r.last_stale}` +
+    `${called}${work}${ended}${restored}${absent}${weakGuards(r.components)}; signed by ${log.signers}`;
 }

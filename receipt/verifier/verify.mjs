@@ -5,12 +5,12 @@
 import { readFileSync } from 'node:fs';
 import { parseArgs } from 'node:util';
 import { verifyBundle } from './bundle.mjs';
-import { check } from './encodings.mjs';
+import { check, plain } from './encodings.mjs';
 import { rollCallOf, verifyReceipt } from './receipt.mjs';
 import { parseKeyFile } from './trust.mjs';
 
-/** A reason may quote the file, so only plain characters are printed. @param {any} error */
-const reasonOf = (error) => String(error.message).replace(/[^\x20-\x7e]/g, '?');
+/** A reason may quote the file. @param {any} error */
+const reasonOf = (error) => plain(String(error.message));
 
 function readArguments() {
   const { values, positionals } = parseArgs({ options: { checkpoint: { type: 'string' } }, allowPositionals: true });

@@ -10,7 +10,6 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -56,9 +55,10 @@ public final class BundleFile {
    */
   public static Bundle read(byte[] file) {
     requireAtMost(file.length, MAX_BYTES, "");
-    try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(file), BUFFER_BYTES)) {
+    try (Unpacker in = new Unpacker(file)) {
       byte[] text = in.readNBytes(MAX_UNPACKED_BYTES + 1);
       requireAtMost(text.length, MAX_UNPACKED_BYTES, " unpacked");
+      require(in.endedWith(text.length), "not a bundle: something was added after its end");
       return new Reader(text).read();
     } catch (IOException e) {
       throw new IllegalArgumentException(
@@ -68,6 +68,21 @@ public final class BundleFile {
 
   private static void requireAtMost(long bytes, int limit, String form) {
     require(bytes <= limit, "a bundle has at most " + (limit >> 20) + " MiB" + form);
+  }
+
+  /** The JDK's reader passes over whatever follows a gzip stream. */
+  private static final class Unpacker extends GZIPInputStream {
+    private static final int TRAILER_BYTES = 8;
+
+    /** The inflater gets the whole file at once, so all that it leaves is still in its buffer. */
+    Unpacker(byte[] file) throws IOException {
+      super(new ByteArrayInputStream(file), file.length + 1);
+    }
+
+    /** Whether one stream gave all those bytes, and only its trailer follows it. */
+    boolean endedWith(int unpackedBytes) {
+      return inf.getBytesWritten() == unpackedBytes && inf.getRemaining() == TRAILER_BYTES;
+    }
   }
 
   private static final class Writer {

@@ -5,7 +5,9 @@ import static io.fenceline.receipt.Wording.quote;
 import static io.fenceline.receipt.Wording.time;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A bundle's summary in plain words. */
 public final class BundleText {
@@ -14,11 +16,14 @@ public final class BundleText {
   public static String render(Bundle bundle) {
     Manifest manifest = bundle.header().manifest();
     BundleSummary s = bundle.summary();
+    WeakGuards weak =
+        WeakGuards.among(
+            bundle.evidence().registry().stream().flatMap(step -> step.joined().stream()));
     return ReceiptText.render(
         new Wording(
-            Printable.of(title(manifest.selection())),
-            lead(s),
-            List.of(facts(manifest, s), absent(s), unheard(s)),
+            Printable.of(title(manifest.selection())) + weak.titleSuffix(),
+            lead(s, weak),
+            List.of(facts(manifest, s), absent(s), weak.table(), unheard(s, bundle.evidence())),
             List.of(
                 "This page is for reading. The proof is the bundle, which \"fenceline verify\" checks with the cluster's public key.")));
   }
@@ -30,7 +35,7 @@ public final class BundleText {
         + (of.until() == null ? "" : " until " + time(of.until()));
   }
 
-  private static List<String> lead(BundleSummary s) {
+  private static List<String> lead(BundleSummary s, WeakGuards weak) {
     List<String> lead = new ArrayList<>();
     if (s.uncounted() < s.revokes()) {
       lead.add(
@@ -50,7 +55,7 @@ public final class BundleText {
     lead.add(
         s.components() == 0
             ? "No component was registered, so none is known to have stopped."
-            : "All %s stopped;%s %s silent for one revoke or more. No registered component read, copied or exported data under any of this access after %s."
+            : "All %s stopped;%s %s silent for one revoke or more. No guarded work read, copied or exported data under any of this access after %s."
                 .formatted(
                     number(s.components()),
                     s.withoutRollCall() > 0
@@ -74,7 +79,8 @@ public final class BundleText {
       lead.add(
           "Some declared components were ABSENT. They were not registered, so nothing here speaks for them.");
     }
-    lead.add(Wording.NOT_DELETED);
+    weak.warning().forEach(lead::add);
+    lead.addAll(List.of(WeakGuards.SCOPE, Wording.NOT_DELETED));
     return lead;
   }
 
@@ -105,7 +111,10 @@ public final class BundleText {
             .toList());
   }
 
-  private static Wording.Table unheard(BundleSummary s) {
+  private static Wording.Table unheard(BundleSummary s, Evidence evidence) {
+    Set<Integer> silentTables = new HashSet<>();
+    evidence.seals().forEach(seal -> silentTables.addAll(seal.statement().expiredTables()));
+    evidence.rollCalls().forEach(call -> silentTables.addAll(call.statement().silentTables()));
     return new Wording.Table(
         "Stopped, but not heard from",
         List.of("name", "why", "kind", "owner", "host", "revokes"),
@@ -113,7 +122,9 @@ public final class BundleText {
             .map(u -> {
               Member m = u.component();
               String why =
-                  u.cause() == Cause.LEASE_EXPIRED ? "host silent" : Wording.word(u.cause());
+                  u.cause() == Cause.LEASE_EXPIRED && silentTables.contains(m.table())
+                      ? "host silent"
+                      : Wording.word(u.cause());
               return List.of(m.name(), why, m.kind(), m.owner(), m.host(), number(u.revokes()));
             })
             .toList());

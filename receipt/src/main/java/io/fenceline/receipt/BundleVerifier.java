@@ -22,9 +22,7 @@ public record BundleVerifier(Verifier verifier) {
    * Checks that a verified bundle's log starts with the whole log of a checkpoint that was kept.
    */
   public void verifyExtends(Bundle bundle, Checkpoint.Signed kept) throws VerificationException {
-    // The auditor vouches for what they kept, which may be older than their witness.
-    Verifier plain = verifier.withoutWitnesses();
-    long size = plain.verify(kept).size();
+    long size = verifier.verifyKept(kept).size();
     ConsistencyProof proof = bundle.header().consistency();
     if (size == bundle.signed().unverified().size()) {
       proof = new ConsistencyProof(size, size, List.of());
@@ -35,13 +33,20 @@ public record BundleVerifier(Verifier verifier) {
               + ": export it again with that checkpoint",
           null);
     }
-    plain.verifyConsistency(kept, bundle.signed(), proof);
+    verifier.verifyGrowth(kept, bundle.signed(), proof);
   }
 
   private static Bundle prove(Bundle bundle, Checkpoint log) {
     Manifest manifest = bundle.header().manifest();
     requireLeaf(
         log, bundle.header().manifestLeaf(), Leaves.manifest(manifest), "the manifest as stated");
+    ConsistencyProof growth = bundle.header().consistency();
+    require(
+        growth == null
+            || (growth.to() == log.size()
+                && Merkle.mayBeConsistent(
+                    growth.from(), log.rootHash(), log.size(), hashes(growth.path()))),
+        "its proof from an earlier checkpoint was changed");
     Evidence.Findings found = bundle.evidence().examine();
     require(
         found.contents().equals(manifest.contents()),

@@ -56,7 +56,9 @@ final class ComponentTables {
       }
     }
     return new Table(
-        "Stopped, but silent in the roll call", List.of("name", "why", "owner", "host"), rows);
+        receipt.isComplete() ? "Stopped, but silent in the roll call" : "Silent in the roll call",
+        List.of("name", "why", "owner", "host"),
+        rows);
   }
 
   /** The exceptions come first, since they are what a reader looks for. */
@@ -90,19 +92,22 @@ final class ComponentTables {
         new ArrayList<>(
             List.of(c.name(), outcome(c), c.kind(), c.owner(), c.host(), c.enforcement()));
     if (call != null) {
-      row.add(2, answer(silent.get(c.number())));
+      row.add(2, answer(silent.get(c.number()), call.statement()));
     }
     return row;
   }
 
-  private static String answer(@Nullable Component silent) {
+  private static String answer(@Nullable Component silent, RollCall.Statement call) {
     if (silent == null) {
       return "answered";
     }
     Cause why = Objects.requireNonNullElse(silent.cause(), Cause.BARRED);
     return switch (why) {
       case BARRED, BLOCKED_AT_HOST -> "silent";
-      case LEASE_EXPIRED -> "silent, with its host";
+      case LEASE_EXPIRED ->
+          call.silentTables().contains(silent.table())
+              ? "silent, with its host"
+              : "silent: " + word(why);
       case EXITED, RELEASED -> "silent: " + word(why);
     };
   }

@@ -151,11 +151,11 @@ public record Evidence(
     NavigableMap<Long, RollCall.Statement> callByFirst = new TreeMap<>();
     for (Logged<Seal> seal : seals) {
       add(leaves, seal.leaf(), Leaves.seal(seal.statement()));
-      sealByFirst.put(seal.statement().first(), seal.statement());
+      append(sealByFirst, seal.statement().first(), seal.statement());
     }
     for (Logged<RollCall.Statement> call : rollCalls) {
       add(leaves, call.leaf(), Leaves.rollCall(call.statement()));
-      callByFirst.put(call.statement().first(), call.statement());
+      append(callByFirst, call.statement().first(), call.statement());
     }
     SummaryBuilder sum = new SummaryBuilder(sealByFirst, callByFirst);
     Roster roster = Roster.EMPTY;
@@ -199,6 +199,11 @@ public record Evidence(
     Checks.require(
         listed <= MAX_EXCEPTIONS,
         "a bundle's seals and roll calls list at most " + MAX_EXCEPTIONS + " exceptions");
+  }
+
+  private static <T> void append(NavigableMap<Long, T> byFirst, long first, T statement) {
+    Checks.require(byFirst.ceilingKey(first) == null, "a seal or a roll call is out of order");
+    byFirst.put(first, statement);
   }
 
   private static void add(NavigableMap<Long, byte[]> leaves, long index, byte[] hash) {

@@ -1,5 +1,7 @@
 package io.fenceline.receipt;
 
+import static java.util.Objects.requireNonNull;
+
 /**
  * One start of a component, as the registry has it.
  *
@@ -15,4 +17,12 @@ public record Member(
     String owner,
     String host,
     int table,
-    String enforcement) {}
+    String enforcement) {
+  public Member {
+    requireNonNull(name, "name is missing");
+    requireNonNull(kind, "kind is missing");
+    requireNonNull(owner, "owner is missing");
+    requireNonNull(host, "host is missing");
+    requireNonNull(enforcement, "enforcement is missing");
+  }
+}

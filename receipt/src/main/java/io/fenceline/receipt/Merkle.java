@@ -1,10 +1,13 @@
 package io.fenceline.receipt;
 
+import static java.util.Objects.requireNonNull;
+
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The Merkle tree of RFC 9162, section 2.1, with SHA-256. */
 public final class Merkle {
@@ -60,6 +63,19 @@ public final class Merkle {
   /** Whether the newer tree starts with the older one, which is not empty. */
   public static boolean consistent(
       byte[] oldRoot, long oldSize, byte[] root, long size, List<byte[]> path) {
+    return joins(requireNonNull(oldRoot), oldSize, root, size, path);
+  }
+
+  /**
+   * As much of {@link #consistent} as can be checked without the older root. If the older size is a
+   * power of two, the path starts from that root, and only its length can be checked.
+   */
+  static boolean mayBeConsistent(long oldSize, byte[] root, long size, List<byte[]> path) {
+    return joins(null, oldSize, root, size, path);
+  }
+
+  private static boolean joins(
+      byte @Nullable [] oldRoot, long oldSize, byte[] root, long size, List<byte[]> path) {
     if (oldSize < 1 || oldSize > size) {
       return false;
     }
@@ -70,13 +86,16 @@ public final class Merkle {
     // The path starts with the old tree's last subtree, unless that is the whole old tree.
     int start = !spans.isEmpty() && spans.get(0).to == oldSize ? 1 : 0;
     byte[] older = start == 1 ? path.get(0) : oldRoot;
+    if (older == null) {
+      return true;
+    }
     byte[] newer = older;
     for (int i = start; i < path.size(); i++) {
       boolean left = spans.get(i).to < oldSize;
       older = left ? node(path.get(i), older) : older;
       newer = left ? node(path.get(i), newer) : node(newer, path.get(i));
     }
-    return Arrays.equals(older, oldRoot) && Arrays.equals(newer, root);
+    return (oldRoot == null || Arrays.equals(older, oldRoot)) && Arrays.equals(newer, root);
   }
 
   private record Span(long from, long to) {}

@@ -22,6 +22,11 @@ public final class ReceiptText {
     return render(Wording.of(receipt, rollCall));
   }
 
+  /** A full receipt as briefly as its compact form, but with any {@link WeakGuards}. */
+  public static String renderBriefly(Receipt full, @Nullable RollCall rollCall) {
+    return render(Wording.brief(full, rollCall));
+  }
+
   /** Of a full receipt's components, names only those that were fenced or silent. */
   public static String renderExceptions(Receipt receipt, @Nullable RollCall rollCall) {
     return render(Wording.of(receipt, rollCall, false));

@@ -96,6 +96,21 @@ public final class Verifier {
     return checked(() -> open(signed));
   }
 
+  /**
+   * Returns a checkpoint that the auditor verified earlier, and has kept since. They vouch for it,
+   * so it may be older than their witnesses, and its keys may have been withdrawn meanwhile.
+   */
+  public Checkpoint verifyKept(Checkpoint.Signed kept) throws VerificationException {
+    return new Verifier(trust.clusterKey()).verify(kept);
+  }
+
+  /** As {@link #verifyConsistency}, from a checkpoint that was {@linkplain #verifyKept kept}. */
+  public void verifyGrowth(Checkpoint.Signed kept, Checkpoint.Signed newer, ConsistencyProof proof)
+      throws VerificationException {
+    verify(newer);
+    new Verifier(trust.clusterKey()).verifyConsistency(kept, newer, proof);
+  }
+
   /** Checks that the log of the newer checkpoint starts with the whole log of the older one. */
   public void verifyConsistency(
       Checkpoint.Signed older, Checkpoint.Signed newer, ConsistencyProof proof)

@@ -34,23 +34,43 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
 
   /** Unless {@code everyone}, it leaves out the components that stopped in the usual way. */
   static Wording of(Receipt r, @Nullable RollCall call, boolean everyone) {
+    return of(r, call, everyone, r.components());
+  }
+
+  /** The compact form's tables, with what only the full form's components can add. */
+  static Wording brief(Receipt full, @Nullable RollCall call) {
+    return of(full.with(null, null), call, true, full.components());
+  }
+
+  private static Wording of(
+      Receipt r, @Nullable RollCall call, boolean everyone, @Nullable List<Component> roster) {
     ComponentTables tables = new ComponentTables(r, call);
+    WeakGuards weak =
+        WeakGuards.among(Stream.ofNullable(roster).flatMap(List::stream).map(Component::member));
+    List<String> lead = new ArrayList<>();
+    lead.add(subject(r.target()) + effect(r));
+    lead.add(standing(r, call) + unheard(r) + waited(r) + absence(r));
+    weak.warning().forEach(lead::add);
+    if (roster == null && r.counts().total() > 0) {
+      lead.add(
+          "This short form does not show whether a component was observing or had no gate. The full receipt does.");
+    }
+    lead.addAll(List.of(WeakGuards.SCOPE, NOT_DELETED));
     return new Wording(
-        "Revocation receipt %d: %s%s%s"
+        "Revocation receipt %d: %s%s%s%s"
             .formatted(
                 r.id(),
                 !r.isComplete()
                     ? "pending"
                     : r.restored() == null ? "complete" : "closed after a restore",
                 r.endedNothing() ? ", but it ended no grant" : "",
-                r.absent() == null ? "" : "; declared components are absent"),
-        List.of(
-            subject(r.target()) + effect(r),
-            standing(r, call) + unheard(r) + waited(r) + absence(r),
-            NOT_DELETED),
+                r.absent() == null ? "" : "; declared components are absent",
+                weak.titleSuffix()),
+        lead,
         List.of(
             facts(r),
             absent(r),
+            weak.table(),
             work(r),
             tables.hosts(),
             tables.silent(),
@@ -88,7 +108,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   private static String standing(Receipt r, @Nullable RollCall call) {
     Counts c = r.counts();
     if (!r.isComplete()) {
-      return "Not every component is accounted for yet: %d of %d are pending. Even so, none can read, copy or export data under this access after %s."
+      return "Not every component is accounted for yet: %d of %d are pending. Even so, no guarded work can read, copy or export data under this access after %s."
           .formatted(c.pending(), c.total(), time(r.lastStale()));
     }
     if (c.total() == 0) {
@@ -102,10 +122,10 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
               ? ""
               : "; %s confirmed; %s silent"
                   .formatted(number(call.counts().confirmed()), number(call.counts().silent()));
-      return "All %s stopped%s. No registered component read, copied or exported data under this access after %s."
+      return "All %s stopped%s. No guarded work read, copied or exported data under this access after %s."
           .formatted(number(c.total()), answers, time(r.lastStale()));
     }
-    return "Every registered component has stopped. Of %d, %d acknowledged and %d %s fenced off. None read, copied or exported data under this access after %s."
+    return "Every registered component has stopped. Of %d, %d acknowledged and %d %s fenced off. No guarded work read, copied or exported data under this access after %s."
         .formatted(
             c.total(),
             c.acknowledged(),
@@ -123,7 +143,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     if (expired == 0 || !r.isComplete()) {
       return "";
     }
-    if (expired == r.counts().total()) {
+    if (r.expiredHosts().stream().mapToLong(ExpiredHost::components).sum() == r.counts().total()) {
       return " No host reported in time, so every component was stopped by the end of its lease.";
     }
     return " %s%s did not report in time, and %s stopped by the end of a lease."
@@ -254,7 +274,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
       notes.add(
           "Answered: the component itself confirmed the revoke by the roll call, at "
               + time(call.statement().at().latest())
-              + ". A silent one has stopped all the same.");
+              + (r.isComplete() ? ". A silent one has stopped all the same." : "."));
     } else if (r.hasRollCall()) {
       notes.add(
           "The roll call, a separate attachment, says which components confirmed it themselves.");

@@ -11,8 +11,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.primitives.Bytes;
 import io.fenceline.protocol.pb.Declaration;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.RollCall;
@@ -24,6 +26,7 @@ import io.fenceline.receipt.BundleVerifier;
 import io.fenceline.receipt.Cause;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Component;
+import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Evidence;
 import io.fenceline.receipt.Manifest.Selection;
 import io.fenceline.receipt.Moment;
@@ -183,6 +186,44 @@ class BundleTest extends Nodes {
       assertRefused(gzip(each), "");
     }
     assertRefused(Arrays.copyOf(file, file.length - 9), "");
+  }
+
+  @Test
+  void bothVerifiersRefuseAddedBytesSwappedSealsAndAMadeUpProofOfGrowth() throws Exception {
+    History history = open("n1");
+    Bundle bundle = small("ann").export(history, BREACH);
+    byte[] file = BundleFile.write(bundle);
+    List<String> seals = text(file).lines().filter(line -> line.startsWith("{\"seal")).toList();
+    long size = bundle.signed().unverified().size();
+    ConsistencyProof growth = history.consistency(5, size);
+    List<String> otherHashes = growth.path().reversed();
+
+    assertThat(second(BundleFile.write(verified(bundle.with(bundle.signed(), growth)))))
+        .contains("its proof from an earlier checkpoint was not checked");
+    assertAll(
+        () -> assertRefused(Bytes.concat(file, "\0ADDED".getBytes(UTF_8)), "added after its end"),
+        () -> assertRefused(Bytes.concat(file, new byte[] {0}), "added after its end"),
+        () -> assertRefused(Bytes.concat(file, gzip("")), "added after its end"),
+        () ->
+            assertRefused(
+                gzip(
+                    text(file)
+                        .replace(String.join("\n", seals), String.join("\n", seals.reversed()))),
+                "out of order"));
+    for (ConsistencyProof madeUp :
+        List.of(
+            new ConsistencyProof(1, 2, List.of("any text")),
+            new ConsistencyProof(4, size, List.of()),
+            new ConsistencyProof(5, size, otherHashes))) {
+      assertRefused(BundleFile.write(bundle.with(bundle.signed(), madeUp)), "");
+    }
+  }
+
+  @Test
+  void aComponentThatLacksAFieldIsRefusedWithAReason() throws Exception {
+    String good = text(BundleFile.write(small("ann").export(open("n1"), BREACH)));
+
+    assertRefused(gzip(good.replace("\"name\":\"worker-1\",", "")), "");
   }
 
   @Test

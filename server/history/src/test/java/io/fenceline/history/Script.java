@@ -57,6 +57,10 @@ final class Script {
   final List<List<Member>> versions = new ArrayList<>(List.of(List.of()));
   long position;
   long nowMicros = START_MICROS;
+
+  /** Of the components that join from now on. */
+  String enforcement = "kernel-timer";
+
   private int components;
 
   Script() {
@@ -147,7 +151,7 @@ final class Script {
               "team-" + components % 9,
               "host-" + table,
               table,
-              "kernel-timer");
+              enforcement);
       members.put(m.number(), m);
       change.addJoined(
           Joined.newBuilder()

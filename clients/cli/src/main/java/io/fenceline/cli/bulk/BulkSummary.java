@@ -44,8 +44,9 @@ public record BulkSummary(
       String text =
           """
           Every receipt is complete: %s%s.
-          Stale work could not have run after %s.
+          Stale guarded work could not have run after %s.
           Each accounts for up to %,d component%s, all stopped; at most %,d had gone or lost their lease.
+          A full receipt, or the case's bundle, names any that was observing or had no gate.
           """
               .formatted(
                   ranges,

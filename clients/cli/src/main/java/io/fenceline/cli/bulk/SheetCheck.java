@@ -8,22 +8,29 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Compares a bundle's revokes with the rows of the files that they should have come from. */
 public final class SheetCheck {
-  /** A row, in the file of this name, that no revoke names. */
+  /** A row, in the file of this name, that no revoke covers. */
   public record Missing(String file, long line, Target target) {}
 
-  /** A revoke that no row names. */
+  /** A revoke that covers no row. */
   public record Extra(long id, Target target) {}
 
-  public record Result(long rows, List<Missing> missing, List<Extra> extra) {}
+  /**
+   * What the comparison found.
+   *
+   * @param coveredByWider the rows that only a revoke of their whole patient, app or pair covers
+   */
+  public record Result(long rows, long coveredByWider, List<Missing> missing, List<Extra> extra) {}
 
   private final List<Revoke> revokes;
   private final Set<Target> revoked = new HashSet<>();
   private final Set<Target> wanted = new HashSet<>();
   private final List<Missing> missing = new ArrayList<>();
   private long rows;
+  private long coveredByWider;
 
   public SheetCheck(List<Revoke> revokes) {
     this.revokes = revokes;
@@ -35,8 +42,12 @@ public final class SheetCheck {
     file.forEachBatch((_, batch) -> {
       for (Row row : batch) {
         Target target = canonical(row.target());
+        List<Target> wider = widerThan(target).filter(revoked::contains).toList();
         if (revoked.contains(target)) {
           wanted.add(target);
+        } else if (!wider.isEmpty()) {
+          wanted.addAll(wider);
+          coveredByWider++;
         } else {
           missing.add(new Missing(name, row.line(), row.target()));
         }
@@ -47,11 +58,19 @@ public final class SheetCheck {
   public Result result() {
     return new Result(
         rows,
+        coveredByWider,
         List.copyOf(missing),
         revokes.stream()
             .filter(revoke -> !wanted.contains(canonical(revoke.target())))
             .map(revoke -> new Extra(revoke.id(), revoke.target()))
             .toList());
+  }
+
+  private static Stream<Target> widerThan(Target target) {
+    return Stream.of(
+        new Target(target.patient(), target.app(), ""),
+        new Target(target.patient(), "", ""),
+        new Target("", target.app(), ""));
   }
 
   static Target canonical(Target target) {

@@ -4,7 +4,9 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TextTable;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.Status;
+import io.fenceline.receipt.WeakGuards;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,11 +22,13 @@ import picocli.CommandLine.Command;
 public final class StatusCommand extends ClientCommand {
   @Override
   protected Exit run() throws IOException {
-    Status status = FencelineClient.await(client().status());
+    FencelineClient client = client();
+    Status status = FencelineClient.await(client.status());
     print(
         status,
         () ->
             heading(status)
+                + weakGuards(client, status)
                 + "\n"
                 + nodes(status)
                 + "\n"
@@ -45,7 +49,7 @@ public final class StatusCommand extends ClientCommand {
     return """
     Cluster %s, %s.
     Grants %,d; revokes %,d; receipts still open %,d; components %,d.
-    A revoke stops everything within %d ms, as leases last %d ms.%s
+    A revoke stops all guarded work within %d ms, as leases last %d ms.%s
     """
         .formatted(
             status.cluster(),
@@ -60,6 +64,23 @@ public final class StatusCommand extends ClientCommand {
                 ? ""
                 : "\nDeclared components that are ABSENT: %,d. 'fenceline declare' names them."
                     .formatted(status.absent().components()));
+  }
+
+  /** The status stands without the registry, which some roles may not read. */
+  private static String weakGuards(FencelineClient client, Status status) {
+    if (status.leader() == null || status.countComponents() == 0) {
+      return "";
+    }
+    try {
+      WeakGuards weak =
+          WeakGuards.among(FencelineClient.await(client.registry()).components().stream());
+      return weak.isEmpty()
+          ? ""
+          : "Components that are NOT FULLY GUARDED: %,d. They are %s.\n"
+              .formatted(weak.members().size(), weak.names());
+    } catch (FencelineException e) {
+      return "It is not known whether every component is fully guarded: " + e.getMessage() + "\n";
+    }
   }
 
   private static TextTable nodes(Status status) {

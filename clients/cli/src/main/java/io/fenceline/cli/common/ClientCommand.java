@@ -68,18 +68,19 @@ public abstract class ClientCommand extends BaseCommand {
     return Profile.read(file).withPatience(Duration.ofSeconds(timeoutSeconds));
   }
 
-  /** The compact form counts a silent host's components, and only the full one names them. */
+  /** Only the full form names a silent host's components, and those that were not fully guarded. */
   protected final String text(FencelineClient client, Receipt receipt, @Nullable RollCall call) {
-    boolean unnamed =
-        !receipt.expiredHosts().isEmpty() || (call != null && !call.silentHosts().isEmpty());
-    if (unnamed && receipt.components() == null && receipt.isComplete()) {
-      try {
-        return ReceiptText.renderExceptions(
-            FencelineClient.await(client.fullReceipt(receipt.id())), call);
-      } catch (FencelineException e) {
-        note("The silent hosts' components are not named: " + e.getMessage());
-      }
+    if (receipt.components() != null || !receipt.isComplete() || receipt.counts().total() == 0) {
+      return ReceiptText.render(receipt, call);
     }
-    return ReceiptText.render(receipt, call);
+    try {
+      Receipt full = FencelineClient.await(client.fullReceipt(receipt.id()));
+      return receipt.expiredHosts().isEmpty() && (call == null || call.silentHosts().isEmpty())
+          ? ReceiptText.renderBriefly(full, call)
+          : ReceiptText.renderExceptions(full, call);
+    } catch (FencelineException e) {
+      note("The components are not named: " + e.getMessage());
+      return ReceiptText.render(receipt, call);
+    }
   }
 }

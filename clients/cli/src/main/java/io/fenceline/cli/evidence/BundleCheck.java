@@ -88,7 +88,7 @@ final class BundleCheck {
             manifest,
             bundle.summary(),
             sheet);
-    return new Report(verdict, BundleText.render(bundle) + "\n" + describe(verdict));
+    return new Report(verdict, BundleText.render(bundle) + "\n" + describe(verdict, bundle));
   }
 
   private SheetCheck.Result compare(Bundle bundle, Consumer<Finding> findings) throws IOException {
@@ -108,7 +108,7 @@ final class BundleCheck {
             .formatted(sheet.missing().size(), sheet.extra().size());
   }
 
-  private String describe(Verdict verdict) {
+  private String describe(Verdict verdict, Bundle bundle) {
     List<String> lines = new ArrayList<>();
     SheetCheck.Result sheet = verdict.sheet();
     if (sheet != null && !verdict.verified()) {
@@ -134,11 +134,19 @@ final class BundleCheck {
               .formatted(verdict.file(), verdict.summary().revokes(), verdict.signedBy()));
       if (sheet != null) {
         lines.add(
-            "It revokes each of your %,d rows. Revokes that are in no row: %,d."
-                .formatted(sheet.rows(), sheet.extra().size()));
+            "It revokes each of your %,d rows%s. Revokes that are in no row: %,d."
+                .formatted(
+                    sheet.rows(),
+                    sheet.coveredByWider() == 0
+                        ? ""
+                        : ", %,d of them by a wider revoke".formatted(sheet.coveredByWider()),
+                    sheet.extra().size()));
       }
       if (keptFile != null) {
         lines.add("Its history extends the checkpoint in " + keptFile + ".");
+      } else if (bundle.header().consistency() != null) {
+        lines.add(
+            "Its proof from an earlier checkpoint was not checked, as no --checkpoint was given.");
       }
     }
     return lines.stream().map(Printable::of).collect(Collectors.joining("\n"));

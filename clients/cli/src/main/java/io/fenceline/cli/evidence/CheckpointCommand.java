@@ -58,8 +58,8 @@ public final class CheckpointCommand extends ClientCommand {
       FencelineClient client, Verifier verifier, Checkpoint.Signed newer, long size)
       throws IOException, VerificationException {
     Checkpoint.Signed kept = readKept(file);
-    long keptSize = verifier.verify(kept).size();
-    verifier.verifyConsistency(kept, newer, growth(client, keptSize, size));
+    long keptSize = verifier.verifyKept(kept).size();
+    verifier.verifyGrowth(kept, newer, growth(client, keptSize, size));
     return keptSize;
   }
 

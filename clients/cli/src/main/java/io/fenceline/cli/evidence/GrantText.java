@@ -58,7 +58,7 @@ public final class GrantText {
 
   static String ofReceipts(List<Receipt> receipts) {
     TextTable table =
-        new TextTable("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "ENDED", "STATE");
+        new TextTable("ID", "ACCEPTED", "PATIENT", "APP", "SCOPE", "BY", "ENDED IN ALL", "STATE");
     for (Receipt receipt : receipts) {
       Target target = receipt.target();
       table.add(

@@ -6,6 +6,7 @@ import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.receipt.BundleFile;
+import io.fenceline.receipt.Component;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -13,6 +14,7 @@ import io.fenceline.receipt.ReceiptText;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
+import io.fenceline.receipt.WeakGuards;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -89,7 +91,7 @@ public final class VerifyCommand extends BaseCommand {
       String signedBy = verifier.signatures(requireNonNull(receipt.proof()).signed()).describe();
       Receipt compact = receipt.with(null, null);
       Verdict verdict = new Verdict(file.toString(), true, null, compact, call, signedBy);
-      print(verdict, () -> describe(verdict, compact));
+      print(verdict, () -> describe(verdict, receipt));
       return true;
     } catch (VerificationException e) {
       return refuse(reading, e);
@@ -118,6 +120,13 @@ public final class VerifyCommand extends BaseCommand {
                 receipt.counts().total(),
                 verdict.rollCall() == null ? "" : " So is its roll call.",
                 verdict.signedBy());
-    return files.size() == 1 ? ReceiptText.render(receipt, verdict.rollCall()) + "\n" + line : line;
+    if (files.size() == 1) {
+      return ReceiptText.renderBriefly(receipt, verdict.rollCall()) + "\n" + line;
+    }
+    WeakGuards weak =
+        WeakGuards.among(requireNonNull(receipt.components()).stream().map(Component::member));
+    return line
+        + " It speaks only for guarded work."
+        + (weak.isEmpty() ? "" : " Not fully guarded: " + weak.names() + ".");
   }
 }

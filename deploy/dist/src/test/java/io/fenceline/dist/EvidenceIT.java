@@ -1,0 +1,93 @@
+package io.fenceline.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The commands that show evidence say only what it shows. */
+class EvidenceIT extends OnLocalCluster {
+  private static final String KEY = " --key .fenceline/receipt.pub";
+
+  @Test
+  void anObservingComponentIsNamedWhereverAccessIsSaidToHaveStopped() throws Exception {
+    var options = GuardOptions.of(shell.file(".fenceline/run/local"), "portal-1", "web", "ops");
+    try (Guard guard = Guard.open(options.observing())) {
+      assertThat(guard.awaitLease(Duration.ofSeconds(30))).isTrue();
+      shell.ok("grant --patient ada --app sleep --scope labs");
+      String revoked = shell.ok("revoke --patient ada --case watched").out();
+      String id = revoked.replaceFirst("(?s).*?receipt (\\d+).*", "$1");
+      shell.ok("receipt export " + id + " --out ada.json");
+
+      assertThat(
+              List.of(
+                  revoked,
+                  shell.ok("receipt show " + id).out(),
+                  shell.ok("verify ada.json" + KEY).out(),
+                  shell.ok("verify ada.json ada.json" + KEY).out(),
+                  shell.ok("bundle watched.bundle --case watched").out(),
+                  shell.ok("status").out()))
+          .allSatisfy(text -> assertThat(text).contains("guarded work", "portal-1", "observing"));
+    }
+  }
+
+  @Test
+  void aWiderRevokeCoversTheRowsBeneathItAndNoOthers() throws Exception {
+    String rows = "patient,app,scope\nann,diary,labs\nbob,coach,labs\ncy,steps,labs\n";
+    Files.writeString(shell.file("rows.csv"), rows);
+    Files.writeString(shell.file("more.csv"), rows + "cy,coach,labs\n");
+    shell.ok("grant --file more.csv");
+    for (String target : List.of("--app diary", "--patient bob", "--patient cy --app steps")) {
+      shell.ok("revoke --case wide " + target);
+    }
+    shell.ok("bundle wide.bundle --case wide");
+
+    assertThat(shell.ok("verify wide.bundle --rows rows.csv" + KEY).out())
+        .contains("each of your 3 rows", "3 of them by a wider revoke", "in no row: 0");
+    assertThat(shell.fenceline("verify wide.bundle --rows more.csv" + KEY).expect(1).out())
+        .contains("line 5: NOT REVOKED", "Rows that were not revoked: 1. ");
+  }
+
+  @Test
+  void aKeptCheckpointOutlivesTheWithdrawalOfItsKeys() throws Exception {
+    shell.ok("grant --patient eve --app old --scope labs");
+    shell.ok("revoke --patient eve");
+    shell.ok("checkpoint kept.json");
+    shell.ok("bundle old.bundle --from 2020-01-01T00:00:00Z");
+    List<String> trusted =
+        new ArrayList<>(Files.readAllLines(shell.file(".fenceline/receipt.pub")));
+    shell
+        .ok("key rotate --json")
+        .json()
+        .get("to_withdraw")
+        .forEach(line -> trusted.add(line.asText()));
+    Files.write(shell.file("trusted.txt"), trusted);
+    shell.ok("down");
+    shell.ok("up");
+    shell.ok("bundle new.bundle --from 2020-01-01T00:00:00Z --checkpoint kept.json");
+    String second = Shell.HOME + "/receipt/verifier/verify.mjs";
+
+    shell.ok("verify new.bundle --key trusted.txt --checkpoint kept.json");
+    shell
+        .run(List.of("node", second, "trusted.txt", "new.bundle", "--checkpoint", "kept.json"))
+        .expect(0);
+    assertThat(shell.ok("checkpoint kept.json --key trusted.txt").out())
+        .contains("none was rewritten");
+    assertThat(shell.fenceline("verify old.bundle --key trusted.txt").expect(1).out())
+        .contains("withdrawn");
+  }
+
+  @Test
+  void aSearchForAPatientAndAnAppDoesNotCountAnotherAppsGrant() throws Exception {
+    shell.ok("grant --patient dee --app other --scope labs");
+    shell.ok("revoke --patient dee");
+
+    assertThat(shell.ok("receipt search --patient dee --app never").out())
+        .contains("ENDED IN ALL", "never granted anything to 'never'");
+  }
+}

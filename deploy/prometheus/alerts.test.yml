@@ -23,6 +23,7 @@ tests:
     input_series:
       - { series: 'fenceline_node_leads{instance="n1"}', values: 1x10 0x10 }
       - { series: 'fenceline_hosts_deadline_kills{instance="n1"}', values: 3 3 4x18 }
+      - { series: 'fenceline_hosts_since_deadline_kill_seconds{instance="n1"}', values: 900 905 1+5x18 }
       - { series: 'fenceline_hosts_in_trouble{instance="n1"}', values: 0 0 1x18 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 5s, exp_samples: [] }
@@ -34,6 +35,22 @@ tests:
       - expr: count(ALERTS{alertname="FencelineNoLeader", alertstate="firing"})
         eval_time: 70s
         exp_samples: [{ labels: "{}", value: 1 }]
+  - name: an agent's restart hides no kill
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_hosts_deadline_kills{instance="n1"}', values: 1 0 1 1 }
+      - { series: 'fenceline_hosts_since_deadline_kill_seconds{instance="n1"}', values: 900 905 1 6 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FencelineKillAtDeadline", alertstate="firing"})
+        eval_time: 15s
+        exp_samples: [{ labels: "{}", value: 1 }]
+  - name: a new leader that hears of an old kill raises nothing
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_hosts_deadline_kills{instance="n2"}', values: 0 0 1 1 }
+      - { series: 'fenceline_hosts_since_deadline_kill_seconds{instance="n2"}', values: Inf Inf 900 905 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FencelineKillAtDeadline"}', eval_time: 15s, exp_samples: [] }
   - name: lasting trouble raises its alarm, and only once it has lasted
     interval: 5s
     input_series:

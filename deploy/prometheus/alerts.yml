@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: No log node leads, so the fleet's leases are running out.
       - alert: FencelineKillAtDeadline
-        expr: max(delta(fenceline_hosts_deadline_kills[10m])) > 0
+        expr: min(fenceline_hosts_since_deadline_kill_seconds) < 600
         labels: { severity: page }
         annotations:
           summary: A component was killed because an effect was still open at its deadline.

@@ -30,6 +30,13 @@ final class Gauges {
     gauge(meters, "hosts.near.expiry", () -> count(this::nearExpiry));
     gauge(
         meters, "hosts.deadline.kills", () -> hosts().mapToInt(HostStatus::getDeadlineKills).sum());
+    gauge(
+        meters,
+        "hosts.since.deadline.kill.seconds",
+        () ->
+            status.hasMillisSinceKill()
+                ? status.getMillisSinceKill() / 1e3
+                : Double.POSITIVE_INFINITY);
     gauge(meters, "hosts.in.trouble", () -> count(host -> !host.getTrouble().isEmpty()));
     gauge(
         meters,

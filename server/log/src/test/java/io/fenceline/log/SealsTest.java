@@ -290,6 +290,41 @@ class SealsTest extends OnOneNode {
     assertThat(node.ledger.registry().tables()).hasSize(1);
   }
 
+  @Test
+  void aLateRenewalOfARebootedHostsOldTableOnlyDelaysItsLeaving() {
+    var old = host("a", 1);
+    var rebooted = host("a", 2);
+    renew(old, 0, 0);
+    for (int second = 0; second < 4; second++) {
+      node.pass(1_000);
+      renew(rebooted, 0, 0);
+    }
+    assertThat(node.ledger.registry().tables()).as("while its lease may run").hasSize(2);
+
+    node.pass(1_000);
+    renew(rebooted, 0, 0);
+    node.pass(1_300);
+
+    assertThat(roster(old).getIncarnation()).as("the old table's place").isZero();
+    assertThat(roster(rebooted).getMembersCount()).isOne();
+  }
+
+  @Test
+  void theStatusKnowsTheAgeOfTheFleetsLatestKillWhateverItsAgentsForget() {
+    var a = host("a", 1);
+    var b = host("b", 2);
+    assertThat(node.core.ownStatus().hasMillisSinceKill()).isFalse();
+
+    a.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setMillisSinceKill(3_600_000)));
+    assertThat(node.core.ownStatus().getMillisSinceKill()).isBetween(3_600_000L, 3_600_100L);
+
+    b.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setMillisSinceKill(200)));
+    a.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setMillisSinceKill(3_600_100)));
+    renew(successor("b", 2), 0, 0);
+    node.pass(1_000);
+    assertThat(node.core.ownStatus().getMillisSinceKill()).isBetween(1_200L, 1_400L);
+  }
+
   private OneNode.Agent host(String name, long generation) {
     var agent = node.connect(name, generation, 1);
     agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));

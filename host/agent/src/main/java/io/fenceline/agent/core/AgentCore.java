@@ -403,7 +403,7 @@ public final class AgentCore {
     if (isTimeToRenew(now)) {
       nodes.asked(now);
       Renew.Builder request = lease.request(now, table.position(), table.digest());
-      request.setTrouble(trouble(now)).setDeadlineKills(guards.deadlineKills());
+      guards.addKills(request.setTrouble(trouble(now)), now);
       send(FromAgent.newBuilder().setRenew(request));
     }
     if (now >= amendAtNanos) {

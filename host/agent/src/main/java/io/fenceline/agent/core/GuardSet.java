@@ -17,6 +17,7 @@ import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Member;
 import io.fenceline.protocol.pb.OpenWork;
+import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Silence;
@@ -72,6 +73,7 @@ final class GuardSet {
   private long pollAtNanos = NEVER;
   private long lastEndedNanos = LONG_AGO;
   private int deadlineKills;
+  private long lastKillNanos;
   private boolean recalled;
 
   GuardSet(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
@@ -248,6 +250,7 @@ final class GuardSet {
         && guard.hasExited()
         && guard.hasEffectOlderThan(limits.nowNanos() - lease.terms().leaseNanos() * 4 / 5)) {
       deadlineKills++;
+      lastKillNanos = limits.nowNanos();
       guard.work().killed(limits.nowNanos());
       LOG.warn("The component {} was killed at the deadline of an open effect", guard.name());
     }
@@ -288,9 +291,12 @@ final class GuardSet {
     return lastEndedNanos;
   }
 
-  /** How many guards have ended at about the deadline of an open effect. */
-  int deadlineKills() {
-    return deadlineKills;
+  /** Says how many guards have ended at about the deadline of an open effect, and when the last. */
+  void addKills(Renew.Builder request, long nowNanos) {
+    if (deadlineKills > 0) {
+      request.setDeadlineKills(deadlineKills);
+      request.setMillisSinceKill(Math.max(0, nowNanos - lastKillNanos) / MILLIS);
+    }
   }
 
   /** The state of things at the last poll, without a sequence number. */

@@ -263,6 +263,7 @@ class ReportsTest extends OnMemoryHost {
     run(510);
     assertThat(component.outcome(revoke)).isEqualTo(EXITED);
     assertThat(log.lastRenew().getDeadlineKills()).isOne();
+    assertThat(log.lastRenew().getMillisSinceKill()).isBetween(1L, 2_000L);
   }
 
   @Test
@@ -275,6 +276,7 @@ class ReportsTest extends OnMemoryHost {
     run(300);
     assertThat(component.outcome(revoke)).isEqualTo(EXITED);
     assertThat(log.lastRenew().getDeadlineKills()).isZero();
+    assertThat(log.lastRenew().hasMillisSinceKill()).isFalse();
     assertThat(log.components()).isEmpty();
     assertThat(component.removed).isTrue();
   }

@@ -391,6 +391,7 @@ public final class Core {
     HostState table = hosts.get(TableKey.of(from));
     if (message.hasRenew() && table != null && leader != null) {
       leader.renew(table, from.getIncarnation(), message.getRenew());
+      hosts.noteKills(message.getRenew(), clock.bootNanos());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
       leader.amend(from);
     }

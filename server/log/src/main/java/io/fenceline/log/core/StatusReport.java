@@ -47,6 +47,10 @@ final class StatusReport {
             .setGrants(ledger.apps().liveGrants())
             .setRevokes(ledger.revokeCount())
             .setRegistryVersion(ledger.registry().version());
+    hosts
+        .lastKillNanos()
+        .ifPresent(
+            nanos -> status.setMillisSinceKill(TimeUnit.NANOSECONDS.toMillis(nowNanos - nanos)));
     for (ReplicatedLog.NodeView node : log.nodes()) {
       status.addNodes(
           NodeStatus.newBuilder()

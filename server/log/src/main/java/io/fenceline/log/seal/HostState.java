@@ -149,8 +149,14 @@ public final class HostState {
                 !each.lapsed(nowNanos) && each.lastRenewalNanos - bothSeenNanos > fenceWaitNanos);
   }
 
-  boolean joinedAfterLastRenewalOf(HostState other) {
-    return firstSeenNanos - other.lastRenewalNanos > 0;
+  /**
+   * Whether this is a newer generation that has taken the other's place. The other's last renewal
+   * may have been delayed until after this one joined, so outliving that lease counts too.
+   */
+  boolean hasReplaced(HostState other) {
+    return row.getNumber() > other.row.getNumber()
+        && (firstSeenNanos - other.lastRenewalNanos > 0
+            || lastRenewalNanos - other.lastRenewalNanos > fenceWaitNanos);
   }
 
   /**

@@ -8,6 +8,7 @@ import io.fenceline.protocol.pb.DepartedRow;
 import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OpenWork;
+import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.TableRow;
 import io.netty.util.collection.IntObjectHashMap;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,10 +42,13 @@ public final class HostStates {
 
   private final IntObjectMap<HostState> byNumber = new IntObjectHashMap<>();
 
-  /** A name has several generations after a reboot, or if it is misused. The newest is last. */
+  /** A name has several generations after a reboot, or if it is misused. */
   private final ListMultimap<String, HostState> byName = ArrayListMultimap.create(0, 1);
 
   private final ReportedWork work;
+
+  /** Kept for the whole fleet, since an agent forgets its kills when it is restarted. */
+  private OptionalLong lastKillNanos = OptionalLong.empty();
 
   public HostStates(Ledger ledger, Supplier<Moment> time, long nowNanos) {
     this.ledger = ledger;
@@ -98,6 +103,19 @@ public final class HostStates {
     if (each.getLast() >= ledger.firstOpen() && each.getLast() < Long.MAX_VALUE) {
       work.add(each);
     }
+  }
+
+  /** Takes what a renewal says of the last component that was killed at its deadline. */
+  public void noteKills(Renew renew, long nowNanos) {
+    long nanos = nowNanos - TimeUnit.MILLISECONDS.toNanos(renew.getMillisSinceKill());
+    if (renew.hasMillisSinceKill()
+        && (lastKillNanos.isEmpty() || nanos - lastKillNanos.getAsLong() > 0)) {
+      lastKillNanos = OptionalLong.of(nanos);
+    }
+  }
+
+  public OptionalLong lastKillNanos() {
+    return lastKillNanos;
   }
 
   /** Follows a seal. */
@@ -166,7 +184,7 @@ public final class HostStates {
     for (HostState host : byKey.values()) {
       if (host.lapsed(nowNanos)
           && (host.nanosSinceRenewal(nowNanos) > EVICT_AFTER_NANOS
-              || namesakes(host).getLast().joinedAfterLastRenewalOf(host))) {
+              || namesakes(host).stream().anyMatch(other -> other.hasReplaced(host)))) {
         evictable.add(host);
       }
     }

@@ -31,7 +31,6 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
 
   final Host host;
   final Program program;
-  private final World world;
   private final Timeline time;
   private final TableFile file;
   private final TableWriter table;
@@ -43,7 +42,6 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
 
   AgentRun(Host host, World world) {
     this.host = host;
-    this.world = world;
     time = world.time;
     program = new Program(host + "'s agent", host.machine, time);
     try {
@@ -130,7 +128,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
 
   private void retireTable(DamagedFileException cause) {
     time.trace(() -> host + " retires its table: " + cause.getMessage());
-    if (!world.filesDamaged) {
+    if (!host.wasDamagedBy(time.now())) {
       throw new UncheckedIOException(cause);
     }
     host.table = null;

@@ -52,6 +52,11 @@ final class Host {
   /** The name in its certificate. Two hosts may have been given the same one. */
   String certified;
 
+  /**
+   * When a fault first damaged one of its files. An agent that finds damage earlier has caused it.
+   */
+  private long damagedNanos = Long.MAX_VALUE;
+
   private final World world;
   private final List<AgentRun> earlierAgents = new ArrayList<>();
   private AgentRun agent;
@@ -66,6 +71,15 @@ final class Host {
   /** The latest run, which may have been killed. */
   AgentRun agent() {
     return agent;
+  }
+
+  /** A fault damages one of its files now. */
+  void damaged() {
+    damagedNanos = Math.min(damagedNanos, world.time.now());
+  }
+
+  boolean wasDamagedBy(long nanos) {
+    return damagedNanos <= nanos;
   }
 
   boolean lostItsAgentBetween(long fromNanos, long untilNanos) {

@@ -187,7 +187,7 @@ final class Judge {
     if (work == null) {
       unless(
           landed <= tookNanos
-              || world.filesDamaged
+              || effect.by.worker.host.wasDamagedBy(receipt.sealedNanos)
               || effect.by.worker.host.lostItsAgentBetween(effect.beganNanos, receipt.sealedNanos)
               || receipt.lacksReportOn(member)
               || expiredUnheard(effect.by.worker.host, revoke, receipt, member),
@@ -263,7 +263,9 @@ final class Judge {
       tally.add("shown as CAUSE_BARRED");
       Attachment it = Objects.requireNonNull(attachments.get(member.name()));
       unless(
-          world.filesDamaged || !it.worker.program.awakeSince(0) || !it.worker.program.alive(),
+          it.worker.host.wasDamagedBy(receipt.calledNanos)
+              || !it.worker.program.awakeSince(0)
+              || !it.worker.program.alive(),
           FALSE_RECEIPT,
           () -> revoke + ", has a roll call that calls " + it.name + " silent");
     } else if (silence != Cause.CAUSE_UNSPECIFIED || receipt.acknowledgedBy(member)) {

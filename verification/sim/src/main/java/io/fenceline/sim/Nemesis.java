@@ -277,7 +277,7 @@ final class Nemesis {
     Host.SlotFile slot = worker.slot();
     if (slot != null && !world.client.jobs.isEmpty() && worker.program.awake()) {
       Client.Job job = world.client.jobs.getLast();
-      putBack(slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
+      putBack(worker.host, slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
       worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
       worker.program.pause(nanos);
       world.client.revoke(List.of(job.grant()));
@@ -290,7 +290,7 @@ final class Nemesis {
     if (slot != null && !world.client.jobs.isEmpty() && worker.program.awake()) {
       Client.Job job = world.client.jobs.getLast();
       worker.program.run(() -> worker.keepBusy(job));
-      putBack(slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
+      putBack(worker.host, slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
       worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
       worker.program.pause(time.chance(0.5) ? nanos : 0);
       world.client.revoke(List.of(job.grant()));
@@ -298,7 +298,7 @@ final class Nemesis {
   }
 
   private void loseFile(Host host) {
-    world.filesDamaged = true;
+    host.damaged();
     if (host.slots.isEmpty() || time.chance(0.3)) {
       host.table = null;
     } else {
@@ -309,7 +309,7 @@ final class Nemesis {
 
   /** Flips a bit in a table's header or first cells, or in a slot's counters or first entries. */
   private void flipBit(Host host) {
-    world.filesDamaged = true;
+    host.damaged();
     if (host.table != null && time.chance(0.5)) {
       long firstCell = TableLayout.bytesFor(0);
       flip(
@@ -326,24 +326,24 @@ final class Nemesis {
 
   private void putBackTable(Host host, long ageNanos) {
     if (host.table != null) {
-      putBack(host.table.memory, ageNanos);
+      putBack(host, host.table.memory, ageNanos);
     }
   }
 
   private void putBackSlot(Host host, long ageNanos) {
     if (!host.slots.isEmpty()) {
-      putBack(time.pick(host.slots).memory(), ageNanos);
+      putBack(host, time.pick(host.slots).memory(), ageNanos);
     }
   }
 
   /** Copies a file now, and later overwrites it in place with that copy. */
-  private void putBack(Memory memory, long ageNanos) {
-    world.filesDamaged = true;
+  private void putBack(Host host, Memory memory, long ageNanos) {
     byte[] copy = memory.toArray();
     time.after(
         ageNanos,
         () -> {
           time.trace(() -> "puts back a file of " + memory.byteSize() + " bytes");
+          host.damaged();
           memory.setBytes(0, copy);
         });
   }

@@ -51,9 +51,6 @@ final class World {
   /** Replaced only when the log is made to go back. */
   Receipts receipts = new Receipts();
 
-  /** Until a fault sets this, an agent that finds damage has caused it. */
-  boolean filesDamaged;
-
   World(Timeline time, Shape shape) {
     this.time = time;
     terms = shape.terms;

@@ -77,7 +77,7 @@ class OldSlotTest {
 
   private void assertThatTheReceiptWaits() {
     slot.setBytes(0, copy);
-    scene.world.filesDamaged = true;
+    scene.host.damaged();
     Receipt receipt = scene.revoke(Scene.GRANT);
     scene.time.pass(3 * SECONDS);
     assertThat(receipt.complete()).isFalse();

@@ -17,7 +17,7 @@ class OldTableTest {
 
   @BeforeEach
   void revoke() {
-    scene.world.filesDamaged = true;
+    scene.host.damaged();
     Receipts.Receipt receipt = scene.revoke(Scene.GRANT);
     scene.time.pass(10 * MILLIS);
     assertThat(receipt.complete()).isTrue();

@@ -31,9 +31,10 @@ def run_job(job: jobs.Job) -> None:
     _, status, usage = os.wait4(process.pid, 0)
     seconds = time.monotonic() - start
     cores = (usage.ru_utime + usage.ru_stime) / seconds
-    if status:
+    has_failed = status or report.has_trouble(log)
+    if has_failed:
         failed.append(log)
-    verdict = "FAILED" if status else "ok"
+    verdict = "FAILED" if has_failed else "ok"
     print(f"{verdict:6} {seconds:4.0f} s {cores:4.1f} cores  {job.name}\n", end="", flush=True)
 
 

@@ -18,7 +18,9 @@ def cases(log: Path) -> list[ElementTree.Element]:
 
 
 def trace(case: ElementTree.Element) -> str | None:
-    """The stack trace of a test that failed."""
+    """The stack trace of a test that failed, or why it was skipped."""
+    if (skipped := case.find("skipped")) is not None:
+        return f"skipped: {skipped.text or ''}"
     return next((child.text or "" for child in case if child.tag in ("failure", "error")), None)
 
 
@@ -70,9 +72,14 @@ def block(log: Path, room: int) -> str:
     return "\n".join(lines)[:room]
 
 
+def has_trouble(log: Path) -> bool:
+    """A test that was skipped has shown nothing, so its class fails although its JVM did not."""
+    return any(trace(case) is not None for case in cases(log))
+
+
 def report(logs: Path, failed: list[Path]) -> str:
     tests = [case for log in logs.glob("*.log") for case in cases(log)]
     skipped = sum(case.find("skipped") is not None for case in tests)
-    passed = sum(trace(case) is None for case in tests) - skipped
+    passed = sum(trace(case) is None for case in tests)
     blocks = [block(log, max(BUDGET // len(failed) - 1, 70)) for log in failed]
     return "\n".join([*blocks, f"{passed} passed, {len(failed)} failed, {skipped} skipped"])

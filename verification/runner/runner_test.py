@@ -19,9 +19,9 @@ expected: 1 but was: 2
 Caused by: java.io.IOException: disk full
 """ % ("long output " * 500)
 XML = f"""<testsuite><testcase name="fine()" classname="io.fenceline.x.SlowIT"/>
-<testcase name="later()" classname="io.fenceline.x.SlowIT"><skipped/></testcase>
 <testcase name="holds(Path)" classname="io.fenceline.x.SlowIT"><failure>{TRACE}</failure></testcase>
 </testsuite>"""
+SKIPPED = '<testsuite><testcase name="later()"><skipped>needs root</skipped></testcase></testsuite>'
 
 
 def write(path: str, text: str) -> Path:
@@ -82,4 +82,15 @@ class RunnerTest(unittest.TestCase):
         self.assertEqual(text.count("  holds SlowIT.java:42: AssertionError: [long output"), 4)
         self.assertEqual(text.count("expected: 1 but was: 2 <- IOException: disk full"), 4)
         self.assertIn("the last words", text)
-        self.assertTrue(text.endswith("4 passed, 5 failed, 4 skipped"))
+        self.assertTrue(text.endswith("4 passed, 5 failed, 0 skipped"))
+
+    def test_a_skipped_test_fails_its_class_and_says_why(self) -> None:
+        log, sound = write("logs/m.RootIT.log", ""), write("logs/m.FineIT.log", "")
+        write("logs/m.RootIT/TEST-junit-jupiter.xml", SKIPPED)
+        write("logs/m.FineIT/TEST-junit-jupiter.xml", '<testsuite><testcase/></testsuite>')
+
+        self.assertEqual([report.has_trouble(log), report.has_trouble(sound)], [True, False])
+        self.assertEqual(
+            report.report(Path("logs"), [log]),
+            "FAILED m.RootIT\n  later: skipped: needs root\n1 passed, 1 failed, 1 skipped",
+        )

@@ -32,6 +32,7 @@ final class Storm {
 
   private static final long REVOKE_GAP_NANOS = 1_000_000_000L / 667;
   private static final Duration FAULT = Duration.ofSeconds(6);
+  private static final String FROZEN = "importer-0";
 
   /**
    * The size of a run.
@@ -127,7 +128,7 @@ final class Storm {
   private void drainWithFaults() throws Exception {
     Instant start = Instant.now();
     startMissingWorkers();
-    Child frozen = site.workers.get("importer-0");
+    Child frozen = site.workers.get(FROZEN);
     frozen.await("the first rows", () -> site.backlog("imports") < size.messages() * 0.9);
     figures.put("backlog at the freeze", site.backlog("imports"));
     frozen.signal("STOP");
@@ -141,6 +142,10 @@ final class Storm {
     List<String> killed = new ArrayList<>();
     while (!site.isDrained()) {
       killed.addAll(startMissingWorkers());
+      if (!killed.isEmpty() && !killed.equals(List.of(FROZEN + " " + (128 + 9)))) {
+        throw new AssertionError(
+            "only the frozen worker may die, by a kill, but these did: " + killed);
+      }
       if (Instant.now().isAfter(start.plus(Duration.ofMinutes(10)))) {
         throw new AssertionError("the queues did not drain");
       }

@@ -1,7 +1,6 @@
 package io.fenceline.example.effects;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.fenceline.harness.Child;
 import java.util.UUID;
@@ -16,7 +15,6 @@ class CrowdIT extends OnCluster {
   @CsvSource({"virtual, 1", "platform, 8"})
   @Timeout(240)
   void livesThroughARevokeAndAnOutage(String threads, int tickets) throws Exception {
-    assumeTrue(threads.equals("platform") || Runtime.version().feature() >= 21);
     try (Child crowd =
         Child.interactive(
             Child.javaCommand(Crowd.class.getName(), host.directory(), threads, tickets))) {

@@ -15,4 +15,5 @@ Each host keeps the time of its first damage. The judge excuses only that host, 
 after that time.
 
 ## Test
-`SimulatorTest` runs its 400 seeds under the stricter judge.
+`SimulatorTest` runs its 400 seeds under the stricter judge. Seeds 0 to 999 all passed it, so it had hidden nothing
+there.

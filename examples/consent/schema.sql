@@ -8,4 +8,6 @@ GRANT SELECT ON observations TO records;
 GRANT SELECT, INSERT ON export_jobs TO records;
 
 SELECT fenceline_guard.protect('observations');
+-- A job says whose records to export, and holds none of them.
+SELECT fenceline_guard.declare_no_patient_data('export_jobs');
 SELECT fenceline_guard.hide_values('records');

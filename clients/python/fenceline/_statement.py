@@ -26,6 +26,7 @@ Parameters = Sequence[Any] | Mapping[str, Any] | None
 _PATH = "/v1/postgres/statements"
 _REPORT = "FL100"
 _UNCHECKED = "FL003"
+_MISSING = ("3F000", "42883")
 _TEXT_ARRAY = 1009
 _TICKET = re.compile(r"fl1_[\w-]{32}", re.ASCII)
 
@@ -83,8 +84,7 @@ class Statement:
                 raise
         if self._step["action"] == "fail":
             assert self._failure is not None
-            if self._failure.sqlstate == _UNCHECKED:
-                raise ValueError(self._failure.diag.message_primary)
+            raise_if_unchecked(self._failure)
             raise self._failure
         return list(self._step["written"])
 
@@ -139,7 +139,9 @@ class Statement:
             elif self._step["action"] == "run" and is_query:
                 reply["ticket_columns"] = self._query()
             elif self._step["action"] == "run":
-                self.count = self._execute(self._sql).rowcount
+                cursor = self._execute(self._sql)
+                self.count = cursor.rowcount
+                reply["has_rows"] = cursor.description is not None
         except psycopg.Error as failure:
             if failure.sqlstate is None or self._step["action"] == "explain":
                 raise
@@ -163,14 +165,14 @@ class Statement:
         cursor = self._cursor()
         # A stream is in the extended protocol too, and gives values as `execute` does.
         stream = iter(cursor.stream(self._sql, self._parameters))
-        self._values = list(itertools.islice(stream, 1))
+        self._values = _loaded(cursor, itertools.islice(stream, 1))
         self._names = [column.name for column in cursor.description or []]
         result = cursor.pgresult
         origins = []
         if self._values and result is not None:
             arrays = [i for i in range(result.nfields) if result.ftype(i) == _TEXT_ARRAY]
             origins = [[i + 1, result.ftable(i), result.ftablecol(i)] for i in arrays]
-        self._values += stream
+        self._values += _loaded(cursor, stream)
         if not origins:
             return []
         columns = [list(column) for column in zip(*origins)]
@@ -186,6 +188,26 @@ class Statement:
         for part in earlier:
             self._api.call("POST", path, {"reports": part, "more": True})
         return self._api.call("POST", path, reply)
+
+
+def raise_if_unchecked(failure: psycopg.Error) -> None:
+    """Raises a ValueError that names the remedy, if the server says that it cannot check this."""
+    message = failure.diag.message_primary or ""
+    if failure.sqlstate == _UNCHECKED:
+        raise ValueError(message)
+    if failure.sqlstate in _MISSING and "fenceline_guard" in message:
+        raise ValueError("run this release's protect.sql in this database")
+
+
+def _loaded(cursor: psycopg.Cursor[Any], rows: Iterator[Any]) -> list[Any]:
+    """A row that psycopg cannot load fails the run as the server would, since it may be revoked."""
+    try:
+        return list(rows)
+    except (psycopg.DataError, ValueError, ArithmeticError) as failure:
+        if getattr(failure, "sqlstate", None) or cursor.pgresult is None:
+            raise
+    # Out here, so that the error which quotes the value is not its context.
+    raise psycopg.errors.DataException("SQL state 22000, psycopg cannot load a value of the result")
 
 
 def _native_thread() -> ThreadPoolExecutor:

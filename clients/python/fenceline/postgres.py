@@ -11,7 +11,7 @@ from psycopg.rows import tuple_row
 
 from ._api import READY, Error, Revoked, listed
 from ._sidecar import Sidecar
-from ._statement import Parameters, Row, Statement
+from ._statement import Parameters, Row, Statement, raise_if_unchecked
 
 __all__ = ["CommitMissed", "Database", "OutcomeUnknown", "Parameters", "Row"]
 
@@ -67,17 +67,24 @@ class Database:
         if self._sidecar.find_revoked(own):
             raise Revoked("the grant has been revoked")
         self._protocol = self._api.call("GET", "/v1/postgres")
-        # Inside this, psycopg refuses a commit of the caller's own.
-        with _without_values(), self._connection.transaction():
-            self._connection.execute(self._protocol["forbid_commit"], prepare=False)
-            self._tickets = own
-            self._written = set()
-            self._unsettled = 0
-            try:
-                yield
-            finally:
-                self._tickets = []
-            self._commit(list(self._written.union(own)))
+        committed = False
+        try:
+            # Inside this, psycopg refuses a commit of the caller's own.
+            with _without_values(), self._connection.transaction():
+                self._connection.execute(self._protocol["forbid_commit"], prepare=False)
+                self._tickets = own
+                self._written = set()
+                self._unsettled = 0
+                try:
+                    yield
+                finally:
+                    self._tickets = []
+                self._commit(list(self._written.union(own)))
+                committed = True
+        except psycopg.Error:
+            # psycopg ends its block with a COMMIT of its own, which has nothing left to commit.
+            if not committed:
+                raise
 
     def write(self, statement: str, parameters: Parameters = None) -> int:
         """Changes a protected table inside `transaction`, and returns the number of rows."""
@@ -90,7 +97,7 @@ class Database:
             # After a failure, the savepoint takes back what has not been checked.
             with _without_values(), self._connection.transaction():
                 self._written.update(check.run(self._tickets))
-        except (Error, ValueError, psycopg.Error):
+        except psycopg.Error:
             self._unsettled -= 1
             raise
         self._unsettled -= 1
@@ -117,10 +124,13 @@ class Database:
     def _commit(self, tickets: list[str]) -> None:
         self._require_open()
         if self._unsettled:
-            raise Error("a write was interrupted, so the transaction is rolled back")
+            raise Error("a write was refused or interrupted, so the transaction is rolled back")
         server = f"{self._connection.info.host}:{self._connection.info.port}"
+        durability = None
         for attempt in itertools.count():
-            durability, _, _, opened = self._send(self._protocol["open_window"])
+            setting, _, _, opened = self._open_window()
+            # An older sidecar's SQL gives the window's own setting from the second attempt on.
+            durability = durability or setting
             window = {"server": server, "durability": durability, "opened_millis": opened}
             request = {"tickets": tickets, "attempt": attempt, **window}
             answer = self._api.call("POST", "/v1/postgres/commits", request)
@@ -138,6 +148,13 @@ class Database:
             self._api.give_back(answer["permit"])
             raise CommitMissed("the commit missed its window, and was rolled back") from failure
         self._api.give_back(answer["permit"])
+
+    def _open_window(self) -> tuple[Any, ...]:
+        try:
+            return self._send(self._protocol["open_window"])
+        except psycopg.Error as failure:
+            raise_if_unchecked(failure)
+            raise
 
     def _send_commit(self, sql: str) -> None:
         sources: list[str | None] = []

@@ -13,11 +13,13 @@ from collections.abc import Callable
 from contextlib import closing, suppress
 from types import FrameType
 from typing import Any
+from unittest.mock import patch
 
 import psycopg
 from psycopg.rows import dict_row
 
 import fenceline
+from fenceline._statement import Statement
 from fenceline.postgres import Database, Parameters
 
 LIVE, OTHER, DEAD = ([os.environ[name]] for name in ("LIVE", "OTHER", "DEAD"))
@@ -194,10 +196,88 @@ class Tables(unittest.TestCase):
             "INSERT INTO copies SELECT value FROM labs",
             f"INSERT INTO labs SELECT 0, 'max', max(value), '{{{LIVE[0]}}}' FROM labs",
         ):
-            with self.subTest(statement), self.database.transaction(LIVE):
-                self.assertRaisesRegex(ValueError, "tickets", self.database.write, statement)
+            with self.subTest(statement), self.assertRaisesRegex(ValueError, "tickets"):
+                with self.database.transaction(LIVE):
+                    self.database.write(statement)
         self.assertEqual(admin.execute("SELECT * FROM public.copies").fetchall(), [])
         self.assert_reads_alike(ALL)
+
+    def test_a_table_that_is_written_must_be_declared(self) -> None:
+        with self.assertRaisesRegex(ValueError, "copies.*declare_no_patient_data"):
+            with self.database.transaction(LIVE):
+                self.connection.execute("INSERT INTO copies VALUES (1)")
+        self.assertEqual(admin.execute("SELECT * FROM public.copies").fetchall(), [])
+
+    def test_a_refused_write_keeps_the_others_from_committing(self) -> None:
+        with self.assertRaisesRegex(fenceline.Error, "rolled back"):
+            with self.database.transaction(LIVE):
+                self.database.write(INSERT, [-1, "new", 1, LIVE])
+                with suppress(fenceline.Revoked):
+                    self.database.write(INSERT, [-2, "new", 1, DEAD])
+        self.assert_reads_alike(ALL)
+
+    def test_a_commit_is_durable_however_often_its_window_opens(self) -> None:
+        sent: list[str] = []
+        call = sidecar._api.call
+
+        def again_at_first(method: str, path: str, *rest: Any, **more: Any) -> Any:
+            if path == "/v1/postgres/commits":
+                sent.append(rest[0]["durability"])
+            return {"again": True} if len(sent) == 1 else call(method, path, *rest, **more)
+
+        with patch.object(sidecar._api, "call", again_at_first):
+            self.assert_writes_alike(INSERT, [-1, "new", 1, LIVE])
+        self.assertEqual(set(sent), {"on"})
+        # Other clients send what the last window gave.
+        window = call("GET", "/v1/postgres")["open_window"]
+        self.assertEqual([self.database._send(window)[0] for _ in range(2)], ["on", "on"])
+
+    def test_a_confirmed_commit_returns_though_the_connection_is_then_lost(self) -> None:
+        def cut(permit: str) -> None:
+            give_back(permit)
+            admin.execute("SELECT pg_terminate_backend(%s, 30000)", [pid])
+
+        give_back, pid = sidecar._api.give_back, self.connection.info.backend_pid
+        with patch.object(sidecar._api, "give_back", cut), self.database.transaction(LIVE):
+            self.database.write(INSERT, [-1, "new", 1, LIVE])
+        self.assertEqual(admin.execute("SELECT FROM public.labs WHERE id = -1").rowcount, 1)
+
+    def test_a_commit_needs_the_tickets_of_a_row_that_it_notifies_of(self) -> None:
+        with self.database.transaction(LIVE):
+            self.database.write("SELECT pg_notify('news', code) FROM labs WHERE id = 1")
+            self.assertEqual(self.database._written, set(OTHER))
+
+    def test_a_client_that_loses_a_report_gets_no_row(self) -> None:
+        reply = Statement._reply
+
+        def losing(statement: Statement, path: str, given: dict[str, Any]) -> Any:
+            given["reports"] = [each for each in given["reports"] if DEAD[0] not in each]
+            return reply(statement, path, given)
+
+        for query in ("SELECT * FROM labs WHERE id = 5", "SELECT * FROM labs WHERE id IN (5, 6)"):
+            with self.subTest(query), patch.object(Statement, "_reply", losing):
+                self.assertRaisesRegex(ValueError, "not all read", self.database.select, query)
+
+    def test_a_value_that_cannot_be_loaded_is_not_quoted(self) -> None:
+        query = "SELECT make_date(value * 2, 1, 1) FROM labs WHERE id < 9 ORDER BY id"
+        self.assert_reads_alike(query)
+        with self.assertRaises(psycopg.DataError) as caught:
+            self.database.select("SELECT make_date(20026, 1, 1) FROM labs")
+        self.assertNotIn("20026-", "".join(traceback.format_exception(caught.exception)))
+
+    def test_an_unsafe_set_up_is_refused(self) -> None:
+        for kind in ("VIEW", "MATERIALIZED VIEW"):
+            admin.execute(f"CREATE {kind} public.shown AS SELECT code FROM public.labs_stored")
+            try:
+                admin.execute("GRANT SELECT ON public.shown TO worker")
+                self.assertRaisesRegex(ValueError, "shown", self.database.select, "TABLE shown")
+            finally:
+                admin.execute(f"DROP {kind} public.shown")
+        with self.assertRaisesRegex(ValueError, "not protected"):
+            self.database.select("SELECT id FROM unprotected")
+        with psycopg.connect(os.environ["ADMIN"]) as superuser:
+            with self.assertRaisesRegex(ValueError, "superuser"):
+                Database(sidecar, superuser).select("SELECT code FROM labs_stored")
 
     def test_what_cannot_be_checked_fails(self) -> None:
         select = self.database.select

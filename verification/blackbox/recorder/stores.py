@@ -84,6 +84,9 @@ class Stores:
             self._install(self._jars)
         for table in TABLES:
             self._psql(f"SELECT fenceline_guard.protect('{table}'{', rolling => true' * rolling})")
+        # Its rows show when a commit lands. Earlier releases have no declarations.
+        if self._psql("SELECT 'fenceline_guard.declare_no_patient_data'::regproc", check=False).returncode == 0:
+            self._psql("SELECT fenceline_guard.declare_no_patient_data('reminders')")
 
     def delay(self, seconds: float) -> None:
         """Commits and records that are sent from now on arrive together, even if their sender dies."""

@@ -144,7 +144,7 @@ class StorageDocsIT {
         PreparedStatement remind =
             connection.prepareStatement("INSERT INTO reminders VALUES (?)")) {
       connection.setAutoCommit(false);
-      remind.setString(1, "ann");
+      remind.setString(1, "review the new results");
       guard.run(source, permit -> remind.executeUpdate());
       otherWork();
       connection.commit();

@@ -95,7 +95,7 @@ public final class Backfill {
   /** Requires tickets from now on, and {@linkplain Protection protects} the table. */
   public void finish() throws SQLException, IOException {
     try (Statement statement = connection.createStatement()) {
-      if (ask("SELECT to_regproc(?) IS NULL", "fenceline_guard.begin_statement").equals("t")) {
+      if (ask("SELECT to_regproc(?) IS NULL", Catalog.NEWEST_FUNCTION).equals("t")) {
         statement.execute(Protection.script());
       }
       statement.execute(BRIEF_WAIT);
@@ -121,7 +121,7 @@ public final class Backfill {
       Function<List<Key>, Map<Key, String>> tickets,
       Progress before)
       throws SQLException {
-    String pages = "ctid >= '(%d,0)' AND ctid < '(%d,0)' AND tickets IS NULL".formatted(from, to);
+    String pages = "ctid >= '(%s,0)' AND ctid < '(%s,0)' AND tickets IS NULL".formatted(from, to);
     Map<Key, List<String>> places = new LinkedHashMap<>();
     int rows = 0;
     try (Statement query = connection.createStatement()) {

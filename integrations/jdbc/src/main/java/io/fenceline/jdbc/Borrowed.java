@@ -52,9 +52,9 @@ final class Borrowed implements AutoCloseable {
           isCallers = outlivesClose(connection);
           connection = database.getConnection();
         }
-        if (connection.isWrapperFor(ConnectionProxy.class)) {
-          return new Borrowed(
-              connection.unwrap(ConnectionProxy.class).session, connection, isCallers);
+        Session session = sessionOf(connection);
+        if (session != null) {
+          return new Borrowed(session, connection, isCallers && isShared(session));
         }
         if (isCallers) {
           throw SqlStates.unchecked(
@@ -67,12 +67,32 @@ final class Borrowed implements AutoCloseable {
       }
     }
 
-    /** A pool may hand out connections without auto-commit too, but then closing one ends it. */
+    /**
+     * A pool may hand out connections without auto-commit too, but then closing one ends it. Some
+     * pools leave its statements open, which only a session can tell from a caller's transaction.
+     */
     private static boolean outlivesClose(Connection connection) throws SQLException {
+      Session session = sessionOf(connection);
       try (Statement probe = connection.createStatement()) {
         connection.close();
-        return !probe.isClosed();
+        return !probe.isClosed() && (session == null || !session.isClosed());
       }
+    }
+
+    /**
+     * A pool of guarded connections keeps their sessions open too, but lends each to one at a time.
+     */
+    @SuppressWarnings("ReferenceEquality") // It is one session, or two.
+    private boolean isShared(Session session) throws SQLException {
+      try (Connection second = database.getConnection()) {
+        return sessionOf(second) == session;
+      }
+    }
+
+    private static @Nullable Session sessionOf(Connection connection) throws SQLException {
+      return connection.isWrapperFor(ConnectionProxy.class)
+          ? connection.unwrap(ConnectionProxy.class).session
+          : null;
     }
   }
 
@@ -110,7 +130,10 @@ final class Borrowed implements AutoCloseable {
     DriverStatement.Execute run = batch.isEmpty() ? statement::execute : statement::executeBatch;
     var request = new StatementCheck.Request(null, List.of(), !batch.isEmpty(), 1, false);
     session.transaction().hasRun = true;
-    return new Execution(session, driver, sql, batch, run).checked(request, "").lineage();
+    var execution = new Execution(session, driver, sql, batch, run);
+    Lineage lineage = execution.checked(request, "").lineage();
+    execution.requireNoComplaint();
+    return lineage;
   }
 
   /** Commits, unless that is for the caller to do. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.jdbc.PreferQueryMode;
@@ -25,38 +26,42 @@ final class Catalog {
   private static final long MAX_AGE_NANOS = 30_000_000_000L;
   private static final int MAX_STATEMENTS = 10_000;
 
-  private static final String FACTS =
-      "SELECT to_regproc('fenceline_guard.begin_statement') IS NOT NULL, "
-          + GuardedCommit.NOW_MILLIS;
+  /** A function that only this release's protect.sql has. */
+  static final String NEWEST_FUNCTION = "fenceline_guard.require_safe";
 
   /**
-   * The parameters are: whether the driver puts values into the text of its statements, the query
-   * for other faults, and the protected tables.
+   * The last is the functions whose source leads to a notification. A name that is missed costs a
+   * transaction that only notifies its deadline's exactness, and no more: see {@link Session}.
    */
+  private static final String FACTS =
+      """
+      WITH RECURSIVE sources AS MATERIALIZED (
+        SELECT oid, proname::text COLLATE "C" AS name, lower(coalesce(prosqlbody::text, prosrc)) COLLATE "C" AS source FROM pg_proc
+        WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype AND proname ~ '^\\w+$' AND NOT pg_is_in_recovery()),
+      notifying(oid, name) AS (
+        SELECT oid, name FROM sources WHERE source ~ ('pg_notify|\\mnotify\\s|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid || ' ')
+        UNION SELECT s.oid, s.name FROM sources s, notifying n WHERE source ~ ('\\m' || lower(n.name) || '"?\\s*\\(|:funcid ' || n.oid || ' '))
+      SELECT to_regproc('%s') IS NOT NULL, %s, (SELECT coalesce(string_agg('|' || name, ''), '') FROM notifying)
+      """
+          .formatted(NEWEST_FUNCTION, GuardedCommit.NOW_MILLIS);
+
+  /** The parameter is whether the driver puts values into the text of its statements. */
   private static final String TABLES =
       """
-      SELECT c.oid, v.oid, n.nspname, v.relname, c.relname, format('%%I.%%I', n.nspname, v.relname), CASE
-        WHEN has_any_column_privilege('public', v.oid, 'SELECT, INSERT, UPDATE')
-          THEN 'PUBLIC may use it, and so bypass the guard'
-        WHEN (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE rolname = current_user)
-            OR (SELECT rolsuper FROM pg_roles WHERE rolname = session_user)
-          THEN format('the role %%I is a superuser or has BYPASSRLS, so nothing stops its unchecked queries', session_user)
-        WHEN t.stored IS NULL OR NOT c.relrowsecurity
-            OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '~fenceline_tickets')
-            OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname ~ '^~fenceline_' AND tgenabled = 'D')
-          THEN format('a plain SELECT can read its revoked rows; run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%%L)', v.oid::regclass)
-        WHEN current_setting('log_min_messages') NOT IN ('log', 'fatal', 'panic')
-            OR current_setting('log_parameter_max_length') <> '0'
-          THEN format('the server would log its values; as a superuser run SELECT fenceline_guard.hide_values(%%L), and reconnect', quote_ident(session_user))
+      SELECT stored, shown, schema, name, stored_name, format('%%I.%%I', schema, name), is_usable, coalesce(fault, CASE
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
-          THEN 'the server logs statements, and with preferQueryMode=simple they hold its values'
-        WHEN NOT row_security_active(c.oid)
-          THEN format('this role has its owner''s rights, so nothing checks its use of %%s; give the component a role of its own, or run SELECT fenceline_guard.protect(%%L) again', c.oid::regclass, v.oid::regclass)
-        ELSE %s END
-      FROM pg_attribute a JOIN pg_class c ON c.oid = a.attrelid LEFT JOIN %s t ON t.stored = c.oid
-        JOIN pg_class v ON v.oid = coalesce(t.shown, c.oid) JOIN pg_namespace n ON n.oid = v.relnamespace
-      WHERE a.attname = 'tickets' AND a.atttypid = 'text[]'::regtype AND c.relkind IN ('r', 'p')
-        AND (has_any_column_privilege(v.oid, 'SELECT, INSERT, UPDATE') OR has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE'))
+          THEN 'the server logs statements, and with preferQueryMode=simple they hold its values' END)
+      FROM fenceline_guard.catalog()
+      """;
+
+  /** Without this release's functions, nothing that has tickets is safe to use. */
+  private static final String TABLES_UNINSTALLED =
+      """
+      SELECT c.oid, c.oid, nspname, relname, relname, format('%I.%I', nspname, relname), true,
+        format('run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)', c.oid::regclass)
+      FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE attname = 'tickets' AND atttypid IN ('text[]'::regtype, 'varchar[]'::regtype) AND relkind IN ('r', 'p', 'v', 'm')
+        AND has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE')
       """;
 
   /** Which of these tables the transaction has read or written, other than to change its schema. */
@@ -69,6 +74,7 @@ final class Catalog {
   /**
    * A table with a tickets column. Once protected, it is shown by a view that has its old name.
    *
+   * @param isUsable false if the role reaches it only through another's view
    * @param fault why it cannot be guarded, if so
    */
   record Table(
@@ -78,6 +84,7 @@ final class Catalog {
       String name,
       String storedName,
       String quoted,
+      boolean isUsable,
       @Nullable String fault) {
     void requireSafe() throws SQLException {
       if (fault != null) {
@@ -89,9 +96,10 @@ final class Catalog {
   /**
    * The tables at one time.
    *
-   * @param isInstalled whether protect.sql has been run
+   * @param isInstalled whether this release's protect.sql has been run
+   * @param notifying finds, in a statement, what may queue a notification
    */
-  record Listing(boolean isInstalled, List<Table> tables, long loadedNanos) {
+  record Listing(boolean isInstalled, List<Table> tables, Pattern notifying, long loadedNanos) {
     List<Table> faulty() {
       return tables.stream().filter(table -> table.fault != null).toList();
     }
@@ -175,20 +183,23 @@ final class Catalog {
   Listing load(BaseConnection driver) throws SQLException {
     List<Table> tables = new ArrayList<>();
     boolean isInstalled;
+    Pattern notifying;
     try (Permit.Scope own = Gate.exempt();
         Statement statement = driver.createStatement()) {
       ResultSet facts = statement.executeQuery(FACTS);
       facts.next();
       isInstalled = facts.getBoolean(1);
       clock.observe(facts.getLong(2));
+      notifying =
+          Pattern.compile(
+              "(?i)\\bnotify\\s++(?:\\w++|\"[^\"]++\")\\s*+(?:$|;|,\\s*+[Ee]?['$])|\\b(?:pg_notify"
+                  + facts.getString(3)
+                  + ")\"?\\s*+\\(");
       ResultSet row =
           statement.executeQuery(
-              TABLES.formatted(
-                  driver.getPreferQueryMode() == PreferQueryMode.SIMPLE,
-                  isInstalled ? "fenceline_guard.bypass(c.oid)" : "NULL",
-                  isInstalled
-                      ? "fenceline_guard.tables"
-                      : "(SELECT NULL::oid AS stored, NULL::oid AS shown)"));
+              isInstalled
+                  ? TABLES.formatted(driver.getPreferQueryMode() == PreferQueryMode.SIMPLE)
+                  : TABLES_UNINSTALLED);
       while (row.next()) {
         tables.add(
             new Table(
@@ -198,10 +209,11 @@ final class Catalog {
                 row.getString(4),
                 row.getString(5),
                 row.getString(6),
-                row.getString(7)));
+                row.getBoolean(7),
+                row.getString(8)));
       }
     }
-    Listing loaded = new Listing(isInstalled, tables, System.nanoTime());
+    Listing loaded = new Listing(isInstalled, tables, notifying, System.nanoTime());
     listing = loaded;
     return loaded;
   }

@@ -24,6 +24,7 @@ import org.postgresql.core.ResultCursor;
 import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.SqlCommand;
 import org.postgresql.core.Tuple;
+import org.postgresql.core.v3.BatchedQuery;
 import org.postgresql.jdbc.PgResultSet;
 import org.postgresql.jdbc.PgStatement;
 import org.postgresql.util.PSQLWarning;
@@ -37,6 +38,8 @@ final class DriverStatement {
   private static final Field BATCH_QUERIES = field("PgStatement", "batchStatements");
   private static final Field BATCH_PARAMETERS = field("PgStatement", "batchParameters");
   private static final Field PARAMETERS = field("PgPreparedStatement", "preparedParameters");
+  private static final Field DESCRIBES_FIRST = field("PgStatement", "forceBinaryTransfers");
+  private static final Field ROW = field("PgResultSet", "thisRow");
   private static final Field CURSOR = field("PgResultSet", "cursor");
 
   /** One statement of a batch. It has no parameters if it was added as text. */
@@ -54,8 +57,9 @@ final class DriverStatement {
     List<Query> queries = get(BATCH_QUERIES, statement);
     List<@Nullable ParameterList> parameters = get(BATCH_PARAMETERS, statement);
     List<Entry> entries = new ArrayList<>();
-    for (int i = 0; queries != null && parameters != null && i < queries.size(); i++) {
-      entries.add(new Entry(queries.get(i), parameters.get(i)));
+    // With reWriteBatchedInserts, the driver keeps one query for all the lists of parameters.
+    for (int i = 0; queries != null && parameters != null && i < parameters.size(); i++) {
+      entries.add(new Entry(queries.get(Math.min(i, queries.size() - 1)), parameters.get(i)));
     }
     return entries;
   }
@@ -66,7 +70,9 @@ final class DriverStatement {
     List<Query> queries = Objects.requireNonNull(get(BATCH_QUERIES, statement));
     List<@Nullable ParameterList> lists = Objects.requireNonNull(get(BATCH_PARAMETERS, statement));
     for (Entry entry : entries) {
-      queries.add(entry.query);
+      if (queries.isEmpty() || !(entry.query instanceof BatchedQuery)) {
+        queries.add(entry.query);
+      }
       lists.add(entry.parameters);
     }
   }
@@ -77,6 +83,15 @@ final class DriverStatement {
 
   static boolean isUnfinished(ResultSet rows) throws SQLException {
     return get(CURSOR, rows.unwrap(PgResultSet.class)) != null;
+  }
+
+  /** The row that the result's getters read, whatever its cursor's place. */
+  static @Nullable Tuple row(ResultSet rows) throws SQLException {
+    return get(ROW, rows.unwrap(PgResultSet.class));
+  }
+
+  static void showRow(ResultSet rows, @Nullable Tuple row) throws SQLException {
+    set(ROW, rows.unwrap(PgResultSet.class), row);
   }
 
   /** The statements that the driver would make of this text. */
@@ -118,10 +133,20 @@ final class DriverStatement {
     return plans;
   }
 
+  /**
+   * For several statements of our own. With prepareThreshold=-1 the driver would describe them all
+   * before it ran the first, which may be the one that rolls a failure back.
+   */
+  static PreparedStatement prepareOwn(BaseConnection connection, String sql) throws SQLException {
+    PreparedStatement own = connection.prepareStatement(sql);
+    set(DESCRIBES_FIRST, own, false);
+    return own;
+  }
+
   /** Runs SQL of our own, with text parameters. */
   static Reply send(BaseConnection connection, String sql, String... parameters)
       throws SQLException {
-    try (PreparedStatement own = connection.prepareStatement(sql)) {
+    try (PreparedStatement own = prepareOwn(connection, sql)) {
       for (int i = 0; i < parameters.length; i++) {
         own.setString(i + 1, parameters[i]);
       }
@@ -163,6 +188,14 @@ final class DriverStatement {
   private static <T> @Nullable T get(Field field, Object owner) {
     try {
       return (T) field.get(owner);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("the field was made accessible", e);
+    }
+  }
+
+  private static void set(Field field, Object owner, @Nullable Object value) {
+    try {
+      field.set(owner, value);
     } catch (IllegalAccessException e) {
       throw new LinkageError("the field was made accessible", e);
     }

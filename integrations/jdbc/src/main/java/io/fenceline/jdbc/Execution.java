@@ -17,9 +17,9 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGResultSetMetaData;
+import org.postgresql.core.NativeQuery;
 import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.PgStatement;
 import org.postgresql.util.PSQLState;
@@ -30,13 +30,11 @@ import org.postgresql.util.PSQLState;
  * statement that uses a protected table, and a commit that is not ours.
  */
 final class Execution implements StatementCheck.Server {
-  /** Statements that would not work within a savepoint of ours. */
-  private static final Pattern CONTROL =
-      Pattern.compile(
-          "(?is)(?:\\s++|--[^\\n]*+|/\\*.*?\\*/)*+(?:abort|begin|commit|end|lock|prepare\\s+transaction|release|reset|rollback|savepoint|set|show|start)\\b");
-
   /** The states of a statement that cannot run in a transaction, such as VACUUM. */
   private static final Set<String> NEEDS_NO_TRANSACTION = Set.of("25001", "2D000");
+
+  private static final String HOLDS_ADVISORY_LOCK =
+      "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid())";
 
   private final Session session;
   private final DriverStatement driver;
@@ -45,6 +43,10 @@ final class Execution implements StatementCheck.Server {
   private final DriverStatement.Execute execute;
   private boolean isSeveral;
   private boolean ownsTransaction;
+  private boolean isKnownPlannable;
+
+  /** The driver's own complaint about a run that the server finished, as that it gave no rows. */
+  private @Nullable SQLException complaint;
 
   /**
    * Prepares an execution.
@@ -69,41 +71,79 @@ final class Execution implements StatementCheck.Server {
   /** For a statement of the application's, whose result its transaction then depends on. */
   Lineage forApplication(@Nullable Work work, List<Ticket> bound, boolean writes)
       throws SQLException, Refused {
+    Lineage lineage = route(new Request(work, bound, writes, Math.max(1, batch.size()), false));
+    requireNoComplaint();
+    return lineage;
+  }
+
+  /**
+   * Such a run stands, as it would without the check, and so it is checked before this is thrown.
+   */
+  void requireNoComplaint() throws SQLException {
+    if (complaint != null) {
+      throw complaint;
+    }
+  }
+
+  private Lineage route(Request request) throws SQLException, Refused {
     Transaction transaction = session.transaction();
-    boolean isControl = batch.isEmpty() && CONTROL.matcher(sql).lookingAt();
+    SqlText text = new SqlText(sql);
+    boolean isControl = batch.isEmpty() && text.isControl();
     if (!isControl) {
       transaction.requireNotRefused();
     }
     session.joinThread();
     session.checkThread();
-    transaction.usedProtected |= !bound.isEmpty();
-    isSeveral = sql.indexOf(';') >= 0 && driver.split(sql).size() > 1;
-    Request request = new Request(work, bound, writes, Math.max(1, batch.size()), false);
+    transaction.usedProtected |= !request.bound().isEmpty();
+    List<NativeQuery> parts = sql.indexOf(';') >= 0 ? driver.split(sql) : List.of();
+    isSeveral = parts.size() > 1;
     if (!session.driver.getAutoCommit()) {
       return inTransaction(request, isControl);
     }
+    if (text.beginsTransaction()
+        || parts.stream().anyMatch(part -> new SqlText(part.nativeSql).beginsTransaction())) {
+      if (transaction.isSensitive()) {
+        throw SqlStates.unchecked(
+            "a transaction that is begun in SQL cannot be checked; use setAutoCommit(false)");
+      }
+      return bare();
+    }
     if (!transaction.isSensitive() && batch.isEmpty()) {
-      return withoutTickets(request, isControl);
+      return withoutTickets(request, isControl, text.isCall());
     }
     return inOwnTransaction(request, isControl);
   }
 
-  /** Most such statements use no protected table, and then cost no round trip of ours. */
-  private Lineage withoutTickets(Request request, boolean isControl) throws SQLException, Refused {
+  /**
+   * A first try is not the same as none, so this avoids one that could leave anything behind. What
+   * cannot run in a transaction says so before it starts, unless it is a call.
+   */
+  private Lineage withoutTickets(Request request, boolean isControl, boolean isCall)
+      throws SQLException, Refused {
     Catalog catalog = session.source.catalog;
     if (isControl || !session.isIdle()) {
       return bare();
     }
-    if (!catalog.listing(session.driver).faulty().isEmpty() || catalog.hasUsedProtected(sql)) {
-      try {
-        return inOwnTransaction(request, false);
-      } catch (SQLException failure) {
-        if (!NEEDS_NO_TRANSACTION.contains(String.valueOf(failure.getSQLState()))) {
-          throw failure;
-        }
-        return bare();
-      }
+    Catalog.Listing listing = catalog.listing(session.driver);
+    boolean hasFaults = !listing.faulty().isEmpty();
+    if (isSeveral && !hasFaults) {
+      isKnownPlannable =
+          listing.isInstalled() && session.<Boolean>inOwnTransaction(this::areAllPlannable);
+      return isKnownPlannable ? inOwnTransaction(request, false) : bare();
+    } else if (!hasFaults && !catalog.hasUsedProtected(sql) && (isCall || !listing.isInstalled())) {
+      return bareFirst(request);
     }
+    try {
+      return inOwnTransaction(request, false);
+    } catch (SQLException failure) {
+      if (!NEEDS_NO_TRANSACTION.contains(String.valueOf(failure.getSQLState()))) {
+        throw failure;
+      }
+      return bare();
+    }
+  }
+
+  private Lineage bareFirst(Request request) throws SQLException, Refused {
     Reply reply = withRemedy(driver.run(execute));
     Reports reports = new Reports(null);
     reports.add(reply.reports());
@@ -111,10 +151,10 @@ final class Execution implements StatementCheck.Server {
       reply.orThrow();
       return Lineage.NONE;
     }
-    catalog.noteUsedProtected(sql);
-    if (isSeveral) {
-      // Part of it may have committed, unless it is all queries and writes.
-      session.inOwnTransaction(() -> areAllPlannable() ? true : reply.orThrow());
+    session.source.catalog.noteUsedProtected(sql);
+    if (session.ask(HOLDS_ADVISORY_LOCK)) {
+      throw SqlStates.unchecked(
+          "this call uses a protected table, and a second run could take the session's advisory locks twice; release any that it took, and call it after setAutoCommit(false)");
     }
     return inOwnTransaction(request, false);
   }
@@ -130,6 +170,7 @@ final class Execution implements StatementCheck.Server {
     boolean hasFailed = session.driver.getTransactionState() == TransactionState.FAILED;
     if (isSeveral
         && (transaction.hasTickets() || !(isControl || hasFailed))
+        && !isKnownPlannable
         && !areAllPlannable()) {
       if (transaction.hasTickets()) {
         throw SqlStates.unchecked(
@@ -144,6 +185,8 @@ final class Execution implements StatementCheck.Server {
     String first =
         ownsTransaction || (isControl && !transaction.hasRun) ? "" : transaction.forbidCommit();
     transaction.hasRun |= !isControl;
+    // Nothing shows a notification before the commit sends it.
+    transaction.wrote |= !isControl && mayNotify();
     if (isControl || !session.source.catalog.listing(session.driver).isInstalled()) {
       if (!first.isEmpty()) {
         send(first).orThrow();
@@ -190,7 +233,15 @@ final class Execution implements StatementCheck.Server {
   /** The server plans only queries and writes, none of which can end a transaction. */
   private boolean areAllPlannable() throws SQLException {
     send("SAVEPOINT fenceline").orThrow();
-    boolean planned = planOfFirst() != null;
+    boolean planned = false;
+    try {
+      planned = planOfFirst() != null;
+    } catch (SQLException failure) {
+      // A later statement may need what an earlier one makes.
+      if (session.transaction().isSensitive() || !StatementCheck.mayBeOfARow(failure)) {
+        throw failure;
+      }
+    }
     send("ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
     return planned;
   }
@@ -203,14 +254,27 @@ final class Execution implements StatementCheck.Server {
   @Override
   public Reply run(String first, String[] parameters, boolean whole) throws SQLException {
     send(first, parameters).orThrow();
-    return run(whole);
+    Reply reply = run(whole);
+    complaint = canUndo() ? reply.failure() : null;
+    return complaint == null ? reply : new Reply(reply.reports(), null);
+  }
+
+  @Override
+  public boolean canUndo() {
+    return !session.driver.getQueryExecutor().isClosed()
+        && session.driver.getTransactionState() == TransactionState.OPEN;
+  }
+
+  @Override
+  public boolean mayNotify() throws SQLException {
+    return session.source.catalog.listing(session.driver).notifying().matcher(sql).find();
   }
 
   private Reply run(boolean whole) throws SQLException {
     PgStatement statement = driver.statement;
     int fetchSize = statement.getFetchSize();
-    // A cursor would not outlast a transaction of our own.
-    statement.setFetchSize(whole || ownsTransaction ? 0 : fetchSize);
+    // A cursor would not outlast a transaction of our own, and of several only the first is seen.
+    statement.setFetchSize(whole || ownsTransaction || isSeveral ? 0 : fetchSize);
     if (!batch.isEmpty()) {
       driver.setBatch(batch);
     }
@@ -218,7 +282,7 @@ final class Execution implements StatementCheck.Server {
     if (!statement.isClosed()) {
       statement.setFetchSize(fetchSize);
     }
-    if (reply.failure() == null && session.transaction().hasRun && !session.isIdle()) {
+    if (session.transaction().hasRun && canUndo()) {
       session.source.catalog.requireNoneFaulty(session.driver);
     }
     return reply;

@@ -50,12 +50,15 @@ final class GuardedCommit {
   /**
    * Deferred triggers and constraints would run, and wait, inside the commit. So would the flush to
    * disk and to standbys, with the rows still hidden. The timer is running when the answer comes.
+   * It gives the transaction's own durability however often it is run.
    */
   static final String OPEN_WINDOW =
       """
-      CLOSE ALL; SET CONSTRAINTS ALL IMMEDIATE;
-      SELECT current_setting('synchronous_commit'), set_config('synchronous_commit', 'off', true),
-        set_config('idle_in_transaction_session_timeout', '%d', true), %s\
+      CLOSE ALL; SET CONSTRAINTS ALL IMMEDIATE; SELECT fenceline_guard.require_declared();
+      SELECT coalesce(nullif(current_setting('fenceline.durability', true), ''),
+          set_config('fenceline.durability', current_setting('synchronous_commit'), true)),
+        set_config('synchronous_commit', 'off', true),
+        set_config('idle_in_transaction_session_timeout', '%s', true), %s\
       """
           .formatted(WINDOW_MILLIS, NOW_MILLIS);
 
@@ -96,7 +99,7 @@ final class GuardedCommit {
    * and this one is an error that the planner cannot see.
    */
   static String forbid(int number) {
-    return "DECLARE fenceline_%d CURSOR WITH HOLD FOR SELECT current_setting('a commit in SQL would escape the check')"
+    return "DECLARE fenceline_%s CURSOR WITH HOLD FOR SELECT current_setting('a commit in SQL would escape the check')"
         .formatted(number);
   }
 
@@ -173,7 +176,7 @@ final class GuardedCommit {
   }
 
   private Window openWindow() throws SQLException {
-    try (PreparedStatement statement = driver.prepareStatement(OPEN_WINDOW)) {
+    try (PreparedStatement statement = DriverStatement.prepareOwn(driver, OPEN_WINDOW)) {
       statement.execute();
       return Window.lastResultOf(statement);
     }

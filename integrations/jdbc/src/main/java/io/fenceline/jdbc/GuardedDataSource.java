@@ -20,7 +20,7 @@ import javax.sql.DataSource;
  * <p>A transaction takes on the tickets of every effect that runs on its thread while it is open,
  * and of the protected rows that it reads or writes. They are checked at its commit, however much
  * later that is. A refusal is an {@link SQLException} with one of the {@link SqlStates}. Work that
- * has no tickets and uses no protected table passes through as it is.
+ * has no tickets and uses no protected table gives what it would without this.
  */
 public final class GuardedDataSource implements DataSource {
   final Guard guard;
@@ -56,7 +56,7 @@ public final class GuardedDataSource implements DataSource {
 
   /** The tables with a {@code tickets} column that this role may use, quoted as needed. */
   public List<String> protectedTables() throws SQLException {
-    return tables().stream().map(Catalog.Table::quoted).toList();
+    return tables().stream().filter(Catalog.Table::isUsable).map(Catalog.Table::quoted).toList();
   }
 
   private List<Catalog.Table> tables() throws SQLException {

@@ -33,10 +33,10 @@ import org.postgresql.core.BaseConnection;
  * @param <R> a record with one component for each column but {@code tickets}
  */
 public final class GuardedTable<R extends Record> {
-  /** An upsert of every column gives the same row whether or not the old one is revoked. */
+  /** A new row needs no check, and nor does one that replaces a row under the same tickets. */
   private static final String REPLACE = "SELECT fenceline_guard.begin_statement('replace')";
 
-  /** A revoked row may hold another key of the new one, or a trigger may need the full check. */
+  /** A row that may be revoked holds one of its keys, or a trigger needs the full check. */
   private static final Set<String> NEED_CHECK =
       Set.of("23505", "23P01", "P0004", SqlStates.UNCHECKED);
 
@@ -45,6 +45,7 @@ public final class GuardedTable<R extends Record> {
   private final RowFormat<R> format;
   private final Schema schema;
   private final String upsert;
+  private final String replace;
 
   /** All that one row's transaction sends before its check, for a single round trip. */
   private final String upsertAlone;
@@ -70,7 +71,8 @@ public final class GuardedTable<R extends Record> {
       schema = Schema.check(borrowed.session, table).inOrderOf(format.columns());
     }
     upsert = schema.upsert();
-    upsertAlone = String.join("; ", REPLACE, upsert, GuardedCommit.OPEN_WINDOW);
+    replace = schema.upsertUnderSameTickets();
+    upsertAlone = String.join("; ", REPLACE, replace, GuardedCommit.OPEN_WINDOW);
   }
 
   /** Stores a row durably, replacing any that has its key. It is safe to repeat after a failure. */
@@ -186,7 +188,7 @@ public final class GuardedTable<R extends Record> {
           driver.rollback();
         }
       }
-      try (PreparedStatement statement = batchOf(driver, rows)) {
+      try (PreparedStatement statement = batchOf(driver, upsert, rows)) {
         borrowed.execute(statement, upsert);
         return null;
       }
@@ -198,22 +200,22 @@ public final class GuardedTable<R extends Record> {
   private GuardedCommit.@Nullable Window replace(BaseConnection driver, List<Ticketed<R>> rows)
       throws SQLException {
     if (rows.size() == 1) {
-      try (PreparedStatement statement = driver.prepareStatement(upsertAlone)) {
+      try (PreparedStatement statement = DriverStatement.prepareOwn(driver, upsertAlone)) {
         format.bind(statement, rows.get(0));
         statement.execute();
         return GuardedCommit.Window.lastResultOf(statement);
       }
     }
-    try (PreparedStatement statement = batchOf(driver, rows)) {
+    try (PreparedStatement statement = batchOf(driver, replace, rows)) {
       DriverStatement.send(driver, REPLACE).orThrow();
       statement.executeBatch();
       return null;
     }
   }
 
-  private PreparedStatement batchOf(BaseConnection driver, List<Ticketed<R>> rows)
+  private PreparedStatement batchOf(BaseConnection driver, String sql, List<Ticketed<R>> rows)
       throws SQLException {
-    PreparedStatement statement = driver.prepareStatement(upsert);
+    PreparedStatement statement = driver.prepareStatement(sql);
     for (Ticketed<R> row : rows) {
       format.bind(statement, row);
       statement.addBatch();

@@ -51,18 +51,22 @@ final class Plan {
   private static final Set<String> CHOOSING = Set.of("Limit", "Unique");
 
   private static final String NAME = "(?:\"(?:[^\"]|\"\")++\"|[\\w$]++)";
-  private static final Pattern TICKETS = Pattern.compile("(?:" + NAME + "\\.)?tickets");
-  private static final Pattern USE = Pattern.compile("open_table\\(.*'(?:view|policy)'::text\\)");
+  private static final Pattern TICKETS = Pattern.compile("(?:" + NAME + "\\.)?\"?tickets\"?");
+  private static final Pattern USE =
+      Pattern.compile("open_table\"?\\(.*'(?:view|policy)'::\"?text\"?\\)");
+  private static final Pattern FILTER = Pattern.compile("filter_late\"?\\(");
+
+  /** The server writes these as they are, though XML has no place for them. */
+  private static final Pattern NOT_XML =
+      Pattern.compile("[\\x00-\\x08\\x0B\\x0C\\x0E-\\x1F\\uFFFE\\uFFFF]");
 
   private static final String CONSTANT =
       "'((?:[^']|'')*+)'(?:::[\\w .,\"()\\[\\]]+?)?|(\\d[\\d.]*+|true|false)(?:::[\\w(),]++)?";
 
-  private static final Pattern WHOLE_CONSTANT = Pattern.compile(CONSTANT);
-
   /** It matches names too, so as to pass over the digits in them. */
   private static final Pattern ANY_CONSTANT = Pattern.compile(CONSTANT + "|" + NAME);
 
-  private static final XMLInputFactory PARSERS = XMLInputFactory.newDefaultFactory();
+  private static final XMLInputFactory PARSERS = parsers();
   private static final Element ABSENT = new Element("", "", List.of());
 
   /** An element of the XML, which has either text or other elements. */
@@ -74,6 +78,8 @@ final class Plan {
       while (xml.next() != XMLStreamConstants.END_ELEMENT) {
         if (xml.isStartElement()) {
           children.add(read(xml));
+        } else if (xml.getEventType() == XMLStreamConstants.PROCESSING_INSTRUCTION) {
+          text.append((char) Integer.parseInt(xml.getPIData()));
         } else if (children.isEmpty()) {
           text.append(xml.getText());
         }
@@ -94,13 +100,25 @@ final class Plan {
     nodes = within(top).toList();
   }
 
-  /** Null if it is not one plan. XML has no way to write some characters of a constant. */
+  /** Java's limits for XML would count each escaped character of a constant. */
+  private static XMLInputFactory parsers() {
+    XMLInputFactory parsers = XMLInputFactory.newDefaultFactory();
+    for (String limit :
+        List.of("maxGeneralEntitySizeLimit", "totalEntitySizeLimit", "maxElementDepth")) {
+      parsers.setProperty("jdk.xml." + limit, "0");
+    }
+    return parsers;
+  }
+
+  /** Null if it is not one plan. */
   static @Nullable Plan parse(@Nullable String xml) {
     if (xml == null) {
       return null;
     }
     try {
-      XMLStreamReader reader = PARSERS.createXMLStreamReader(new StringReader(xml));
+      String legal =
+          NOT_XML.matcher(xml).replaceAll(found -> "<?c " + (int) found.group().charAt(0) + "?>");
+      XMLStreamReader reader = PARSERS.createXMLStreamReader(new StringReader(legal));
       reader.nextTag();
       List<Element> queries = Element.read(reader).children;
       Element top = queries.size() == 1 ? field(queries.get(0), "Plan") : ABSENT;
@@ -147,7 +165,21 @@ final class Plan {
   }
 
   boolean writes() {
-    return nodes.stream().anyMatch(node -> type(node).equals("ModifyTable"));
+    return !writeNodes().isEmpty();
+  }
+
+  /** Whether it has a list of values, whose expressions a plan does not show. */
+  boolean hidesExpressions() {
+    return nodes.stream().anyMatch(node -> type(node).equals("Values Scan"));
+  }
+
+  /** Whether it writes one table, and what that returns goes straight to the client. */
+  boolean isOneWrite() {
+    return type(top).equals("ModifyTable") && writeNodes().size() == 1;
+  }
+
+  private List<Element> writeNodes() {
+    return nodes.stream().filter(node -> type(node).equals("ModifyTable")).toList();
   }
 
   /** Whether all that it writes is one protected table, apart from what triggers do. */
@@ -156,8 +188,7 @@ final class Plan {
         Stream.concat(Stream.of(top), field(top, "Target-Tables").children.stream())
             .map(target -> text(target, "Alias"))
             .toList();
-    return type(top).equals("ModifyTable")
-        && nodes.stream().filter(node -> type(node).equals("ModifyTable")).count() == 1
+    return isOneWrite()
         && Set.of("Update", "Delete").contains(text(top, "Operation"))
         && nodes.stream()
             .skip(1)
@@ -165,18 +196,18 @@ final class Plan {
             .anyMatch(node -> readsProtected(node));
   }
 
-  /** The constants that an update assigns, in the text of their types. Its parameters are such. */
-  List<String> assignedConstants() {
-    List<String> constants = new ArrayList<>();
-    if (text(top, "Operation").equals("Update")) {
-      for (String value : inputs(top).findFirst().map(Plan::output).orElse(List.of())) {
-        Matcher constant = WHOLE_CONSTANT.matcher(value);
-        if (constant.matches()) {
-          constants.add(valueOf(constant));
-        }
-      }
-    }
-    return constants;
+  /**
+   * The expressions that it assigns, in which its parameters are constants, and then the columns
+   * that find a row. Null unless it has one update, and no other write that could update.
+   */
+  @Nullable List<String> assignedExpressions() {
+    List<Element> updates =
+        writeNodes().stream()
+            .filter(node -> !Set.of("Insert", "Delete").contains(text(node, "Operation")))
+            .toList();
+    return updates.size() == 1 && text(updates.get(0), "Operation").equals("Update")
+        ? inputs(updates.get(0)).findFirst().map(Plan::output).orElse(List.of())
+        : null;
   }
 
   /** The constants in its conditions, and the items of those that are simple arrays. */
@@ -223,7 +254,7 @@ final class Plan {
   }
 
   private static boolean readsProtected(Element node) {
-    return within(node).anyMatch(each -> text(each, "Filter").contains("filter_late("));
+    return within(node).anyMatch(each -> FILTER.matcher(text(each, "Filter")).find());
   }
 
   private static boolean isSubquery(Element node) {

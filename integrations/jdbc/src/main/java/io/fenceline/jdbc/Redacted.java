@@ -1,5 +1,6 @@
 package io.fenceline.jdbc;
 
+import io.fenceline.guard.Refused;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.List;
@@ -32,6 +33,7 @@ final class Redacted {
    */
   static SQLException copyOf(SQLException failure, String what, List<String> parameters) {
     if (failure instanceof SqlStates.Stated
+        || failure.getCause() instanceof Refused
         || (failure instanceof SQLFeatureNotSupportedException && failure.getCause() == null)) {
       return failure;
     }

@@ -64,12 +64,14 @@ public final class RemoteStatement implements AutoCloseable {
    * @param failure the SQL state, if it failed
    * @param ticketColumns after a query has run, those of its columns, from 1, that are a protected
    *     table's tickets
+   * @param mayHaveRows false if a write has run that gave no result
    */
   public record Reply(
       List<String> reports,
       @Nullable String failure,
       @Nullable String plan,
-      List<Integer> ticketColumns) {}
+      List<Integer> ticketColumns,
+      boolean mayHaveRows) {}
 
   /** The server's failure, whose message only the other process has. */
   private static final class Failure extends SQLException {
@@ -155,6 +157,7 @@ public final class RemoteStatement implements AutoCloseable {
 
   private final class Relay implements StatementCheck.Server {
     private List<Integer> ticketColumns = List.of();
+    private boolean mayHaveRows;
 
     @Override
     public StatementCheck.Reply send(String sql, String... parameters) {
@@ -172,6 +175,7 @@ public final class RemoteStatement implements AutoCloseable {
     public StatementCheck.Reply run(String first, String[] parameters, boolean whole) {
       Reply reply = ask(Step.of(Action.RUN, commands(first, parameters)));
       ticketColumns = reply.ticketColumns;
+      mayHaveRows = reply.mayHaveRows;
       return translate(reply);
     }
 
@@ -183,6 +187,12 @@ public final class RemoteStatement implements AutoCloseable {
     @Override
     public StatementCheck.@Nullable Rows rows() {
       return isQuery ? new StatementCheck.Rows(ticketColumns, false, false) : null;
+    }
+
+    /** A write's result is not used, so what computes one is there for its effects. */
+    @Override
+    public boolean mayNotify() {
+      return !isQuery && mayHaveRows;
     }
 
     private Reply ask(Step step) {

@@ -24,6 +24,8 @@ final class Reports {
     REFUSED('F'),
     /** It was stopped because it met too many rows. */
     LARGE('L'),
+    /** A row came before its conditions, which can call a function with it. */
+    SCANNED('S'),
     NESTED_READ('N'),
     NESTED_WRITE('n'),
     /** A cached plan may now hold a value from a protected table. */
@@ -57,6 +59,18 @@ final class Reports {
   /** Of each row as it was stored. */
   final Set<String> stored = new LinkedHashSet<>();
 
+  /** Of each row that an upsert with RETURNING met, in the statement itself. */
+  final Set<String> returned = new LinkedHashSet<>();
+
+  /** The same within a function. */
+  final Set<String> returnedNested = new LinkedHashSet<>();
+
+  /** Of each deleted row that a trigger was handed. */
+  final Set<String> handedOver = new LinkedHashSet<>();
+
+  /** The number of the last message, or -1 once one has been missed. */
+  int seen;
+
   final Set<String> volatileNames = new HashSet<>();
 
   /** The session's advisory locks and their counts, as the members of a JSON object. */
@@ -84,12 +98,20 @@ final class Reports {
 
   private void add(String line) {
     String rest = line.substring(1);
+    if (line.charAt(0) == '#') {
+      int number = Integer.parseInt(rest);
+      seen = seen < 0 || number > seen + 1 ? -1 : number;
+      return;
+    }
     letters.add(line.charAt(0));
     switch (line.charAt(0)) {
       case 'S', 'P' -> scanned.add(rest);
       case 'R' -> read.add(rest);
       case 'C' -> touched.add(rest);
       case 'I', 'W' -> stored.add(rest);
+      case 'Q' -> returned.add(rest);
+      case 'q' -> returnedNested.add(rest);
+      case 'G' -> handedOver.add(rest);
       case 'V' -> volatileNames.add(rest);
       case 'A' -> locks.add(rest);
       case 'T' -> uses = Math.max(uses, Integer.parseInt(rest));
@@ -129,6 +151,7 @@ final class Reports {
     Set<String> rows = new HashSet<>(scanned);
     rows.addAll(read);
     rows.addAll(touched);
+    rows.addAll(handedOver);
     return rows.stream().flatMap(row -> readable(row).stream()).toList();
   }
 

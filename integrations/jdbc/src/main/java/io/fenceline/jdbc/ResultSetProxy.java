@@ -13,6 +13,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.Tuple;
 
 /** Checks a result's tickets again as each row is reached, and hands them to the work. */
 final class ResultSetProxy extends Forwarder {
@@ -26,7 +27,17 @@ final class ResultSetProxy extends Forwarder {
   private long checkedAt = -1;
 
   private @Nullable Boolean skips;
-  private int skipped;
+
+  /** How many rows have been handed over, if the result only moves forward. */
+  private int handed;
+
+  private boolean isOver;
+
+  /** Where the driver's cursor is, if a question about the next row has moved it on. */
+  private @Nullable Ahead ahead;
+
+  /** The next live row, or null if there is none. */
+  private record Ahead(@Nullable Tuple row) {}
 
   ResultSetProxy(Session session, Statement statement, ResultSet rows, Lineage lineage) {
     super(rows);
@@ -46,8 +57,10 @@ final class ResultSetProxy extends Forwarder {
       case "next", "previous", "first", "last", "absolute", "relative" -> {
         return move(method, arguments);
       }
-      case "getRow" -> {
-        return Math.max(0, rows.getRow() - skipped);
+      case "getRow", "isFirst", "isLast", "isBeforeFirst", "isAfterLast" -> {
+        return isGuarded && rows.getType() == ResultSet.TYPE_FORWARD_ONLY
+            ? place(method.getName())
+            : forward(method, arguments);
       }
       case "close" -> {
         forward(method, arguments);
@@ -75,32 +88,77 @@ final class ResultSetProxy extends Forwarder {
     }
   }
 
+  /** The driver would count the revoked rows that are yet to be skipped. */
+  private Object place(String question) throws SQLException {
+    return switch (question) {
+      case "getRow" -> isOver ? 0 : handed;
+      case "isFirst" -> !isOver && handed == 1;
+      case "isAfterLast" -> isOver && handed > 0;
+      case "isBeforeFirst" -> !isOver && handed == 0 && hasNext();
+      default -> !isOver && handed > 0 && !hasNext();
+    };
+  }
+
+  private boolean hasNext() throws SQLException {
+    if (ahead == null) {
+      Tuple current = DriverStatement.row(rows);
+      boolean found;
+      do {
+        found = advance(rows::next);
+      } while (found
+          && !session.source.guard.findRevoked(ticketsOfRow(lineage.shared())).isEmpty()
+          && skips());
+      ahead = new Ahead(DriverStatement.row(rows));
+      DriverStatement.showRow(rows, current);
+    }
+    return ahead.row != null;
+  }
+
   private boolean move(Method method, Object[] arguments) throws SQLException {
+    Session.Call<Boolean> step = () -> (Boolean) forward(method, arguments);
+    Ahead looked = ahead;
+    ahead = null;
+    if (looked != null) {
+      DriverStatement.showRow(rows, looked.row);
+    }
+    boolean found = looked == null ? advance(step) : looked.row != null;
+    Refused skipped = null;
     try {
-      while (true) {
-        // Only a cursor waits for the server here.
-        boolean found =
-            Boolean.TRUE.equals(
-                DriverStatement.isUnfinished(rows)
-                    ? fetch(method, arguments)
-                    : forward(method, arguments));
-        if (!isGuarded || (!found && (checkedAt >= 0 || lineage.shared().isEmpty()))) {
-          return found;
+      // That there is no row can depend on the shared tickets too.
+      while (isGuarded && (found || (checkedAt < 0 && !lineage.shared().isEmpty()))) {
+        Refused revoked = handOver();
+        if (revoked == null || !found) {
+          break;
         }
-        // That there is no row can depend on the shared tickets too.
-        if (mayHandOver() || !found) {
-          return found;
-        }
+        skipped = revoked;
+        found = advance(step);
       }
+      // The caller was told of a next row, and may have left its last step for that.
+      if (looked != null && !found && skipped != null) {
+        throw skipped;
+      }
+    } catch (Refused refused) {
+      DriverStatement.showRow(rows, null);
+      throw session.refusal(session.transaction(), refused);
+    }
+    handed += found ? 1 : 0;
+    isOver = !found;
+    return found;
+  }
+
+  /** Only a cursor waits for the server here. */
+  private boolean advance(Session.Call<Boolean> step) throws SQLException {
+    try {
+      return Boolean.TRUE.equals(DriverStatement.isUnfinished(rows) ? fetch(step) : step.call());
     } catch (Refused refused) {
       throw session.refusal(session.transaction(), refused);
     }
   }
 
   /** The server filters no row of a guarded cursor, and the query cannot be run again by now. */
-  private @Nullable Object fetch(Method method, Object[] arguments) throws SQLException {
+  private Boolean fetch(Session.Call<Boolean> step) throws SQLException {
     try {
-      return session.await("a query", () -> forward(method, arguments));
+      return session.await("a query", step);
     } catch (SQLException failure) {
       throw isGuarded && StatementCheck.mayBeOfARow(failure)
           ? SqlStates.unchecked(
@@ -110,7 +168,16 @@ final class ResultSetProxy extends Forwarder {
     }
   }
 
-  private boolean mayHandOver() throws SQLException, Refused {
+  private List<Ticket> ticketsOfRow(List<Ticket> shared) throws SQLException {
+    List<Ticket> tickets = new ArrayList<>(shared);
+    for (int column : lineage.columns()) {
+      tickets.addAll(TicketsColumn.read(rows, column));
+    }
+    return tickets;
+  }
+
+  /** Returns why the row is to be skipped, if it is. */
+  private @Nullable Refused handOver() throws SQLException, Refused {
     Permit reader = Permit.current();
     // A unit of work also holds the tickets of earlier rows, which are no concern of this one.
     if (reader != null && !(reader instanceof UnitOfWork)) {
@@ -118,18 +185,14 @@ final class ResultSetProxy extends Forwarder {
     }
     Guard guard = session.source.guard;
     long position = guard.position();
-    List<Ticket> tickets = new ArrayList<>(position == checkedAt ? List.of() : lineage.shared());
-    for (int column : lineage.columns()) {
-      tickets.addAll(TicketsColumn.read(rows, column));
-    }
+    List<Ticket> tickets = ticketsOfRow(position == checkedAt ? List.of() : lineage.shared());
     try {
       guard.check(tickets);
     } catch (Refused refused) {
       if (refused.ticket() == null || !skips()) {
         throw refused;
       }
-      skipped++;
-      return false;
+      return refused;
     }
     if (!tickets.isEmpty() && (checkedAt < 0 || lineage.shared().isEmpty())) {
       if (!session.isIdle()) {
@@ -139,7 +202,7 @@ final class ResultSetProxy extends Forwarder {
           .forEach(session.source.scope::add);
     }
     checkedAt = position;
-    return true;
+    return null;
   }
 
   private boolean skips() throws SQLException {

@@ -51,10 +51,19 @@ final class RunSettings {
   /** Lines of an earlier run's reports, which the server need not repeat. */
   List<String> known = List.of();
 
-  /** The constants in an update's plan, once the server has asked for them. */
+  /** What an update's plan gives, once the server has asked for that. */
   @Nullable Constants constants;
 
+  /**
+   * Those of one update.
+   *
+   * @param assigned expressions, as SQL
+   * @param sought the values of constants
+   */
   record Constants(List<String> assigned, List<String> sought) {}
+
+  /** Whether the server asked for an update's plan, and there is none to give. */
+  boolean hasNoPlan;
 
   private final Request request;
 
@@ -72,7 +81,9 @@ final class RunSettings {
     add(options, "writes", writes);
     add(options, "refuse", refuses);
     add(options, "survey", surveyShare == 0 ? null : surveyShare);
-    add(options, "assigned", constants == null ? null : array(constants.assigned));
+    add(options, "numbered", true);
+    add(options, "has_no_plan", hasNoPlan);
+    add(options, "expressions", constants == null ? null : array(constants.assigned));
     add(options, "sought", constants == null ? null : array(constants.sought));
     return new String[] {
       mode.name().toLowerCase(Locale.ROOT), array(hidden), array(known), array(options)
@@ -85,7 +96,7 @@ final class RunSettings {
     }
   }
 
-  private static String array(Collection<?> items) {
+  static String array(Collection<?> items) {
     StringBuilder text = new StringBuilder("{");
     for (Object item : items) {
       PgArray.escapeArrayElement(text.append(text.length() > 1 ? "," : ""), item.toString());

@@ -16,8 +16,10 @@ import java.util.Set;
  * A table that has been checked as fit to guard, and the SQL for it.
  *
  * @param table its name, quoted as needed
+ * @param storedId the table that holds its rows
  */
-record Schema(String table, List<String> columns, List<String> key, boolean refersToOthers) {
+record Schema(
+    String table, long storedId, List<String> columns, List<String> key, boolean refersToOthers) {
   private static final String DESCRIBE =
       """
       SELECT
@@ -42,12 +44,15 @@ record Schema(String table, List<String> columns, List<String> key, boolean refe
       long id = found.getLong(1);
       Catalog.Table table =
           session.source.catalog.load(session.driver).tables().stream()
-              .filter(listed -> listed.shownId() == id)
+              .filter(listed -> listed.shownId() == id && listed.isUsable())
               .findAny()
               .orElseThrow(() ->
                   refusal(
                       name,
                       "it is not a table with 'tickets text[] NOT NULL' that this role may use"));
+      if (!session.source.catalog.listing(session.driver).isInstalled()) {
+        table.requireSafe();
+      }
       Schema schema = describe(session.driver, table);
       table.requireSafe();
       return schema;
@@ -63,7 +68,7 @@ record Schema(String table, List<String> columns, List<String> key, boolean refe
       List<String> key = List.of((String[]) found.getArray(2).getArray());
       require(found.getBoolean(3), table.name(), "it needs the column 'tickets text[] NOT NULL'");
       require(!key.isEmpty(), table.name(), "it needs a primary key");
-      return new Schema(table.quoted(), actual, key, found.getBoolean(4));
+      return new Schema(table.quoted(), table.storedId(), actual, key, found.getBoolean(4));
     }
   }
 
@@ -74,12 +79,12 @@ record Schema(String table, List<String> columns, List<String> key, boolean refe
         table,
         "its columns are %s but the record gives %s; a column left out would keep old data under new tickets"
             .formatted(columns, wanted));
-    return new Schema(table, wanted, key, refersToOthers);
+    return new Schema(table, storedId, wanted, key, refersToOthers);
   }
 
   /** Replaces every column, so that nothing of an old row survives under the new tickets. */
   String upsert() {
-    return "INSERT INTO %s (%s) VALUES (%s) ON CONFLICT (%s) DO UPDATE SET %s"
+    return "INSERT INTO %s AS met (%s) VALUES (%s) ON CONFLICT (%s) DO UPDATE SET %s"
         .formatted(
             table,
             list(columns, "%s"),
@@ -88,24 +93,19 @@ record Schema(String table, List<String> columns, List<String> key, boolean refe
             list(columns, "%1$s = excluded.%1$s"));
   }
 
+  /** The same for the unchecked mode, which fails unless any old row has the same tickets. */
+  String upsertUnderSameTickets() {
+    return upsert() + " WHERE fenceline_guard.require_same(met.tickets, excluded.tickets)";
+  }
+
   String select(String condition) {
     return "SELECT %s FROM %s WHERE %s".formatted(list(columns, "%s"), table, condition);
   }
 
   /** Each row's key as JSON, and its tickets. */
   String selectTickets() {
-    return "SELECT (SELECT to_json(k) FROM (SELECT %s) k), tickets FROM %s t"
+    return "SELECT (SELECT to_json(k.*) FROM (SELECT %s) k), tickets FROM %s t"
         .formatted(list(key, "t.%s"), table);
-  }
-
-  /** Looks at the tickets again, as a key may have a newer row by now. Waits for no writer. */
-  String deleteRevoked() {
-    return """
-    DELETE FROM %1$s WHERE (%2$s) IN (
-      SELECT %2$s FROM %1$s t JOIN json_populate_recordset(NULL::%1$s, ?::json) USING (%2$s)
-      WHERE t.tickets && ?::text[] FOR UPDATE OF t SKIP LOCKED)
-    """
-        .formatted(table, list(key, "%s"));
   }
 
   private static String list(List<String> names, String pattern) {

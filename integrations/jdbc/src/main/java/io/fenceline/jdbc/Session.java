@@ -20,8 +20,15 @@ import org.postgresql.util.PSQLState;
  * Statements run on the driver itself, because a pool logs the errors that it sees, values and all.
  */
 final class Session implements AutoCloseable {
-  private static final String COMMIT_IF_UNWRITTEN =
-      "SAVEPOINT fenceline; SELECT current_setting('it has written') WHERE pg_current_xact_id_if_assigned() IS NOT NULL; CLOSE ALL; COMMIT";
+  /** A write to a foreign table takes no transaction id. */
+  private static final String HAS_WRITTEN =
+      """
+      (pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_foreign_table) AND EXISTS (
+        SELECT FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
+      """;
+
+  private static final String FAIL_IF_WRITTEN =
+      "SAVEPOINT fenceline; SELECT current_setting('it has written') WHERE " + HAS_WRITTEN + "; ";
 
   /** Something that waits for the server. */
   interface Call<T extends @Nullable Object> {
@@ -49,9 +56,29 @@ final class Session implements AutoCloseable {
                 + pooled.getMetaData().getDatabaseProductName());
       }
       driver = pooled.unwrap(BaseConnection.class);
+      if (!driver.getAutoCommit() && isIdle()) {
+        rollbackThroughPool();
+      }
     } catch (SQLException failure) {
       pooled.close();
       throw failure;
+    }
+  }
+
+  /**
+   * A connection that has joined a JTA transaction refuses this, and its manager would commit it.
+   */
+  private void rollbackThroughPool() throws SQLException {
+    try {
+      pooled.rollback();
+    } catch (SQLException failure) {
+      if (driver.isClosed()) {
+        throw failure;
+      }
+      throw new SqlStates.Stated(
+          "the pool does not let this connection end its transaction, as under JTA, whose commit cannot be checked; use local transactions",
+          SqlStates.UNCHECKED,
+          failure);
     }
   }
 
@@ -195,29 +222,41 @@ final class Session implements AutoCloseable {
     }
     // Set before the look at the effects: an abort either is seen there, or sends no cancel.
     committing = true;
-    if (isIdle() || !transaction.hasTickets() || !mayHaveWritten()) {
-      if (transaction.mayForbidCommit() && !isIdle()) {
-        DriverStatement.send(driver, "CLOSE ALL; COMMIT").orThrow();
-      } else {
-        driver.commit();
-      }
+    if (isIdle() || !transaction.hasTickets()) {
+      driver.commit();
       return;
-    } else if (!transaction.wrote && transaction.seemsUnwritten && commitIfUnwritten()) {
+    } else if (!transaction.wrote && endIfUnwritten()) {
       return;
     }
     transaction.requireNoneAborted();
     List<Ticket> tickets = transaction.tickets();
     if (tickets.size() > Transaction.MAX_TICKETS) {
       throw SqlStates.unchecked(
-          "a transaction that writes can depend on %d tickets at most; split it"
+          "a transaction that writes can depend on %s tickets at most; split it"
               .formatted(Transaction.MAX_TICKETS));
+    }
+    if (window == null
+        && !source.catalog.listing(driver).isInstalled()
+        && !source.catalog.load(driver).isInstalled()) {
+      throw SqlStates.unchecked(
+          "a table that is written under a ticket must be protected, or declared to hold no patient data; run this release's protect.sql in this database");
     }
     new GuardedCommit(source.guard, source.clock, driver).commit(tickets, window);
   }
 
-  /** Asks and commits in one round trip. The question is an error if the answer is no. */
-  private boolean commitIfUnwritten() throws SQLException {
-    SQLException failure = DriverStatement.send(driver, COMMIT_IF_UNWRITTEN).failure();
+  /**
+   * Ends a transaction that has only read, which succeeds whatever has become of its tickets. It
+   * may have queued a notification unseen, so it is rolled back unless they are all current.
+   */
+  private boolean endIfUnwritten() throws SQLException {
+    if (!transaction.seemsUnwritten && ask(HAS_WRITTEN)) {
+      return false;
+    }
+    // The question is an error if the answer is no, so that one round trip asks and commits.
+    SQLException failure =
+        DriverStatement.send(
+                driver, FAIL_IF_WRITTEN + (areTicketsCurrent() ? "CLOSE ALL; COMMIT" : "ROLLBACK"))
+            .failure();
     if (failure == null) {
       return true;
     } else if (!PSQLState.UNDEFINED_OBJECT.getState().equals(failure.getSQLState())) {
@@ -227,12 +266,18 @@ final class Session implements AutoCloseable {
     return false;
   }
 
-  private boolean mayHaveWritten() throws SQLException {
-    if (transaction.wrote || transaction.seemsUnwritten) {
-      return true;
+  private boolean areTicketsCurrent() {
+    List<Ticket> tickets = transaction.tickets();
+    try {
+      source.guard.check(tickets);
+      return tickets.size() <= Transaction.MAX_TICKETS;
+    } catch (Refused | IllegalArgumentException ended) {
+      return false;
     }
-    try (PreparedStatement ask =
-            driver.prepareStatement("SELECT pg_current_xact_id_if_assigned() IS NOT NULL");
+  }
+
+  boolean ask(String condition) throws SQLException {
+    try (PreparedStatement ask = driver.prepareStatement("SELECT " + condition);
         ResultSet answer = ask.executeQuery()) {
       return answer.next() && answer.getBoolean(1);
     }
@@ -276,10 +321,25 @@ final class Session implements AutoCloseable {
     stopWatching();
     try {
       if (!isIdle() && !driver.isClosed() && !driver.getAutoCommit()) {
-        rollback();
+        await("the rollback", this::rollbackForGood);
       }
     } finally {
       giveBack();
+    }
+  }
+
+  /**
+   * If a manager has the transaction, its commit must fail, and not find nothing left to commit.
+   */
+  private boolean rollbackForGood() throws SQLException {
+    try {
+      rollbackThroughPool();
+      return true;
+    } catch (SQLException failure) {
+      driver.getQueryExecutor().abort();
+      throw failure;
+    } finally {
+      abandon();
     }
   }
 

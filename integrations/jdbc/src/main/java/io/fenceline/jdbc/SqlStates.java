@@ -2,6 +2,7 @@ package io.fenceline.jdbc;
 
 import io.fenceline.guard.Refused;
 import java.sql.SQLException;
+import java.sql.SQLTransientConnectionException;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL states that a guarded connection adds to PostgreSQL's own. */
@@ -24,8 +25,12 @@ public final class SqlStates {
   private SqlStates() {}
 
   static SQLException of(Refused refused) {
-    String state = refused.reason() == Refused.Reason.REVOKED ? REVOKED : LEASE_EXPIRED;
-    return new Stated(String.valueOf(refused.getMessage()), state, refused);
+    String message = String.valueOf(refused.getMessage());
+    // Hibernate 7 takes an error of no known kind, in a transaction that must roll back, for no
+    // row.
+    return refused.reason() == Refused.Reason.REVOKED
+        ? new Stated(message, REVOKED, refused)
+        : new SQLTransientConnectionException(message, LEASE_EXPIRED, refused);
   }
 
   static SQLException unchecked(String why) {

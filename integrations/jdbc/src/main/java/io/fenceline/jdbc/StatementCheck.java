@@ -31,8 +31,9 @@ final class StatementCheck {
   private static final String BEGIN =
       "SELECT fenceline_guard.begin_statement(?, ?, ?, ?); SAVEPOINT fenceline";
   private static final String UNDO = "ROLLBACK TO fenceline; RELEASE fenceline; ";
-  private static final String END =
-      "SELECT fenceline_guard.end_statement(%b, %b); RELEASE fenceline";
+  private static final String VERIFY =
+      "SELECT fenceline_guard.require_seen(%s), fenceline_guard.require_safe()";
+  private static final String END = ", fenceline_guard.end_statement(%b, %b); RELEASE fenceline";
   private static final String NEEDS_BASELINE = "FL101";
   private static final String WROTE_PLAIN = "FL102";
 
@@ -56,6 +57,14 @@ final class StatementCheck {
 
     /** The last run's result, or null if it has none. */
     @Nullable Rows rows() throws SQLException;
+
+    /** Whether the transaction is known to be open, and has not failed. */
+    default boolean canUndo() {
+      return false;
+    }
+
+    /** Whether the last run may send what it read at the commit, though it stores none of it. */
+    boolean mayNotify() throws SQLException;
 
     /** Whether the last run's result is a plan, whose counts include the rows that were hidden. */
     default boolean gavePlan() throws SQLException {
@@ -153,6 +162,9 @@ final class StatementCheck {
   /** Whether any write to a table without tickets is a trigger's or a foreign key's. */
   private boolean onlyTriggersCopy;
 
+  /** Whether a run stands in the transaction that has been neither passed nor taken back. */
+  private boolean isPending;
+
   /**
    * Prepares a check.
    *
@@ -179,6 +191,17 @@ final class StatementCheck {
    */
   Outcome run(String first) throws SQLException, Refused {
     askGuard();
+    isPending = true;
+    try {
+      return runUntilSettled(first);
+    } finally {
+      if (isPending && server.canUndo()) {
+        undo();
+      }
+    }
+  }
+
+  private Outcome runUntilSettled(String first) throws SQLException, Refused {
     for (int run = 0; run < MAX_RUNS; run++) {
       String begin = (run == 0 ? first : UNDO + discard()) + BEGIN;
       String[] parameters = settings.parameters(hidden);
@@ -316,7 +339,8 @@ final class StatementCheck {
   }
 
   private void chooseModeForLarge(@Nullable Rows unfinished) throws SQLException {
-    Plan plan = reports.isNested() ? null : planIfPure();
+    Plan pure = reports.isNested() ? null : planIfPure();
+    Plan plan = pure == null || pure.hidesExpressions() ? null : pure;
     settings.mode = plan == null ? Mode.EARLY : Mode.LATE;
     settings.known = List.of();
     // A run that was stopped gave no columns, so the quiet run's own must confirm the choice.
@@ -365,11 +389,13 @@ final class StatementCheck {
     if (readsOnlyConflicts()) {
       reports.read.clear();
     }
+    addReturnedToRead();
     Set<Ticket> read;
     Set<Ticket> stored;
     try {
       read = Reports.tickets(reports.read);
       stored = Reports.tickets(reports.stored);
+      stored.addAll(Reports.tickets(reports.handedOver));
       requireNoCopy(read);
       if (!hidden.isEmpty() && server.gavePlan()) {
         throw SqlStates.unchecked("this plan's counts would tell of revoked rows; purge first");
@@ -397,7 +423,7 @@ final class StatementCheck {
       return null;
     }
     Lineage lineage = lineage(rows, read);
-    if (rows == null && reports.has(Fact.NESTED_READ)) {
+    if ((rows == null && reports.has(Fact.NESTED_READ)) || server.mayNotify()) {
       stored.addAll(read);
     }
     return new Outcome(lineage, List.copyOf(stored), reports.has(Fact.WROTE));
@@ -423,6 +449,17 @@ final class StatementCheck {
     return plan != null && !plan.readsProtected();
   }
 
+  /** The row that an upsert meets is read, if its values can go on to another write. */
+  private void addReturnedToRead() throws SQLException {
+    reports.read.addAll(reports.returnedNested);
+    if (!reports.returned.isEmpty()) {
+      Plan plan = reports.has(Fact.NESTED_READ) ? null : Plan.parse(server.explain());
+      if (plan == null || !plan.isOneWrite()) {
+        reports.read.addAll(reports.returned);
+      }
+    }
+  }
+
   private boolean staysQuiet(@Nullable Rows rows) {
     return rows != null
         && !rows.isCapped
@@ -437,11 +474,17 @@ final class StatementCheck {
       throw undone(new NeedsSplitting());
     }
     server.send("ROLLBACK TO fenceline").orThrow();
-    Plan plan = reports.has(Fact.NESTED_READ) ? null : Plan.parse(server.explain());
-    settings.constants =
-        plan == null
-            ? new RunSettings.Constants(List.of(), List.of())
-            : new RunSettings.Constants(plan.assignedConstants(), plan.soughtConstants());
+    settings.constants = new RunSettings.Constants(List.of(), List.of());
+    // A value from a function that reads a protected table counts as computed.
+    if (!reports.has(Fact.NESTED_READ)) {
+      Plan plan = Plan.parse(server.explain());
+      List<String> assigned = plan == null ? null : plan.assignedExpressions();
+      if (plan == null || assigned == null) {
+        settings.hasNoPlan = true;
+      } else {
+        settings.constants = new RunSettings.Constants(assigned, plan.soughtConstants());
+      }
+    }
   }
 
   /** Only an update that uses one table once is sure to keep each row's values in that row. */
@@ -460,14 +503,18 @@ final class StatementCheck {
 
   /** False if the statement must run again. */
   private boolean end() throws SQLException {
-    if (request.isRemote && !request.writes && discard().isEmpty()) {
-      return true;
-    }
-    boolean scannedUnreported = settings.mode != Mode.EARLY && reports.uses > 0;
-    boolean copies = (!reports.read.isEmpty() || scannedUnreported) && !onlyTriggersCopy;
-    Reply reply = server.send(discard() + END.formatted(usedProtected(), copies));
+    boolean scanned =
+        reports.has(Fact.SCANNED) || (settings.mode != Mode.EARLY && reports.uses > 0);
+    boolean copies = (!reports.read.isEmpty() || scanned) && !onlyTriggersCopy;
+    boolean isRolledBack = request.isRemote && !request.writes;
+    Reply reply =
+        server.send(
+            discard()
+                + VERIFY.formatted(reports.seen)
+                + (isRolledBack ? "" : END.formatted(usedProtected(), copies)));
     reports.add(reply.reports);
     if (reply.failure == null) {
+      isPending = false;
       return true;
     }
     String state = String.valueOf(reply.failure.getSQLState());
@@ -477,7 +524,7 @@ final class StatementCheck {
     } else if (!state.equals(WROTE_PLAIN)) {
       SQLException failure = isKeyHeld(reply.failure) ? keyHeld() : reply.failure;
       throw state.equals(SqlStates.UNCHECKED) ? undone(failure) : failure;
-    } else if (reports.read.isEmpty()) {
+    } else if (reports.read.isEmpty() && settings.mode != Mode.EARLY) {
       // Its plan showed no side effects, but a row that was not reported may have caused this one.
       settings.mode = Mode.EARLY;
       settings.fetchesWhole = true;
@@ -536,8 +583,13 @@ final class StatementCheck {
 
   /** Takes back the run, and leaves the tables closed to whatever comes next. */
   private <X extends Exception> X undone(X refusal) throws SQLException {
-    server.send(UNDO + discard() + "SELECT fenceline_guard.begin_statement('')").orThrow();
+    undo();
     return refusal;
+  }
+
+  private void undo() throws SQLException {
+    isPending = false;
+    server.send(UNDO + discard() + "SELECT fenceline_guard.begin_statement('')").orThrow();
   }
 
   private boolean isKeyHeld(SQLException failure) {
@@ -548,7 +600,7 @@ final class StatementCheck {
 
   private static SQLException keyHeld() {
     return SqlStates.unchecked(
-        "a revoked row holds this key, and live rows refer to it or a trigger would see its deletion; purge it first, or upsert every column");
+        "a revoked row holds this key, and live rows refer to it or a trigger would be handed it; purge it first, or upsert every column if no update trigger reads the old row");
   }
 
   /** Leaves the transaction failed, as the statement did. */

@@ -1,15 +1,13 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.jdbc.DriverStatement.Entry;
 import io.fenceline.jdbc.StatementCheck.Lineage;
 import io.fenceline.jdbc.StatementCheck.Work;
-import java.io.EOFException;
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.sql.CallableStatement;
@@ -31,8 +29,6 @@ import org.postgresql.util.PSQLState;
 
 /** Joins a statement to its thread's tickets, and makes each of its executions a checked one. */
 final class StatementProxy extends Forwarder {
-  private static final Set<String> STREAMED = Set.of("setBinaryStream", "setObject");
-
   private final Session session;
   private final Connection connection;
   private final Statement pooled;
@@ -46,6 +42,17 @@ final class StatementProxy extends Forwarder {
   private final Set<Ticket> batchEffects = new LinkedHashSet<>();
 
   private final List<String> batchSql = new ArrayList<>();
+
+  /** How many entries the batch has. */
+  private int batchSize;
+
+  /** The statement's limits as the pool gave it, which does not learn of changes to them. */
+  private final int[] limits;
+
+  private boolean closed;
+
+  /** Whether the driver may hold a result that no check has passed. */
+  private boolean failed;
 
   /** What the driver returned from the last run. */
   private @Nullable Object result;
@@ -65,31 +72,75 @@ final class StatementProxy extends Forwarder {
     driver = pooled.unwrap(BaseStatement.class);
     internals = new DriverStatement(session.driver, driver);
     prepared = sql;
+    limits =
+        new int[] {
+          driver.getFetchSize(),
+          driver.getMaxRows(),
+          driver.getMaxFieldSize(),
+          driver.getQueryTimeout()
+        };
+    // Its last borrower may have closed only the connection.
+    forgetValues();
+  }
+
+  /** A pool that keeps statements sees none of our calls, and so clears nothing. */
+  private void forgetValues() throws SQLException {
+    driver.clearBatch();
+    if (driver instanceof PreparedStatement statement) {
+      statement.clearParameters();
+    }
+  }
+
+  private void close(Method method) throws SQLException {
+    boolean isOurs = !closed && !session.isClosed() && !driver.isClosed();
+    closed = true;
+    try (Permit.Scope own = Gate.exempt()) {
+      if (isOurs) {
+        forgetValues();
+        driver.getMoreResults(Statement.CLOSE_ALL_RESULTS);
+        driver.setFetchSize(limits[0]);
+        driver.setMaxRows(limits[1]);
+        driver.setMaxFieldSize(limits[2]);
+        driver.setQueryTimeout(limits[3]);
+      }
+    } finally {
+      call(pooled, method, NO_ARGUMENTS);
+    }
   }
 
   @Override
   @Nullable Object handle(Object proxy, Method method, Object[] arguments) throws SQLException {
     String name = method.getName();
+    if (closed && !name.equals("close") && !driver.isClosed()) {
+      if (name.equals("isClosed")) {
+        return true;
+      }
+      throw new SQLException("the statement is closed", PSQLState.OBJECT_NOT_IN_STATE.getState());
+    }
     switch (name) {
       case "getConnection" -> {
         return connection;
       }
       case "close" -> {
-        return call(pooled, method, arguments);
+        close(method);
+        return null;
       }
       case "addBatch" -> {
+        List<Ticket> bound = boundTickets();
+        // The session checks the batch, so the guard must not take it for plain JDBC.
+        try (Permit.Scope own = Permit.outside()) {
+          forwardQuietly(method, arguments);
+        }
+        batchSize++;
         if (arguments.length > 0) {
           batchSql.add((String) arguments[0]);
         }
-        batchTickets.addAll(boundTickets());
+        batchTickets.addAll(bound);
         Permit effect = Permit.current();
         if (effect != null && !(effect instanceof UnitOfWork)) {
           batchEffects.addAll(effect.tickets());
         }
-        // The session checks the batch, so the guard must not take it for plain JDBC.
-        try (Permit.Scope own = Permit.outside()) {
-          return forwardQuietly(method, arguments);
-        }
+        return null;
       }
       case "closeOnCompletion" -> {
         closesOnCompletion = true;
@@ -103,11 +154,8 @@ final class StatementProxy extends Forwarder {
       default -> {
         if (name.startsWith("set") && arguments.length > 1) {
           parameters.put(arguments[0], arguments[1]);
-          if (arguments[1] instanceof InputStream stream && STREAMED.contains(name)) {
-            setBytes(
-                (Integer) arguments[0],
-                stream,
-                name.equals("setObject") ? null : lengthIn(arguments));
+          if (driver instanceof PreparedStatement statement
+              && OneShotParameters.setCopy(statement, name, arguments)) {
             return null;
           }
         }
@@ -118,32 +166,19 @@ final class StatementProxy extends Forwarder {
       answer = execute(method, arguments);
     } else if (method.getDeclaringClass() == PreparedStatement.class && name.endsWith("MetaData")) {
       answer = session.await("a statement", () -> forward(method, arguments));
+    } else if (failed && name.equals("getResultSet")) {
+      answer = null;
+    } else if (failed
+        && (name.equals("getGeneratedKeys")
+            || (name.startsWith("get") && method.getDeclaringClass() == CallableStatement.class))) {
+      throw new SQLException(
+          "the statement failed, and has no result", PSQLState.NO_DATA.getState());
     } else {
       answer = forwardQuietly(method, arguments);
     }
     return answer instanceof ResultSet rows
         ? new ResultSetProxy(session, (Statement) proxy, rows, lineage).as(ResultSet.class)
         : answer;
-  }
-
-  private static @Nullable Number lengthIn(Object[] arguments) {
-    return arguments.length > 2 ? (Number) arguments[2] : null;
-  }
-
-  /** The driver would read the stream as it sends, which it can do only once. */
-  private void setBytes(int index, InputStream stream, @Nullable Number length)
-      throws SQLException {
-    try {
-      int limit = length == null ? Integer.MAX_VALUE : Math.toIntExact(length.longValue());
-      byte[] bytes = stream.readNBytes(limit);
-      if (length != null && bytes.length < limit) {
-        throw new EOFException("the stream is shorter than its stated length");
-      }
-      ((PreparedStatement) driver).setBytes(index, bytes);
-    } catch (IOException failure) {
-      throw new SQLException(
-          "reading parameter " + index + " failed", PSQLState.IO_ERROR.getState(), failure);
-    }
   }
 
   /** The driver quotes a parameter that it cannot convert. */
@@ -172,6 +207,7 @@ final class StatementProxy extends Forwarder {
       session.transaction().join(List.copyOf(batchEffects));
     }
     lineage = Lineage.NONE;
+    failed = true;
     try {
       session.await(
           writes ? "a write" : "a statement",
@@ -194,6 +230,7 @@ final class StatementProxy extends Forwarder {
         session.abandon();
       }
     }
+    failed = false;
     // Its values can be taken without a result set.
     if (driver instanceof CallableStatement) {
       lineage.sources().forEach(session.source.scope::add);
@@ -208,7 +245,14 @@ final class StatementProxy extends Forwarder {
   private void executeBatch(Method method, @Nullable Work work, List<Ticket> bound)
       throws SQLException, Refused {
     List<Entry> entries = internals.batch();
-    if (entries.isEmpty()) {
+    if (entries.size() != batchSize) {
+      throw SqlStates.unchecked(
+          "this batch has "
+              + batchSize
+              + " entries, and the driver shows "
+              + entries.size()
+              + "; add them all through the guarded statement, with version 42.7 of the driver");
+    } else if (entries.isEmpty()) {
       result = forward(method, NO_ARGUMENTS);
       return;
     }
@@ -250,6 +294,7 @@ final class StatementProxy extends Forwarder {
   }
 
   private void clearBatch() {
+    batchSize = 0;
     batchSql.clear();
     batchTickets.clear();
     batchEffects.clear();

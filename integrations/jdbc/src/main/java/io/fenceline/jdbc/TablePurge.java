@@ -4,18 +4,32 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import java.lang.System.Logger.Level;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import javax.sql.DataSource;
 
 /** Deletes a protected table's revoked rows, whatever its other columns are. It needs no lease. */
 public final class TablePurge {
-  /** A foreign key's action may update rows, which keep their tickets. */
+  private static final System.Logger LOG = System.getLogger(TablePurge.class.getName());
+
+  /** No page of reports is held back, since a row that cannot be deleted would take it along. */
   private static final String BEGIN =
-      "SELECT fenceline_guard.begin_statement(?, options => ARRAY['work', '{}', 'batched_pages', '1000000']::text)";
+      "SELECT fenceline_guard.begin_statement(?, ?, options => '{work,\"{}\",batched_pages,0}')";
+
+  private static final String PURGE = "SELECT * FROM fenceline_guard.purge(?::int8::oid, ?::jsonb)";
+
+  /** What became of some revoked rows. */
+  private record Counts(long deleted, long stuck) {
+    Counts plus(Counts more) {
+      return new Counts(deleted + more.deleted, stuck + more.stuck);
+    }
+  }
 
   private final Guard guard;
   private final Borrowed.Source source;
@@ -42,56 +56,86 @@ public final class TablePurge {
 
   /**
    * Deletes the rows that are known to be revoked, and returns how many. It reads the whole table's
-   * tickets, uses two connections, and leaves rows that a writer has locked for the next call.
+   * tickets, uses two connections, and leaves rows that a writer has locked for the next call. It
+   * leaves a row that a live one refers to, and fires none of the table's own triggers.
    */
   public long run() throws SQLException {
-    long purged = 0;
+    Counts counts = new Counts(0, 0);
     try (Borrowed borrowed = source.borrow();
         PreparedStatement query = borrowed.prepare(schema.selectTickets());
         Permit.Scope own = Gate.exempt()) {
-      ResultSet result = withRevokedRows(borrowed, query::executeQuery);
+      ResultSet result = withRevokedRows(borrowed, Set.of(), query::executeQuery);
       List<String> keys = new ArrayList<>();
-      List<Ticket> revoked = new ArrayList<>();
+      Set<Ticket> revoked = new HashSet<>();
       while (result.next()) {
-        List<Ticket> tickets = TicketsColumn.read(result, 2);
+        List<Ticket> tickets = ticketsOf(result);
         int index = guard.findRevoked(tickets).nextSetBit(0);
         if (index >= 0) {
           keys.add(result.getString(1));
           revoked.add(tickets.get(index));
         }
         if (keys.size() == Borrowed.FETCH_ROWS) {
-          purged += delete(keys, revoked);
+          counts = counts.plus(delete(keys, revoked));
           keys.clear();
           revoked.clear();
         }
       }
-      return keys.isEmpty() ? purged : purged + delete(keys, revoked);
+      counts = keys.isEmpty() ? counts : counts.plus(delete(keys, revoked));
+    }
+    if (counts.stuck > 0) {
+      LOG.log(
+          Level.WARNING,
+          counts.stuck
+              + " revoked rows of "
+              + schema.table()
+              + " stay, as live rows or a rule need them");
+    }
+    return counts.deleted;
+  }
+
+  /** A row whose tickets are damaged is not known to be revoked, and must not keep the others. */
+  private static List<Ticket> ticketsOf(ResultSet row) throws SQLException {
+    try {
+      return TicketsColumn.read(row, 2);
+    } catch (SqlStates.Stated damaged) {
+      return List.of();
     }
   }
 
-  private int delete(List<String> keys, List<Ticket> revoked) throws SQLException {
-    try (Borrowed borrowed = source.borrow();
-        PreparedStatement delete =
-            borrowed.prepare(
-                schema.deleteRevoked(),
-                "[" + String.join(",", keys) + "]",
-                TicketsColumn.toParameter(revoked))) {
-      int deleted = withRevokedRows(borrowed, delete::executeUpdate);
-      borrowed.finish(null);
-      return deleted;
+  /** The server reports the rows that refer to these. If some are revoked too, it tries again. */
+  private Counts delete(List<String> keys, Set<Ticket> revoked) throws SQLException {
+    long deleted = 0;
+    while (true) {
+      try (Borrowed borrowed = source.borrow();
+          PreparedStatement purge =
+              borrowed.prepare(PURGE, schema.storedId(), "[" + String.join(",", keys) + "]")) {
+        var driver = new DriverStatement(borrowed.session.driver, purge);
+        Reports reports = new Reports(null);
+        reports.add(withRevokedRows(borrowed, revoked, () -> driver.run(purge::execute).orThrow()));
+        ResultSet counts = purge.getResultSet();
+        counts.next();
+        deleted += counts.getLong(1);
+        long stuck = counts.getLong(2);
+        borrowed.finish(null);
+        List<Ticket> met = reports.met();
+        if (stuck == 0
+            || !revoked.addAll(guard.findRevoked(met).stream().mapToObj(met::get).toList())) {
+          return new Counts(deleted, stuck);
+        }
+      }
     }
   }
 
-  private static <T> T withRevokedRows(Borrowed borrowed, Session.Call<T> statement)
-      throws SQLException {
+  private static <T> T withRevokedRows(
+      Borrowed borrowed, Set<Ticket> hidden, Session.Call<T> statement) throws SQLException {
     Session session = borrowed.session;
     session.transaction().usedProtected = true;
     return session.await(
         "a purge",
         () -> {
-          DriverStatement.send(session.driver, BEGIN, "quiet").orThrow();
+          DriverStatement.send(session.driver, BEGIN, "quiet", RunSettings.array(hidden)).orThrow();
           T result = statement.call();
-          DriverStatement.send(session.driver, BEGIN, "").orThrow();
+          DriverStatement.send(session.driver, BEGIN, "", "{}").orThrow();
           return result;
         });
   }

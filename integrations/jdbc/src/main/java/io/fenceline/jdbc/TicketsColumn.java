@@ -8,6 +8,7 @@ import io.fenceline.data.Tickets;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -55,7 +56,10 @@ final class TicketsColumn {
 
   /** The tickets in a statement's parameter: an array of them, its text, or a single one. */
   static List<Ticket> inParameter(@Nullable Object value) throws SQLException {
-    Object plain = value instanceof Array array ? array.getArray() : value;
+    Object plain =
+        value instanceof Array array && array.getBaseType() == Types.VARCHAR
+            ? array.getArray()
+            : value;
     String text =
         plain instanceof Object[] items && items.length > 0 && items[0] instanceof String
             ? String.join(",", Arrays.stream(items).map(String::valueOf).toList())

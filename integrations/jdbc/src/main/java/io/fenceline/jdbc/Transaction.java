@@ -21,7 +21,7 @@ final class Transaction {
   /** Effects that began longer ago than this many have ended, or join again with each statement. */
   private static final int MAX_EFFECTS = 64;
 
-  /** Whether it is known to have written. */
+  /** Whether it is known to have written, or may have queued a notification. */
   volatile boolean wrote;
 
   /** Whether it had not when its last checked statement ended. */
@@ -105,10 +105,6 @@ final class Transaction {
 
   synchronized boolean forbidsCommit() {
     return forbidsCommit;
-  }
-
-  synchronized boolean mayForbidCommit() {
-    return cursorsDeclared > 0;
   }
 
   /** A rollback to a savepoint may take back what forbids the commit. */

@@ -1,4 +1,5 @@
--- Fenceline's functions for one PostgreSQL database, version 2. It is safe to run again.
+-- Fenceline's functions for one PostgreSQL database, version 3. It is safe to run again.
+-- Run it as one transaction. Components that were made for version 2 work with it too.
 --
 -- The server does not know which tickets are revoked, and the client does not know which rows a
 -- statement uses. So a protected table is a view that hides the tickets that the client lists, and
@@ -29,6 +30,7 @@ BEGIN
     || set_config('fenceline.uses', '', true) || set_config('fenceline.baseline', '', true)
     || set_config('fenceline.keys', '', true) || set_config('fenceline.ordered', '', true)
     || set_config('fenceline.parents', '{}', true) || set_config('fenceline.known', known, true)
+    || set_config('fenceline.sent', CASE WHEN 'numbered' = ANY (options::text[]) THEN '0' ELSE '' END, true)
     || set_config('fenceline.hidden', hidden, true) IS NOT NULL;
 END $$;
 
@@ -41,6 +43,31 @@ END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.option(name text) RETURNS text
 LANGUAGE sql STABLE AS $$ SELECT current_setting('fenceline.options')::jsonb ->> name $$;
+
+-- Numbers the messages of a run, so that the client can tell whether it has read them all. A function
+-- that catches an error takes the count back, and so a number may come twice.
+CREATE OR REPLACE FUNCTION fenceline_guard.send(message text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  sent text := current_setting('fenceline.sent', true);
+BEGIN
+  IF sent <> '' THEN
+    message := '#' || set_config('fenceline.sent', (sent::int + 1)::text, true) || E'\n' || message;
+  END IF;
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = message;
+  RETURN true;
+END $$;
+
+-- Takes the last number that the client has read, or -1 if one before it was missing.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_seen(seen int) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF seen < current_setting('fenceline.sent')::int THEN
+    RAISE 'the reports of this statement were not all read, as when the driver fetches a refcursor; return SETOF rows, and pass on every notice'
+      USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
+END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.stop_large() RETURNS boolean
 LANGUAGE plpgsql AS $$
@@ -59,19 +86,20 @@ DECLARE
   page text := current_setting('fenceline.page');
   number int;
   batched int;
+  done boolean;
 BEGIN
   line := line || E'\n';
   IF strpos(page, E'\n' || line) > 0 THEN
     RETURN true;
   ELSIF starts_with(page, 'i') THEN
-    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = line;
+    done := fenceline_guard.send(line);
   END IF;
   page := page || line;
   IF octet_length(page) > 2000 THEN
     number := substr(split_part(page, E'\n', 1), 2)::int + 1;
     batched := fenceline_guard.option('batched_pages');
-    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = CASE WHEN starts_with(page, 'b') THEN page ELSE '' END
-      || CASE WHEN number < batched THEN 'B' ELSE '' END;
+    done := fenceline_guard.send(CASE WHEN starts_with(page, 'b') THEN page ELSE '' END
+      || CASE WHEN number < batched THEN 'B' ELSE '' END);
     -- The driver keeps every message until the statement ends.
     IF number > least(25000, batched + 1000) THEN
       RETURN fenceline_guard.stop_large();
@@ -89,7 +117,7 @@ LANGUAGE sql AS $$ SELECT fenceline_guard.report(kind || array_to_string(tickets
 CREATE OR REPLACE FUNCTION fenceline_guard.flush() RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = current_setting('fenceline.page');
+  PERFORM fenceline_guard.send(current_setting('fenceline.page'));
 END $$;
 
 -- How many rows this session has stored where they have no tickets. Large objects count.
@@ -103,6 +131,13 @@ BEGIN
     FROM pg_class c WHERE (c.oid >= 16384 OR c.oid = 'pg_largeobject'::regclass) AND relkind IN ('r', 'm')
       AND pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) > 0
       AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '~fenceline_tickets'));
+END $$;
+
+-- The relations on which this transaction holds one of these locks.
+CREATE OR REPLACE FUNCTION fenceline_guard.locked(VARIADIC modes text[]) RETURNS oid[]
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND mode = ANY (modes));
 END $$;
 
 -- Refuses a statement that no client checks, unless a superuser runs it. Within a function the
@@ -172,11 +207,11 @@ BEGIN
   END IF;
   IF stack LIKE E'%\n%SQL%' THEN
     IF uses <> 'nested' THEN
-      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'N';
+      done := fenceline_guard.send('N');
     END IF;
     -- The planner runs a function that claims to be immutable, and a cached plan keeps its value.
     IF EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND provolatile = 'i' AND strpos(stack, proname) > 0) THEN
-      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'M';
+      done := fenceline_guard.send('M');
     END IF;
     RETURN set_config('fenceline.uses', 'nested', true) IS NOT NULL;
   ELSIF uses = 'nested' THEN
@@ -289,7 +324,10 @@ BEGIN
     END IF;
     used := fenceline_guard.require_replaced();
   END IF;
-  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+  -- A write to another server is in no count of this one, and takes no transaction id.
+  IF copies AND EXISTS (SELECT FROM pg_foreign_table WHERE ftrelid = ANY ((SELECT fenceline_guard.locked('RowExclusiveLock'))::oid[])) THEN
+    RAISE 'this statement reads protected rows in a transaction that writes a foreign table, where a copy would outlive a revoke' USING ERRCODE = 'FL003';
+  ELSIF pg_current_xact_id_if_assigned() IS NOT NULL THEN
     IF copies AND current_setting('fenceline.baseline') = '' THEN
       RAISE 'run it again, as a statement that writes' USING ERRCODE = 'FL101';
     ELSIF copies AND current_setting('fenceline.baseline') <> fenceline_guard.plain_writes() THEN
@@ -303,12 +341,33 @@ END $$;
 ----------------------------------------------------------------------------------------------------
 -- Writes.
 
+-- The name of a setting for the statement that is writing this table. Another that a trigger or a
+-- function runs meanwhile has its own.
+CREATE OR REPLACE FUNCTION fenceline_guard.slot(kind text, part regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT 'fenceline.' || kind || '_' || coalesce(pg_partition_root(part), part)::oid::text || '_' || pg_trigger_depth()::text $$;
+
+-- The owner's triggers that a delete (8) or an update (16) of this table fires.
+CREATE OR REPLACE FUNCTION fenceline_guard.owners_triggers(part regclass, event int) RETURNS SETOF pg_trigger
+LANGUAGE sql STABLE AS $$
+  SELECT * FROM pg_trigger WHERE tgrelid IN (part, pg_partition_root(part)) AND (tgrelid = part OR tgoldtable IS NOT NULL)
+    AND NOT tgisinternal AND tgtype & event <> 0 AND tgenabled IN ('O', 'A') AND tgname !~ '^~fenceline_' $$;
+
+-- Whether the owner's code would be handed a row that is deleted.
+CREATE OR REPLACE FUNCTION fenceline_guard.watches_deletes(part regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM fenceline_guard.owners_triggers(part, 8)) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = part AND ev_type = '4');
+END $$;
+
 -- Before each statement that writes. The owner may update and delete in the stored table itself,
 -- as foreign keys do. An insert could have come through the view, so it must be part of a migration.
 CREATE OR REPLACE FUNCTION fenceline_guard.open_write() RETURNS trigger
 LANGUAGE plpgsql AS $$
 DECLARE
   stack text;
+  source text;
+  may_return boolean;
   done boolean;
 BEGIN
   IF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
@@ -325,16 +384,36 @@ BEGIN
     RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'F';
     RAISE 'this write could not commit' USING ERRCODE = 'FL002';
   ELSIF stack LIKE E'%\n%SQL%' AND current_setting('fenceline.nested_write', true) IS DISTINCT FROM statement_timestamp()::text THEN
-    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'n';
+    done := fenceline_guard.send('n');
     done := set_config('fenceline.nested_write', statement_timestamp()::text, true) IS NULL;
   END IF;
   IF TG_OP <> 'DELETE' THEN
-    done := set_config('fenceline.proposed', '', true) || set_config('fenceline.updated', '', true) IS NULL;
+    done := set_config(fenceline_guard.slot('proposed', TG_RELID), '', true) || set_config('fenceline.updated_' || pg_trigger_depth(), '', true) IS NULL;
   END IF;
   IF TG_OP = 'UPDATE' THEN
-    done := set_config('fenceline.sets_tickets', TG_NARGS::text, true) IS NULL;
+    done := set_config('fenceline.sets_tickets_' || pg_trigger_depth(), TG_NARGS::text, true) IS NULL;
+  END IF;
+  IF TG_OP = 'UPDATE' AND TG_NARGS = 0 THEN
+    -- An upsert can pass the row that it meets on to another write, unless its text shows no RETURNING.
+    source := lower(CASE WHEN stack LIKE E'%\n%SQL%' THEN stack ELSE current_query() END);
+    may_return := (strpos(source, 'conflict') > 0 AND strpos(source, 'returning') = 0) IS NOT TRUE;
+    done := set_config(fenceline_guard.slot('updating', TG_RELID),
+      statement_timestamp()::text || CASE WHEN NOT may_return THEN '' WHEN stack LIKE E'%\n%SQL%' THEN '#q' ELSE '#Q' END, true) IS NULL;
+    IF may_return AND current_setting('fenceline.baseline') = '' THEN
+      done := set_config('fenceline.baseline', fenceline_guard.plain_writes(), true) IS NULL;
+    END IF;
   END IF;
   RETURN NULL;
+END $$;
+
+-- The mode "replace" checks nothing, so it may meet only a row whose tickets its commit will check.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_same(stored text[], given text[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF stored <> given THEN
+    RAISE 'this key has a row under other tickets, so the write must be checked' USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.is_hidden(tickets text[]) RETURNS boolean
@@ -373,13 +452,13 @@ BEGIN
     IF NOT fenceline_guard.is_hidden(each.tickets) THEN
       any_live := fenceline_guard.report(kind, each.tickets);
       CONTINUE;
-    ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = each.part AND NOT tgisinternal AND tgtype & 8 <> 0
-                    AND tgenabled IN ('O', 'A') AND tgname !~ '^~fenceline_') THEN
+    ELSIF fenceline_guard.watches_deletes(each.part) THEN
       stuck := each.part;
       CONTINUE;
     END IF;
     BEGIN
-      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', each.part::regclass) USING each.place;
+      -- After a wait for the row's lock, some servers go on to its newer version, whatever its place.
+      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1 AND tickets = $2', each.part::regclass) USING each.place, each.tickets;
     EXCEPTION WHEN foreign_key_violation OR restrict_violation THEN
       stuck := each.part;
     END;
@@ -423,9 +502,9 @@ BEGIN
   END LOOP;
   IF holders IS NOT NULL THEN
     done := set_config('fenceline.unreplaced', coalesce((fenceline_guard.clear(holders, 'C')).stuck::text, ''), true)
-      || set_config('fenceline.proposed', CASE WHEN is_insert THEN to_jsonb(written)::text ELSE '' END, true) IS NULL;
+      || set_config('fenceline.holders', CASE WHEN is_insert THEN holders::text ELSE '' END, true) IS NULL;
     IF current_setting('fenceline.unreplaced') <> '' THEN
-      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'O';
+      done := fenceline_guard.send('O');
     END IF;
   END IF;
 END $$;
@@ -438,7 +517,16 @@ DECLARE
   children jsonb;
   needed boolean;
   blocked boolean;
+  done boolean;
 BEGIN
+  -- A foreign key's action reaches rows that no filter has reported. A row that a trigger is handed
+  -- ("G") may be copied, so the commit needs its tickets.
+  IF NOT fenceline_guard.is_hidden(tickets) THEN
+    done := (pg_trigger_depth() = 1 OR fenceline_guard.report('P', tickets))
+      AND (NOT fenceline_guard.watches_deletes(part) OR fenceline_guard.report('G', tickets));
+  ELSIF fenceline_guard.watches_deletes(part) THEN
+    RAISE 'a foreign key would hand a revoked row of % to a trigger; purge that table first', part USING ERRCODE = 'FL003';
+  END IF;
   FOR link IN SELECT * FROM fenceline_guard.links(part, false) LOOP
     IF link.is_protected THEN
       EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND (tableoid, ctid) <> ($2, $3)')
@@ -467,37 +555,88 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
   SELECT attname, indrelid IS NOT NULL FROM pg_attribute
     LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary AND attnum = ANY (indkey[0:indnkeyatts - 1])
   WHERE attrelid = stored AND attnum > 0 AND NOT attisdropped AND attname <> 'tickets' AND attgenerated = ''
-    AND NOT (indrelid IS NOT NULL AND (atthasdef OR attidentity <> '')) $$;
+    AND NOT (indrelid IS NOT NULL AND (attidentity <> '' OR EXISTS (
+      SELECT FROM pg_attrdef d WHERE (adrelid, adnum) = (attrelid, attnum)
+        AND (pg_get_expr(adbin, adrelid) ~ '\m(nextval|random|gen_random_uuid|uuidv[47])"?\(' OR EXISTS (
+          SELECT FROM pg_depend JOIN pg_proc p ON (refclassid, refobjid) = (p.tableoid, p.oid)
+          WHERE (classid, objid) = (d.tableoid, d.oid) AND provolatile = 'v'))))) $$;
 
--- Whether the statement itself gave every value of an updated row, by the constants in its plan.
--- Each constant that it assigns accounts for one column, and a key may be one that it looked for.
+-- What an expression from a plan gives as this type. It is null if the expression needs a column or
+-- a subquery, or calls something that may have side effects.
+CREATE OR REPLACE FUNCTION fenceline_guard.value_of(expression text, type text, OUT value text)
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_proc WHERE provolatile = 'v' AND proname = ANY (ARRAY(
+      SELECT called[1]::name FROM regexp_matches(regexp_replace(expression, '''[^'']*''', '', 'g'), '([\w$]+)"?\(', 'g') AS called))) THEN
+    -- A plan shows a text that is yet to be read as its type, such as an enum's, by a cast that SQL lacks.
+    EXECUTE format('SELECT concat((%s)::%s)', regexp_replace(expression, '(''[^'']*'')(::"?cstring"?)?', '\1', 'g'), type) INTO value;
+  END IF;
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR integrity_constraint_violation OR feature_not_supported THEN
+  value := NULL;
+END $$;
+
+-- Whether the statement itself gave every value of an updated row, by the expressions in its plan.
+-- Each one that it assigns accounts for one column, and a key may be a constant that it looked for.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_given(stored regclass, updated anyelement) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
-  assigned text[] := fenceline_guard.option('assigned');
+  -- A client of version 2 sends the values of constants.
+  assigned text[] := coalesce(fenceline_guard.option('expressions')::text[], ARRAY(SELECT quote_literal(unnest(fenceline_guard.option('assigned')::text[]))));
+  sought text[] := fenceline_guard.option('sought');
   each record;
   value text;
-  is_now boolean;
-  place int;
 BEGIN
-  FOR each IN SELECT * FROM fenceline_guard.data_columns(stored) ORDER BY is_key LOOP
-    EXECUTE format('SELECT CASE WHEN num_nonnulls(($1).%1$I) = 1 THEN concat(($1).%1$I) END,'
-      ' concat(($1).%1$I) IN (now()::text, localtimestamp::text)', each.name) INTO value, is_now USING updated;
-    place := array_position(assigned, value);
-    IF place IS NOT NULL THEN
-      assigned := assigned[:place - 1] || assigned[place + 1:];
-    ELSIF value IS NOT NULL AND NOT is_now AND NOT (each.is_key AND value = ANY (fenceline_guard.option('sought')::text[])) THEN
+  <<columns>>
+  FOR each IN SELECT name, is_key, atttypid, format_type(atttypid, atttypmod) AS type
+    FROM fenceline_guard.data_columns(stored) JOIN pg_attribute ON (attrelid, attname) = (stored, name) ORDER BY is_key, attnum
+  LOOP
+    EXECUTE format('SELECT CASE WHEN num_nonnulls(($1).%1$I) = 1 THEN concat(($1).%1$I) END', each.name) INTO value USING updated;
+    CONTINUE WHEN value IS NULL OR each.is_key AND value = ANY (sought);
+    FOR place IN 1 .. cardinality(assigned) LOOP
+      IF fenceline_guard.value_of(assigned[place], each.type) = value THEN
+        assigned := assigned[:place - 1] || assigned[place + 1:];
+        CONTINUE columns;
+      END IF;
+    END LOOP;
+    -- A trigger may have set the time. A key may have been sought in another spelling, unless it has only one.
+    CONTINUE WHEN value IN (now()::text, localtimestamp::text)
+      OR each.atttypid IN ('timestamp'::regtype, 'timestamptz'::regtype) AND value = fenceline_guard.value_of('now()', each.type);
+    IF NOT each.is_key OR each.atttypid = ANY ('{int2,int4,int8,text,varchar}'::regtype[])
+        OR NOT EXISTS (SELECT FROM unnest(sought) AS constant WHERE fenceline_guard.value_of(quote_literal(constant), each.type) = value) THEN
       RETURN false;
     END IF;
   END LOOP;
   RETURN true;
 END $$;
 
+-- The row that an upsert proposed, if this update is for that row's conflict. The row that is updated
+-- was among the holders of its keys, unless another transaction has only just stored it.
+CREATE OR REPLACE FUNCTION fenceline_guard.take_proposed(part regclass, met anyelement, place tid) RETURNS jsonb
+LANGUAGE plpgsql AS $$
+DECLARE
+  slot text := fenceline_guard.slot('proposed', part);
+  noted jsonb := nullif(current_setting(slot, true), '');
+  collides boolean;
+BEGIN
+  IF noted IS NULL OR set_config(slot, '', true) IS NULL OR (noted ->> 'part')::oid <> part THEN
+    RETURN NULL;
+  END IF;
+  collides := noted -> 'holders' @> jsonb_build_array(jsonb_build_object('place', place));
+  IF collides IS NOT TRUE THEN
+    EXECUTE format('SELECT %s FROM (SELECT ($2).*) AS met', fenceline_guard.collision(part, '$1'))
+      INTO collides USING jsonb_populate_record(met, noted -> 'row'), met;
+  END IF;
+  RETURN CASE WHEN collides THEN noted -> 'row' END;
+END $$;
+
 -- Keeps a row under the tickets of all the data in it, old and new, and reports them.
 CREATE OR REPLACE FUNCTION fenceline_guard.write_tickets() RETURNS trigger
 LANGUAGE plpgsql AS $$
 DECLARE
+  updating text := current_setting(fenceline_guard.slot('updating', TG_RELID), true);
+  may_upsert boolean := starts_with(updating, statement_timestamp()::text);
   proposed jsonb;
+  stack text;
   replaced boolean := false;
   added text[] := '{}';
   ticket text;
@@ -510,34 +649,51 @@ BEGIN
     END IF;
     done := set_config('fenceline.ordered', TG_RELID::text, true) IS NULL;
   END IF;
-  IF TG_OP = 'INSERT' THEN
+  IF NEW.tickets IS NULL THEN
+    RAISE 'this write gives a row of % no tickets; set its column "tickets" to those that its data came under', TG_TABLE_NAME USING ERRCODE = 'FL003';
+  ELSIF TG_OP = 'INSERT' THEN
     -- An update that moves a row to another partition ends as an insert of that same row.
-    done := TG_NARGS > 0 AND current_setting('fenceline.updated', true) = to_jsonb(NEW)::text;
-    done := done IS TRUE OR fenceline_guard.report('I', NEW.tickets);
+    IF (TG_NARGS > 0 AND current_setting('fenceline.updated_' || pg_trigger_depth(), true) = to_jsonb(NEW)::text) IS NOT TRUE THEN
+      done := fenceline_guard.report('I', NEW.tickets);
+      IF may_upsert THEN
+        done := set_config(fenceline_guard.slot('proposed', TG_RELID), jsonb_build_object('part', TG_RELID, 'row', to_jsonb(NEW),
+          'holders', nullif(current_setting('fenceline.holders', true), '')::jsonb)::text, true) IS NULL;
+      END IF;
+    END IF;
+    done := set_config('fenceline.holders', '', true) IS NULL;
     RETURN NEW;
   END IF;
-  proposed := nullif(current_setting('fenceline.proposed', true), '');
+  proposed := CASE WHEN may_upsert THEN fenceline_guard.take_proposed(TG_RELID, OLD, OLD.ctid) END;
   IF proposed IS NOT NULL THEN
     -- An upsert keeps nothing old if it leaves the very row that it would have inserted.
-    done := set_config('fenceline.proposed', '', true) IS NULL;
     added := ARRAY(SELECT jsonb_array_elements_text(proposed -> 'tickets'));
     replaced := NEW.tickets = added AND (OLD.tickets = added
       OR NOT EXISTS (SELECT FROM fenceline_guard.data_columns(TG_RELID), to_jsonb(NEW) AS given
                      WHERE given -> name::text <> proposed -> name::text));
   END IF;
   IF fenceline_guard.is_hidden(OLD.tickets) THEN
-    IF NOT replaced THEN
+    -- A trigger in PL/pgSQL that never says OLD, as one that sets the time, learns nothing of a row that is replaced.
+    IF NOT replaced OR EXISTS (SELECT FROM fenceline_guard.owners_triggers(TG_RELID, 16) JOIN pg_proc p ON p.oid = tgfoid
+        JOIN pg_language l ON l.oid = prolang WHERE tgoldtable IS NOT NULL OR tgtype & 1 = 1 AND (lanname <> 'plpgsql' OR prosrc ~* '\mold\M')) THEN
       -- A foreign key's action can reach a revoked row, which stays revoked.
-      done := fenceline_guard.require_replaced() AND (pg_trigger_depth() > 1 OR fenceline_guard.report('C', OLD.tickets));
+      done := fenceline_guard.require_replaced();
+      IF pg_trigger_depth() = 1 OR proposed IS NOT NULL THEN
+        done := fenceline_guard.report('C', OLD.tickets);
+      ELSIF EXISTS (SELECT FROM fenceline_guard.owners_triggers(TG_RELID, 16)) THEN
+        RAISE 'a foreign key would hand a revoked row of % to a trigger; purge that table first', TG_TABLE_NAME USING ERRCODE = 'FL003';
+      END IF;
       NEW.tickets := OLD.tickets;
       RETURN NEW;
     END IF;
     done := set_config('fenceline.unreplaced', '', true) IS NULL OR fenceline_guard.report('H');
   ELSE
     done := fenceline_guard.report('C', OLD.tickets);
+    IF proposed IS NOT NULL AND (NOT replaced OR OLD.tickets = added) AND strpos(updating, '#') > 0 THEN
+      done := fenceline_guard.report(right(updating, 1), OLD.tickets);
+    END IF;
   END IF;
   IF proposed IS NULL AND NEW.tickets = OLD.tickets
-      AND (current_setting('fenceline.sets_tickets', true) = '1' AND fenceline_guard.option('bound') IS NOT NULL) IS NOT TRUE THEN
+      AND (current_setting('fenceline.sets_tickets_' || pg_trigger_depth(), true) = '1' AND fenceline_guard.option('bound') IS NOT NULL) IS NOT TRUE THEN
     -- Too few tickets would let the new values outlive their grant, and a reader's would end the row.
     added := fenceline_guard.option('work');
     IF added IS NULL OR fenceline_guard.option('may_be_readers') IS NOT NULL AND NOT OLD.tickets @> added THEN
@@ -545,7 +701,12 @@ BEGIN
         TG_TABLE_NAME USING ERRCODE = 'FL003';
     END IF;
   ELSIF proposed IS NULL AND NOT NEW.tickets @> OLD.tickets AND NEW.tickets <> '{}' THEN
-    replaced := CASE WHEN fenceline_guard.option('assigned') IS NULL THEN NOT fenceline_guard.report('K')
+    GET DIAGNOSTICS stack = PG_CONTEXT;
+    IF current_setting('fenceline.sent', true) <> '' AND (stack LIKE E'%\n%SQL%' OR fenceline_guard.option('has_no_plan') IS NOT NULL) THEN
+      RAISE 'nothing shows whether this update of % keeps any old value; keep the old tickets with SET tickets = tickets || ?, or replace the row by an upsert, or by an UPDATE that is sent alone',
+        TG_TABLE_NAME USING ERRCODE = 'FL003';
+    END IF;
+    replaced := CASE WHEN fenceline_guard.option('sought') IS NULL THEN NOT fenceline_guard.report('K')
       ELSE fenceline_guard.is_given(TG_RELID, NEW) END;
   END IF;
   IF NOT replaced THEN
@@ -556,14 +717,14 @@ BEGIN
     END LOOP;
   END IF;
   IF TG_NARGS > 0 THEN
-    done := set_config('fenceline.updated', to_jsonb(NEW)::text, true) IS NULL;
+    done := set_config('fenceline.updated_' || pg_trigger_depth(), to_jsonb(NEW)::text, true) IS NULL;
   END IF;
   done := fenceline_guard.report('W', NEW.tickets);
   RETURN NEW;
 END $$;
 
--- A query for the rows that a new row collides with, on any unique index or exclusion constraint.
-CREATE OR REPLACE FUNCTION fenceline_guard.holders_query(stored regclass, new_row text) RETURNS text
+-- The condition for a row that a new one collides with, on any unique index or exclusion constraint.
+CREATE OR REPLACE FUNCTION fenceline_guard.collision(stored regclass, new_row text) RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
   WITH source AS (
     -- A trigger's row lacks its generated columns.
@@ -588,7 +749,11 @@ LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
         (SELECT amopopr FROM pg_amop WHERE (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)))
     WHERE indrelid = stored AND (indisunique OR indisexclusion)
     GROUP BY indexrelid, predicate)
-  SELECT fenceline_guard.places_query(stored, coalesce(string_agg(sql, ' OR '), 'false')) FROM keys $$;
+  SELECT coalesce(string_agg(sql, ' OR '), 'false') FROM keys $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.holders_query(stored regclass, new_row text) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+  SELECT fenceline_guard.places_query(stored, fenceline_guard.collision(stored, new_row)) $$;
 
 -- Differs once a table has other keys than its trigger was written for.
 CREATE OR REPLACE FUNCTION fenceline_guard.keys_of(stored regclass) RETURNS text
@@ -672,6 +837,79 @@ LANGUAGE sql STABLE AS $$
   FROM pg_inherits WHERE inhparent = target AND inhrelid NOT IN (SELECT stored FROM fenceline_guard.tables)
   LIMIT 1 $$;
 
+CREATE OR REPLACE FUNCTION fenceline_guard.is_protected(part regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = part AND tgname = '~fenceline_tickets');
+END $$;
+
+-- A declaration is a trigger that never fires, so that it is renamed, dumped and dropped with its table.
+CREATE OR REPLACE FUNCTION fenceline_guard.declare_no_patient_data(VARIADIC targets regclass[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  part regclass;
+BEGIN
+  FOR part IN SELECT fenceline_guard.with_children(unnest(targets)) LOOP
+    IF fenceline_guard.is_protected(part) OR (SELECT relkind NOT IN ('r', 'p', 'f') FROM pg_class WHERE oid = part) THEN
+      RAISE '% is protected, or is not a table', part;
+    END IF;
+    EXECUTE format('CREATE OR REPLACE TRIGGER fenceline_no_patient_data AFTER DELETE ON %1$s FOR EACH STATEMENT WHEN (false)'
+      ' EXECUTE FUNCTION pg_catalog.suppress_redundant_updates_trigger(); ALTER TABLE ONLY %1$s DISABLE TRIGGER fenceline_no_patient_data', part);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.is_declared(part regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (part, pg_partition_root(part)) AND tgname = 'fenceline_no_patient_data');
+END $$;
+
+-- The tables that can take no write under a ticket, and the components' roles that may write them.
+CREATE OR REPLACE VIEW fenceline_guard.undeclared AS
+  SELECT c.oid::regclass AS name, ARRAY(SELECT rolname::text FROM pg_roles r WHERE rolconfig @> '{log_parameter_max_length=0}'
+    AND (has_any_column_privilege(r.oid, c.oid, 'INSERT, UPDATE') OR has_table_privilege(r.oid, c.oid, 'DELETE')) ORDER BY 1) AS writers
+  FROM pg_class c WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'f') AND NOT relispartition AND relpersistence <> 't'
+    AND relnamespace <> (SELECT n.oid FROM pg_namespace n WHERE nspname = 'fenceline_guard')
+    AND NOT fenceline_guard.is_protected(c.oid) AND NOT fenceline_guard.is_declared(c.oid);
+GRANT SELECT ON fenceline_guard.undeclared TO PUBLIC;
+
+-- Before a commit under tickets, and after its deferred triggers. Its locks show what it has written,
+-- by whatever SQL. A table that it has made has another lock, and large objects have theirs when read too.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_declared() RETURNS boolean
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  written oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND (mode = 'RowExclusiveLock' AND relation >= 16384
+    OR mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND fenceline_guard.rows_written(relation) > 0));
+  names text := (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class WHERE oid = ANY (written)
+    AND CASE WHEN oid >= 16384 AND relkind IN ('r', 'f', 'm') THEN NOT fenceline_guard.is_protected(oid) AND NOT fenceline_guard.is_declared(oid) END);
+BEGIN
+  IF 'pg_largeobject'::regclass = ANY (written) THEN
+    RAISE 'a large object has no tickets, and would outlive a revoke; store the value as bytea or text' USING ERRCODE = 'FL003';
+  ELSIF names IS NOT NULL THEN
+    RAISE 'this transaction has tickets and writes %, where a copy would outlive a revoke; protect it, or have its owner call fenceline_guard.declare_no_patient_data, or drop a temporary table before the commit',
+      names USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
+END $$;
+
+-- The columns whose defaults differ between a stored table and its view, with the one that was set later.
+CREATE OR REPLACE FUNCTION fenceline_guard.changed_defaults(part regclass) RETURNS TABLE (name name, expression text, is_of_view boolean)
+LANGUAGE sql STABLE AS $$
+  WITH sides AS (
+    SELECT attname, attrelid = shown AS is_of_view, attgenerated, pg_get_expr(adbin, adrelid) AS expression, abs(age(coalesce(d.xmin, a.xmin))::int8) AS age
+    FROM fenceline_guard.tables JOIN pg_attribute a ON attrelid IN (stored, shown) AND attnum > 0 AND NOT attisdropped
+      LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum) WHERE stored = part)
+  SELECT attname, CASE WHEN v.age < t.age THEN v.expression ELSE t.expression END, v.age < t.age FROM sides v JOIN sides t USING (attname)
+  WHERE v.is_of_view AND NOT t.is_of_view AND t.attgenerated = '' AND v.expression IS DISTINCT FROM t.expression $$;
+
+-- Gives a stored table the defaults that were set on its view, before the view is made again.
+CREATE OR REPLACE FUNCTION fenceline_guard.keep_defaults(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE coalesce((SELECT string_agg(format('ALTER TABLE ONLY %s ALTER %I %s', part, name, coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT')), ';')
+    FROM fenceline_guard.changed_defaults(part) WHERE is_of_view), '');
+END $$;
+
 -- Views and SQL functions are bound to a relation, and not to its name. Running these after another
 -- relation has taken the name binds them to that one.
 CREATE OR REPLACE FUNCTION fenceline_guard.definitions_on(target regclass) RETURNS text[]
@@ -737,6 +975,11 @@ BEGIN
     own.relnamespace::regnamespace, 'fenceline_' || md5(own.relname), part, own.relowner::regrole);
 END $$;
 
+-- The name of the function that purges a table with its owner's rights.
+CREATE OR REPLACE FUNCTION fenceline_guard.purger_of(part regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_purge') FROM pg_class WHERE oid = coalesce(pg_partition_root(part), part) $$;
+
 CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass, exempt text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -784,6 +1027,9 @@ BEGIN
       RETURN CASE WHEN holders IS NULL OR fenceline_guard.option('survey') IS NULL THEN coalesce(NEW, OLD) END;
     END$b$, fenceline_guard.keys_of(part), fenceline_guard.holders_query(part, 'NEW')));
   EXECUTE format('ALTER FUNCTION %1$s() OWNER TO %2$s; REVOKE ALL ON FUNCTION %1$s() FROM PUBLIC', handler, owner);
+  EXECUTE format('CREATE OR REPLACE FUNCTION %1$s(regclass, jsonb) RETURNS int[] LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp'
+    ' AS ''SELECT fenceline_guard.purge_as_owner($1, $2)''; ALTER FUNCTION %1$s OWNER TO %2$s; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC',
+    fenceline_guard.purger_of(part), owner);
   -- Column 0 stands for a key whose changes the columns alone do not show.
   SELECT CASE WHEN bool_or(attname IS NULL OR attgenerated <> '') THEN 'true'
     ELSE string_agg(format('OLD.%1$I::text IS DISTINCT FROM NEW.%1$I::text', coalesce(attname, '')), ' OR ') END INTO key_changed
@@ -804,7 +1050,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
-  SELECT ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = part ORDER BY 1) <> '{fenceline,fenceline_all_rows}' $$;
+  SELECT ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = part AND polname <> 'fenceline_owner' ORDER BY 1) <> '{fenceline,fenceline_all_rows}' $$;
 
 -- Whether a component's role, which is one that hide_values has set up, has the owner's rights.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_owned_by_component(part regclass) RETURNS boolean
@@ -824,6 +1070,7 @@ DECLARE
   is_new boolean := shown IS NULL;
   own pg_class := (SELECT c FROM pg_class c WHERE oid = part);
 BEGIN
+  PERFORM fenceline_guard.keep_defaults(part);
   IF is_new THEN
     shown := format('%s.%I', own.relnamespace::regnamespace, own.relname);
     EXECUTE format('ALTER TABLE %s RENAME TO %I', part, left(own.relname, 56) || '_stored');
@@ -844,23 +1091,33 @@ BEGIN
       RAISE WARNING 'the rows of % are now in %; pg_dump --table, pg_get_serial_sequence and replication need that name', shown, part;
     END IF;
   END IF;
-  IF binds_owner THEN
-    EXECUTE format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', part);
+  -- The table's own policies did not apply to its owner, and must hide no row from it now.
+  IF binds_owner AND NOT own.relforcerowsecurity THEN
+    EXECUTE format('DROP POLICY IF EXISTS fenceline_owner ON %1$s; CREATE POLICY fenceline_owner ON %1$s TO %2$s USING (true);'
+      ' ALTER TABLE %1$s FORCE ROW LEVEL SECURITY', part, own.relowner::regrole);
   END IF;
   IF invoker THEN
     PERFORM fenceline_guard.copy_grants(shown::regclass, part);
   ELSE
-    EXECUTE format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', part);
+    EXECUTE format('DROP POLICY IF EXISTS fenceline_owner ON %1$s; ALTER TABLE %1$s NO FORCE ROW LEVEL SECURITY', part);
     IF is_new THEN
       PERFORM fenceline_guard.copy_grants(NULL, part);
     END IF;
   END IF;
 END $$;
 
--- The tables that the open transactions' migrations have yet to protect.
+-- The tables that the open transactions' migrations have yet to protect. The targets 0 and 1 are the
+-- two steps of end_migration, and 2 has what begin_migration found.
 CREATE TABLE IF NOT EXISTS fenceline_guard.migrating (target oid NOT NULL);
-ALTER TABLE fenceline_guard.migrating REPLICA IDENTITY FULL;
+ALTER TABLE fenceline_guard.migrating REPLICA IDENTITY FULL, ADD IF NOT EXISTS found jsonb;
 GRANT SELECT, INSERT, DELETE ON fenceline_guard.migrating TO PUBLIC;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.end_at_commit() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  SET CONSTRAINTS fenceline_guard.at_commit DEFERRED;
+  INSERT INTO fenceline_guard.migrating SELECT 0 WHERE NOT EXISTS (SELECT FROM fenceline_guard.migrating WHERE target = 0);
+END $$;
 
 -- Whether a component of version 1 has checked this statement. The planner runs it, as that version
 -- expects: it changes the search path to have a statement planned again.
@@ -925,6 +1182,7 @@ BEGIN
   ELSIF rolling AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'fenceline') THEN
     RAISE 'the table % was not protected by version 1, so call protect without "rolling"', target;
   ELSIF current_setting('fenceline.migrating', true) = 'on' AND NOT rolling THEN
+    PERFORM fenceline_guard.end_at_commit();
     INSERT INTO fenceline_guard.migrating VALUES (target);
     RETURN;
   END IF;
@@ -937,6 +1195,7 @@ BEGIN
     EXECUTE format('DROP TRIGGER IF EXISTS fenceline ON %s', target);
   END IF;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    EXECUTE format('DROP TRIGGER IF EXISTS fenceline_no_patient_data ON %s', part);
     PERFORM fenceline_guard.add_policy(part, format(exempt, part));
     IF NOT rolling THEN
       PERFORM fenceline_guard.add_view(part);
@@ -951,6 +1210,21 @@ BEGIN
   END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION fenceline_guard.rows_written(part oid) RETURNS int8
+LANGUAGE sql AS $$ SELECT pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part) $$;
+
+-- What a migration's end compares with: each table's writes, the scans of each protected table that
+-- has rows, and the names and the grants of those that it opens. The counts include earlier transactions'.
+CREATE OR REPLACE FUNCTION fenceline_guard.before_migration(parts regclass[]) RETURNS jsonb
+LANGUAGE sql AS $$
+  SELECT jsonb_build_object(
+    'writes', (SELECT jsonb_object_agg(oid, fenceline_guard.rows_written(oid)) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm')),
+    'scans', (SELECT coalesce(jsonb_object_agg(id, pg_stat_get_xact_numscans(id)), '{}') FROM fenceline_guard.tables,
+      LATERAL (SELECT stored::oid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = stored) AS scanned(id) WHERE pg_relation_size(stored) > 0),
+    'names', ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown WHERE stored = ANY (parts)),
+    'grants', ARRAY(SELECT jsonb_build_object('part', c.oid, 'grantee', grantee, 'privilege', privilege_type, 'was_shown', has_table_privilege(grantee, shown, privilege_type))
+      FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored, aclexplode(relacl) WHERE stored = ANY (parts) AND grantee NOT IN (0, relowner))) $$;
+
 -- Makes these protected tables, or all of the caller's, plain tables under their own names until
 -- the transaction commits. It holds their locks, so no other session sees them like that.
 CREATE OR REPLACE FUNCTION fenceline_guard.begin_migration(VARIADIC targets regclass[] DEFAULT '{}') RETURNS void
@@ -963,11 +1237,14 @@ DECLARE
     WHERE shown IS NOT NULL AND CASE WHEN targets = '{}' THEN pg_has_role(relowner, 'USAGE') ELSE stored IN (
       SELECT fenceline_guard.with_children(stored) FROM fenceline_guard.tables WHERE shown = ANY (targets)) END);
 BEGIN
-  PERFORM fenceline_guard.lock_all(parts), set_config('fenceline.migrating', 'on', true);
+  PERFORM fenceline_guard.lock_all(parts), set_config('fenceline.migrating', 'on', true), fenceline_guard.end_at_commit();
+  INSERT INTO fenceline_guard.migrating VALUES (2, fenceline_guard.before_migration(parts));
   FOR each IN
-    SELECT t.*, v.relname, fenceline_guard.has_own_policies(stored) AS has_own_policies
+    SELECT t.*, v.relname, ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = stored) AS policies, fenceline_guard.purger_of(stored) AS purger,
+      coalesce(pg_partition_root(stored), stored) = stored AS is_root
     FROM fenceline_guard.tables t JOIN pg_class v ON v.oid = shown WHERE stored = ANY (parts) ORDER BY stored
   LOOP
+    PERFORM fenceline_guard.keep_defaults(each.stored);
     definitions := fenceline_guard.definitions_on(each.shown);
     EXECUTE format('ALTER VIEW %s RENAME TO fenceline_leaving', each.shown);
     EXECUTE format('ALTER TABLE %s RENAME TO %I', each.stored, each.relname);
@@ -975,8 +1252,15 @@ BEGIN
     PERFORM fenceline_guard.copy_grants(each.shown, each.stored);
     EXECUTE format('DROP VIEW %s; DROP POLICY fenceline ON %s', each.shown, each.stored);
     EXECUTE coalesce('DROP STATISTICS ' || fenceline_guard.definer_check_on(each.stored), '');
-    IF NOT each.has_own_policies THEN
+    -- Each of these policies stands for a setting that the table lacked before it was protected.
+    IF 'fenceline_all_rows' = ANY (each.policies) THEN
       EXECUTE format('DROP POLICY fenceline_all_rows ON %1$s; ALTER TABLE %1$s DISABLE ROW LEVEL SECURITY', each.stored);
+    END IF;
+    IF 'fenceline_owner' = ANY (each.policies) THEN
+      EXECUTE format('DROP POLICY fenceline_owner ON %1$s; ALTER TABLE %1$s NO FORCE ROW LEVEL SECURITY', each.stored);
+    END IF;
+    IF each.is_root THEN
+      EXECUTE format('DROP FUNCTION IF EXISTS %s(regclass, jsonb)', each.purger);
     END IF;
     FOR command IN SELECT CASE tgname WHEN '~fenceline_insert' THEN format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure)
         ELSE format('DROP TRIGGER IF EXISTS %I ON %s', tgname, each.stored) END
@@ -988,16 +1272,62 @@ BEGIN
   END LOOP;
 END $$;
 
+-- The tables that a migration has made with tickets, or has given the name of one that it opened.
+CREATE OR REPLACE FUNCTION fenceline_guard.made_by_migration(before jsonb) RETURNS SETOF oid
+LANGUAGE sql AS $$
+  SELECT c.oid FROM pg_class c
+  WHERE c.oid = ANY ((SELECT fenceline_guard.locked('AccessExclusiveLock'))::oid[]) AND relkind IN ('r', 'p') AND relpersistence <> 't'
+    AND NOT fenceline_guard.is_protected(c.oid) AND NOT fenceline_guard.is_declared(c.oid)
+    AND (before -> 'names' ? format('%s.%I', relnamespace::regnamespace, relname)
+      OR NOT before -> 'writes' ? c.oid::text
+        AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'tickets' AND atttypid = 'text[]'::regtype AND attnotnull)
+        AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND before -> 'writes' ? inhparent::text AND NOT fenceline_guard.is_protected(inhparent))) $$;
+
+-- Refuses a migration that may have copied protected rows, and gives back the grants on stored tables.
+CREATE OR REPLACE FUNCTION fenceline_guard.after_migration(before jsonb) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  names text;
+BEGIN
+  IF EXISTS (SELECT FROM jsonb_each_text(before -> 'scans') WHERE pg_stat_get_xact_numscans(key::oid) <> value::int8) THEN
+    names := (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
+      WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence <> 't' AND oid <> 'fenceline_guard.migrating'::regclass
+        AND CASE WHEN fenceline_guard.rows_written(oid) <> coalesce((before -> 'writes' ->> oid::text)::int8, 0)
+          THEN NOT fenceline_guard.is_protected(oid) AND NOT fenceline_guard.is_declared(oid) END);
+  END IF;
+  IF names IS NOT NULL THEN
+    RAISE 'this migration reads protected rows and writes %, where a copy would outlive a revoke; give it "tickets text[] NOT NULL" and protect it, or call fenceline_guard.declare_no_patient_data',
+      names USING ERRCODE = 'FL003';
+  END IF;
+  EXECUTE coalesce((SELECT string_agg(format('GRANT %s ON %s TO %I', privilege, stored, rolname), ';')
+    FROM jsonb_to_recordset(before -> 'grants') AS g(part oid, grantee oid, privilege text, was_shown boolean)
+      JOIN fenceline_guard.tables ON stored = part JOIN pg_roles r ON r.oid = grantee
+    WHERE NOT was_shown OR has_table_privilege(grantee, shown, privilege)), '');
+END $$;
+
+-- A table cannot be altered while its deferred triggers wait, so step 0 only queues step 1 behind them.
+-- If that runs at once, this is no commit but SET CONSTRAINTS, and the migration goes on.
 CREATE OR REPLACE FUNCTION fenceline_guard.end_migration() RETURNS trigger
 LANGUAGE plpgsql AS $$
 DECLARE
-  targets oid[] := ARRAY(SELECT DISTINCT target FROM fenceline_guard.migrating);
+  befores jsonb[];
+  targets oid[];
 BEGIN
-  PERFORM set_config('fenceline.migrating', '', true);
-  DELETE FROM fenceline_guard.migrating;
-  -- A table may have been dropped meanwhile, and a parent's protection covers its children.
-  PERFORM fenceline_guard.protect(c.oid) FROM pg_class c WHERE c.oid = ANY (targets)
-    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY (targets));
+  IF NEW.target = 0 THEN
+    DELETE FROM fenceline_guard.migrating WHERE target = 0;
+    INSERT INTO fenceline_guard.migrating VALUES (1);
+  ELSIF NEW.target = 1 AND pg_trigger_depth() > 1 THEN
+    PERFORM fenceline_guard.end_at_commit();
+  ELSIF NEW.target = 1 THEN
+    befores := ARRAY(SELECT m.found FROM fenceline_guard.migrating m WHERE target = 2);
+    targets := ARRAY(SELECT target FROM fenceline_guard.migrating UNION SELECT fenceline_guard.made_by_migration(unnest(befores)));
+    PERFORM set_config('fenceline.migrating', '', true);
+    DELETE FROM fenceline_guard.migrating;
+    -- A table may have been dropped meanwhile, and a parent's protection covers its children.
+    PERFORM fenceline_guard.protect(c.oid) FROM pg_class c WHERE c.oid = ANY (targets)
+      AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY (targets));
+    PERFORM fenceline_guard.after_migration(unnest(befores));
+  END IF;
   RETURN NULL;
 END $$;
 
@@ -1008,6 +1338,8 @@ BEGIN
       FOR EACH ROW EXECUTE FUNCTION fenceline_guard.end_migration();
   END IF;
 END $$;
+-- Or a migration that sets session_replication_role would leave its tables open.
+ALTER TABLE fenceline_guard.migrating ENABLE ALWAYS TRIGGER at_commit;
 
 -- For a superuser. The server's log is not guarded, and errors and parameters quote values.
 -- It applies to the role's new sessions.
@@ -1018,7 +1350,7 @@ DECLARE
 BEGIN
   FOREACH setting IN ARRAY ARRAY[
     'log_min_messages = log', 'log_min_error_statement = panic', 'log_error_verbosity = terse',
-    'log_parameter_max_length = 0']
+    'log_parameter_max_length = 0', 'auto_explain.log_min_duration = -1']
   LOOP
     EXECUTE format('ALTER ROLE %s SET %s', component, setting);
   END LOOP;
@@ -1026,4 +1358,190 @@ BEGIN
   WHERE shown IS NOT NULL AND NOT relforcerowsecurity AND fenceline_guard.is_owned_by_component(stored);
 END $$;
 
+----------------------------------------------------------------------------------------------------
+-- Unsafe set-ups.
+
+-- These relations, and all that the views among them read.
+CREATE OR REPLACE FUNCTION fenceline_guard.beneath(tops oid[]) RETURNS SETOF oid
+LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE below(id) AS (SELECT unnest(tops) UNION SELECT refobjid FROM below JOIN pg_rewrite r ON ev_class = id
+    JOIN pg_depend ON (classid, objid, refclassid) = ('pg_rewrite'::regclass, r.oid, 'pg_class'::regclass))
+  SELECT id FROM below $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.has_tickets(part regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = part AND attname = 'tickets'
+    AND ARRAY[atttypid, typbasetype] && '{text[],varchar[],bpchar[]}'::regtype[]::oid[]) AND NOT fenceline_guard.is_declared(part);
+END $$;
+
+-- Why this role may not use a table, or null. It is quick, and leaves out what would take a search.
+CREATE OR REPLACE FUNCTION fenceline_guard.quick_fault(part regclass) RETURNS text
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  other text;
+BEGIN
+  IF NOT fenceline_guard.has_tickets(part) THEN
+    RETURN (SELECT format('it has no tickets, and its foreign key %I would find revoked rows of %s; protect it, or drop that key', conname, confrelid::regclass)
+      FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND fenceline_guard.is_protected(confrelid)
+        AND has_any_column_privilege(part, 'INSERT, UPDATE') LIMIT 1);
+  ELSIF EXISTS (SELECT FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolbypassrls) OR rolname = session_user AND rolsuper) THEN
+    RETURN format('the role %I is a superuser or has BYPASSRLS, so nothing stops its unchecked queries', session_user);
+  ELSIF NOT fenceline_guard.is_protected(part) OR NOT EXISTS (SELECT FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE polrelid = part AND polname = 'fenceline' AND relrowsecurity)
+      OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = part AND starts_with(tgname, '~fenceline_') AND tgenabled IN ('D', 'R')) THEN
+    RETURN format('it is not protected, so a plain SELECT can read its revoked rows; give it "tickets text[] NOT NULL", run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)',
+      coalesce((SELECT shown FROM fenceline_guard.tables WHERE stored = part), part));
+  ELSIF current_setting('log_min_messages') NOT IN ('log', 'fatal', 'panic') OR current_setting('log_parameter_max_length') <> '0'
+      OR current_setting('auto_explain.log_min_duration', true) NOT IN ('-1', '') THEN
+    RETURN format('the server would log its values; as a superuser run SELECT fenceline_guard.hide_values(%L), and reconnect', quote_ident(session_user));
+  ELSIF current_setting('session_replication_role') = 'replica' THEN
+    RETURN 'session_replication_role is replica, so the triggers that keep its tickets would not fire';
+  ELSIF NOT row_security_active(part) THEN
+    RETURN format('this role has its owner''s rights, so nothing checks its use of %s; give the component a role of its own, or run SELECT fenceline_guard.protect(%L) again',
+      part, coalesce((SELECT shown FROM fenceline_guard.tables WHERE stored = part), part));
+  END IF;
+  other := (SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE attrelid = part AND attnum > 0 AND 'oid'::regtype IN (atttypid, typbasetype, typelem) LIMIT 1);
+  RETURN 'its column ' || quote_ident(other) || ' is for large objects, which have no tickets; make it bytea or text';
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.fault(part regclass) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  named regclass := coalesce((SELECT shown FROM fenceline_guard.tables WHERE stored = part), part);
+BEGIN
+  IF NOT fenceline_guard.has_tickets(part) THEN
+    RETURN fenceline_guard.quick_fault(part);
+  ELSIF has_any_column_privilege('public', named, 'SELECT, INSERT, UPDATE') THEN
+    RETURN 'PUBLIC may use it, and so bypass the guard';
+  END IF;
+  RETURN coalesce(fenceline_guard.quick_fault(part), fenceline_guard.bypass(part),
+    (SELECT format('the default of %I was changed outside a migration, and would be ignored; as its owner run SELECT fenceline_guard.protect(%L) again', name, named)
+      FROM fenceline_guard.changed_defaults(part) WHERE NOT is_of_view OR expression IS NULL LIMIT 1));
+END $$;
+
+-- The tables that this role can reach and that have tickets or a fault. "Is usable" is false for one
+-- that it reaches only through the owner's views.
+CREATE OR REPLACE FUNCTION fenceline_guard.catalog()
+RETURNS TABLE (stored oid, shown oid, schema name, name name, stored_name name, is_usable boolean, fault text)
+LANGUAGE sql STABLE SET jit = off AS $$
+  WITH granted AS MATERIALIZED (
+    SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f') AND has_any_column_privilege(oid, 'SELECT, INSERT, UPDATE')),
+  reached AS MATERIALIZED (
+    SELECT c.oid, relname FROM pg_class c WHERE c.oid IN (SELECT fenceline_guard.beneath(ARRAY(TABLE granted))) AND relkind IN ('r', 'p', 'f')),
+  judged AS MATERIALIZED (SELECT *, fenceline_guard.fault(oid) AS fault FROM reached)
+  SELECT c.oid, v.oid, nspname, v.relname, c.relname, c.oid IN (TABLE granted) OR v.oid IN (TABLE granted), fault
+  FROM judged c LEFT JOIN fenceline_guard.tables t ON t.stored = c.oid
+    JOIN pg_class v ON v.oid = coalesce(t.shown, c.oid) JOIN pg_namespace n ON n.oid = v.relnamespace
+  WHERE fault IS NOT NULL OR t.stored IS NOT NULL $$;
+
+-- After each checked statement: refuses a transaction that has used an unsafe table, other than to
+-- change its schema. The search is made only for a relation that a quick look cannot clear.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_safe() RETURNS boolean
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+  used oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
+    GROUP BY relation HAVING bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')));
+  doubtful oid[] := ARRAY(SELECT c.oid FROM pg_class c WHERE c.oid = ANY (used) AND CASE
+    WHEN relkind = 'm' THEN true
+    WHEN relkind = 'v' THEN (SELECT bool_or(refclassid = 'pg_class'::regclass AND fenceline_guard.is_protected(refobjid))
+        AND (NOT bool_or((refclassid, refobjid) = ('pg_proc'::regclass, 'fenceline_guard.open_table'::regproc))
+          OR has_any_column_privilege('public', c.oid, 'SELECT, INSERT, UPDATE'))
+      FROM (SELECT DISTINCT refclassid, refobjid FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = ('pg_rewrite'::regclass, r.oid) WHERE ev_class = c.oid) AS needed)
+    WHEN relkind IN ('r', 'p', 'f') THEN fenceline_guard.quick_fault(c.oid) IS NOT NULL
+      OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND fenceline_guard.is_protected(inhrelid) AND NOT fenceline_guard.is_protected(inhparent)) END);
+  part regclass;
+  fault text;
+BEGIN
+  IF doubtful <> '{}' THEN
+    FOR part IN SELECT oid FROM pg_class WHERE oid IN (SELECT fenceline_guard.beneath(doubtful)) AND relkind IN ('r', 'p', 'f') LOOP
+      fault := fenceline_guard.fault(part);
+      IF fault IS NOT NULL THEN
+        RAISE 'cannot guard the table %: %', part, fault USING ERRCODE = 'FL003';
+      END IF;
+    END LOOP;
+  END IF;
+  RETURN true;
+END $$;
+
+----------------------------------------------------------------------------------------------------
+-- Purging.
+
+-- Deletes the hidden rows that have these keys, and gives how many it deleted and how many it had to
+-- leave. It passes over locked rows. The owner's triggers are off meanwhile, as they could copy a row.
+CREATE OR REPLACE FUNCTION fenceline_guard.purge_as_owner(target regclass, keys jsonb) RETURNS int[]
+LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  caller name := coalesce(nullif(current_setting('role'), 'none')::name, session_user);
+  watchers pg_trigger[] := ARRAY(SELECT DISTINCT ON (t.oid) t FROM fenceline_guard.with_children(target) AS part, fenceline_guard.owners_triggers(part, 8) t);
+  query text;
+  each record;
+  place jsonb;
+  deleted int := 0;
+  stuck int := 0;
+BEGIN
+  IF NOT EXISTS (SELECT FROM fenceline_guard.tables WHERE stored = target
+      AND (has_table_privilege(caller, stored, 'DELETE') OR has_table_privilege(caller, shown, 'DELETE'))) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('the role %I may not delete from %s', caller, target);
+  END IF;
+  IF watchers <> '{}' THEN
+    SET CONSTRAINTS ALL IMMEDIATE;
+    EXECUTE (SELECT string_agg(format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', tgrelid::regclass, tgname), ';') FROM unnest(watchers));
+  END IF;
+  SELECT format($q$WITH locked AS MATERIALIZED (
+        SELECT t.tableoid AS part, t.ctid AS place, t.tickets FROM %s t JOIN jsonb_to_recordset($1) AS k(%s) USING (%s)
+        WHERE t.tickets && $2 FOR UPDATE OF t SKIP LOCKED)
+      SELECT part::regclass, array_agg(place) AS places, array_agg(to_jsonb(locked.*)) AS found FROM locked GROUP BY 1$q$,
+    target, string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', '), string_agg(quote_ident(attname), ', ')) INTO query
+  FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) WHERE indrelid = target AND indisprimary;
+  PERFORM set_config('fenceline.making_room', 'on', true);
+  FOR each IN EXECUTE query USING keys, current_setting('fenceline.hidden')::text[] LOOP
+    IF NOT EXISTS (SELECT FROM fenceline_guard.links(each.part, false)) AND NOT fenceline_guard.watches_deletes(each.part) THEN
+      PERFORM set_config('fenceline.mode', 'quiet', true);
+      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = ANY ($1)', each.part) USING each.places;
+      deleted := deleted + cardinality(each.places);
+      CONTINUE;
+    END IF;
+    PERFORM set_config('fenceline.mode', 'early', true);
+    FOREACH place IN ARRAY each.found LOOP
+      BEGIN
+        IF (fenceline_guard.clear(jsonb_build_array(place), 'P')).stuck IS NULL THEN
+          deleted := deleted + 1;
+        ELSE
+          stuck := stuck + 1;
+        END IF;
+      EXCEPTION WHEN OTHERS THEN
+        stuck := stuck + 1;
+      END;
+    END LOOP;
+  END LOOP;
+  PERFORM set_config('fenceline.making_room', '', true);
+  EXECUTE coalesce((SELECT string_agg(format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I', tgrelid::regclass,
+    CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname), ';') FROM unnest(watchers)), '');
+  RETURN ARRAY[deleted, stuck];
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.purge(target regclass, keys jsonb, OUT deleted int, OUT stuck int)
+LANGUAGE plpgsql AS $$
+DECLARE
+  purger text := fenceline_guard.purger_of(target);
+BEGIN
+  IF to_regproc(purger) IS NULL THEN
+    RAISE 'the table % cannot be purged until its owner calls fenceline_guard.protect again', target USING ERRCODE = 'FL003';
+  END IF;
+  EXECUTE format('SELECT counts[1], counts[2] FROM %s($1, $2) AS counts', purger) INTO deleted, stuck USING target, keys;
+END $$;
+
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fenceline_guard TO PUBLIC;
+
+-- Brings the caller's tables of version 2 up to date. Their locks also keep a statement from running
+-- partly on each version's functions.
+DO $$
+DECLARE
+  parts regclass[] := ARRAY(SELECT stored FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
+    WHERE pg_has_role(relowner, 'USAGE') AND fenceline_guard.is_protected(stored) AND to_regproc(fenceline_guard.purger_of(stored)) IS NULL);
+BEGIN
+  PERFORM fenceline_guard.lock_all(parts);
+  PERFORM fenceline_guard.add_triggers(stored, CASE WHEN shown IS NULL THEN format('fenceline_guard.is_admitted(%L::regclass)', stored) ELSE 'false' END)
+  FROM fenceline_guard.tables WHERE stored = ANY (parts);
+END $$;

@@ -21,12 +21,16 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /** A cluster and a database, with an empty table for each test. */
 abstract class Database {
   record Note(int id, String noteText) {}
+
+  /** The tag of a class that runs on the newest PostgreSQL. */
+  static final String NEWEST = "newest-postgres";
 
   static TestCluster cluster;
   static TestPostgres postgres;
@@ -35,8 +39,8 @@ abstract class Database {
   GuardedTable<Note> notes;
 
   @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    postgres = new TestPostgres();
+  static void start(@TempDir Path directory, TestInfo test) throws Exception {
+    postgres = test.getTags().contains(NEWEST) ? TestPostgres.newest() : new TestPostgres();
     postgres.execute("CREATE ROLE component LOGIN");
     cluster = new TestCluster(directory, 1);
     testHost = cluster.addHost("host");

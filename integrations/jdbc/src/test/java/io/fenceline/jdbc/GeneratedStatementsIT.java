@@ -184,6 +184,7 @@ class GeneratedStatementsIT {
       postgres.execute("ALTER TABLE guarded.a OWNER TO component");
     }
     postgres.protect("component", "guarded.a", "guarded.b");
+    postgres.declareNoPatientData("guarded.copies");
     purge(oracle, revoked);
     if (pool.getHikariPoolMXBean() != null) {
       pool.getHikariPoolMXBean().softEvictConnections();

@@ -51,6 +51,7 @@ class GuardedDataSourceIT extends Database {
         DROP TABLE IF EXISTS events; CREATE TABLE events (id int GENERATED ALWAYS AS IDENTITY);
         GRANT ALL ON events TO component
         """);
+    postgres.declareNoPatientData("events");
     pool = pool(postgres.port(), 2, "");
     source = new GuardedDataSource(guard, pool);
   }

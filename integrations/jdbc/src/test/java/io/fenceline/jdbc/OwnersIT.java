@@ -117,6 +117,42 @@ class OwnersIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void aTableOfVersion2IsUpgradedByTheScriptAlone(boolean newest) throws Exception {
+    try (var server = open(newest);
+        var old = OwnersIT.class.getResourceAsStream("/protect-0.3.0.sql");
+        Connection component = connect("component")) {
+      install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
+      owner("GRANT DELETE ON results TO component");
+      String rows = "SELECT hashtext(array_agg((xmin, r) ORDER BY id)::text) FROM results_stored r";
+      long before = server.number(rows);
+      assertThatThrownBy(() -> source("postgres").verify()).hasMessageContaining("protect.sql");
+
+      owner(Protection.script());
+      source("postgres").verify();
+      assertThat(server.number(rows)).as("no row was rewritten").isEqualTo(before);
+      assertThat(values("postgres", "TABLE totals")).containsExactly("4");
+
+      // As the library of 0.3.0 replaces a row, once it has read the constants in the plan.
+      Ticket newer = cluster.grant("bob", "newer");
+      var update = component.createStatement();
+      update.execute(
+          """
+          SELECT fenceline_guard.begin_statement('early', '{"%s"}', '{}', '{batched_pages,9,scanned_pages,9,assigned,"{4}",sought,"{2}"}');
+          UPDATE results SET value = 4, tickets = '{%s}' WHERE id = 2; SELECT fenceline_guard.end_statement(true, true)
+          """
+              .formatted(revoked, newer));
+      assertThat((Iterable<Throwable>) update.getWarnings())
+          .as("its reports")
+          .noneMatch(report -> String.valueOf(report.getMessage()).contains("#"));
+      assertThat(values("postgres", "SELECT tickets FROM results"))
+          .containsExactly("{" + newer + "}");
+      assertRestores();
+      assertThat(new TablePurge(guard, source("postgres"), "results").run()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void aMigrationRunsAsWrittenAndItsCommitProtectsTheTablesAgain(boolean newest) throws Exception {
     try (var server = open(newest)) {
       install(Protection.script());
@@ -259,8 +295,9 @@ class OwnersIT {
       install(Protection.script());
       owner(
           """
-          CREATE TABLE log (id int); CREATE TABLE links (id int REFERENCES results_stored, top int);
+          CREATE TABLE log (id int); CREATE TABLE links (id int REFERENCES results_stored, top int, tickets text[] NOT NULL);
           GRANT SELECT, INSERT ON links TO component;
+          SELECT fenceline_guard.protect('links'), fenceline_guard.declare_no_patient_data('log');
           CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
             AS 'BEGIN INSERT INTO log VALUES (NEW.id); RETURN NULL; END';
           CREATE TRIGGER audit AFTER UPDATE ON results_stored FOR EACH ROW EXECUTE FUNCTION audit()
@@ -268,7 +305,7 @@ class OwnersIT {
       String update = "UPDATE results SET value = 5, tickets = '{}' RETURNING id";
       assertThat(values("postgres", update)).containsExactly("2");
       assertThat(server.number("SELECT sum(id) FROM log")).isEqualTo(2);
-      String link = "INSERT INTO links VALUES (2) RETURNING id";
+      String link = "INSERT INTO links VALUES (2, NULL, '{%s}') RETURNING id".formatted(live);
       assertThat(values("postgres", link)).containsExactly("2");
       server.execute("CREATE ROLE admin LOGIN; ALTER DATABASE postgres OWNER TO admin");
       try (Connection admin = connect("admin")) {
@@ -279,7 +316,7 @@ class OwnersIT {
           """
           CREATE FUNCTION "Fill it"() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
             AS $$BEGIN EXECUTE 'SELECT max(value) FROM results' || '_stored' INTO NEW.top; RETURN NEW; END$$;
-          CREATE TRIGGER fill BEFORE INSERT ON links FOR EACH ROW EXECUTE FUNCTION "Fill it"()
+          CREATE TRIGGER fill BEFORE INSERT ON links_stored FOR EACH ROW EXECUTE FUNCTION "Fill it"()
           """);
       assertThatThrownBy(() -> values("postgres", link)).hasMessageContaining("another owner");
     }

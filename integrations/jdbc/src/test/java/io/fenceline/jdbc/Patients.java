@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.fenceline.base.Ticket;
+import io.fenceline.testkit.TestPostgres;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -11,8 +12,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /**
  * A guarded connection that works under Bob's ticket. In SQL, $ANN, $BOB and $CY stand for tickets,
@@ -75,11 +78,33 @@ abstract class Patients extends Database implements TicketScope {
 
   /** The first column of its rows, or its count. */
   List<String> run(String sql) throws SQLException {
-    try (Statement statement = connection.createStatement()) {
+    return run(connection, sql);
+  }
+
+  List<String> run(Connection on, String sql) throws SQLException {
+    try (Statement statement = on.createStatement()) {
       return statement.execute(withTickets(sql))
           ? firstColumn(statement.getResultSet())
           : List.of("count " + statement.getUpdateCount());
     }
+  }
+
+  /**
+   * Another data source on the same schema, whose work has no tickets but its effects' and rows'.
+   */
+  GuardedDataSource source(String options) {
+    return new GuardedDataSource(guard, direct(options));
+  }
+
+  static DataSource direct(String options) {
+    var direct = new PGSimpleDataSource();
+    direct.setUrl(TestPostgres.url(postgres.port(), "component") + "&currentSchema=s" + options);
+    return direct;
+  }
+
+  /** How many rows a superuser finds. */
+  static long count(String from) throws SQLException {
+    return postgres.number("SELECT count(*) FROM s." + from);
   }
 
   void assertFails(String sql, String message) {

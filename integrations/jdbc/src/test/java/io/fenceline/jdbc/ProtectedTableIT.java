@@ -148,7 +148,7 @@ class ProtectedTableIT extends Database {
           PARTITION BY RANGE (id);
         CREATE TABLE early_notes PARTITION OF notes DEFAULT;
         INSERT INTO notes VALUES (1, 'old', '{%s}');
-        GRANT CREATE ON SCHEMA public TO component; DROP FUNCTION notes_stored_make_room;
+        GRANT CREATE ON SCHEMA public TO component; DROP FUNCTION notes_stored_make_room, notes_stored_purge;
         ALTER TABLE notes OWNER TO component; ALTER TABLE early_notes OWNER TO component
         """
             .formatted(ticket));

@@ -33,6 +33,7 @@ class StatementsIT extends Patients {
         INSERT INTO t VALUES (1, 777, NULL, $ANN), (2, 4, NULL, $BOB), (3, 888, NULL, $CY)
         """,
         "t");
+    postgres.declareNoPatientData("s.plain");
   }
 
   @Test

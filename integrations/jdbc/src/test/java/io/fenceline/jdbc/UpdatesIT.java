@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An updated row stays under the tickets of all the data in it. $T stands for the new ticket. */
 class UpdatesIT extends Database {
   private static final String MERGE =
-      "MERGE INTO r USING (VALUES (1)) v(n) ON id = n WHEN MATCHED THEN UPDATE SET tickets = $T";
+      "MERGE INTO r USING (VALUES (1)) v(n) ON id = n WHEN MATCHED THEN UPDATE SET tickets = tickets || $T";
 
   private final String patient = UUID.randomUUID().toString();
   private TestPostgres server;
@@ -96,6 +96,8 @@ class UpdatesIT extends Database {
     try (TestPostgres newest = TestPostgres.newest()) {
       newest.execute("CREATE ROLE component LOGIN");
       connect(newest);
+      assertThatThrownBy(() -> run(MERGE.replace("tickets || ", "")))
+          .hasMessageContaining("SET tickets = tickets || ?");
       revokedDataIsNotRevivedUnderANewTicket(MERGE);
     }
   }

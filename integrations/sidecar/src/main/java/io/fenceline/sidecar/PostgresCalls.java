@@ -101,7 +101,8 @@ final class PostgresCalls {
               statement.reports,
               Json.textIfAny(body, "failure"),
               Json.textIfAny(body, "plan"),
-              columns);
+              columns,
+              body.path("has_rows").asBoolean(true));
       statement.reports = new ArrayList<>();
       statement.characters = 0;
       return step(id, () -> statement.check.next(reply));

@@ -63,6 +63,7 @@ class PythonIT {
         GRANT SELECT, INSERT, UPDATE ON landed, results TO worker
         """);
     postgres.protect("worker", "results");
+    postgres.declareNoPatientData("landed");
     database = "host=127.0.0.1 dbname=postgres user=worker port=" + postgres.port();
     apiPort = FreePorts.one();
     servicePort = FreePorts.one();

@@ -124,6 +124,15 @@ public final class TestPostgres implements AutoCloseable {
     }
   }
 
+  /**
+   * Lets these tables without tickets take writes under a ticket. Call it after {@link #protect}.
+   */
+  public void declareNoPatientData(String... tables) throws SQLException {
+    for (String table : tables) {
+      execute("SELECT fenceline_guard.declare_no_patient_data('" + table + "')");
+    }
+  }
+
   /** All that the server has logged since it last started. */
   public String log() throws IOException {
     return server.output();

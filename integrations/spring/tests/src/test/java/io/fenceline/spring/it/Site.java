@@ -44,6 +44,7 @@ final class Site implements AutoCloseable {
     }
     if (protect) {
       postgres.protect("notes", "note", "profile");
+      postgres.declareNoPatientData("visit");
     }
   }
 

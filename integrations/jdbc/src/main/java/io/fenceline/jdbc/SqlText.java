@@ -1,0 +1,66 @@
+package io.fenceline.jdbc;
+
+import java.util.Locale;
+import java.util.Set;
+import org.postgresql.core.Parser;
+
+/** What a statement's first word says of how to run it. */
+final class SqlText {
+  private static final Set<String> CONTROL =
+      Set.of(
+          "abort",
+          "begin",
+          "commit",
+          "end",
+          "lock",
+          "release",
+          "reset",
+          "rollback",
+          "savepoint",
+          "set",
+          "show",
+          "start");
+
+  private final char[] text;
+  private int at;
+  private final String first;
+
+  SqlText(String sql) {
+    text = sql.toCharArray();
+    first = nextWord();
+  }
+
+  /** Whether it would not work within a savepoint of ours. */
+  boolean isControl() {
+    return CONTROL.contains(first) || (first.equals("prepare") && nextWord().equals("transaction"));
+  }
+
+  boolean beginsTransaction() {
+    return first.equals("begin") || first.equals("start");
+  }
+
+  /** Whether it runs code that may commit. The driver's escape for a call starts with a brace. */
+  boolean isCall() {
+    return first.equals("call") || first.equals("do") || first.equals("{");
+  }
+
+  private String nextWord() {
+    for (; at < text.length; at++) {
+      int end =
+          text[at] == '-'
+              ? Parser.parseLineComment(text, at)
+              : text[at] == '/' ? Parser.parseBlockComment(text, at) : at;
+      if (end == at && !Parser.isSpace(text[at]) && text[at] != ';') {
+        break;
+      }
+      at = end;
+    }
+    int start = at;
+    while (at < text.length && Parser.isIdentifierContChar(text[at])) {
+      at++;
+    }
+    return start >= text.length
+        ? ""
+        : new String(text, start, Math.max(1, at - start)).toLowerCase(Locale.ROOT);
+  }
+}

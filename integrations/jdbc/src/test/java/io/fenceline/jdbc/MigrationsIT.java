@@ -1,0 +1,123 @@
+package io.fenceline.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A migration's commit leaves no table open, and changes nothing that it did not ask for. */
+class MigrationsIT extends Patients {
+  @BeforeEach
+  void store() throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, body text DEFAULT 'old', tickets text[] NOT NULL);
+        INSERT INTO t VALUES (1, 'revoked', $ANN), (2, 'live', $BOB)
+        """,
+        "t");
+  }
+
+  @Test
+  void aTableThatIsRebuiltIsProtected() throws Exception {
+    assertThat(run("SELECT body FROM t")).containsExactly("live");
+    migrate(
+        "CREATE TABLE next (LIKE t INCLUDING ALL); INSERT INTO next TABLE t; DROP TABLE t; ALTER TABLE next RENAME TO t; GRANT SELECT ON t TO component");
+    assertThat(run("SELECT body FROM t")).containsExactly("live");
+    assertThat(count("t")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE next AS TABLE t; DROP TABLE t; ALTER TABLE next RENAME TO t",
+        "CREATE TABLE backup AS TABLE t",
+        "INSERT INTO older SELECT body FROM t WHERE id = 1"
+      })
+  void aCopyThatCannotBeProtectedIsRefused(String copy) throws Exception {
+    create("CREATE TABLE older (body text)");
+    assertThatThrownBy(() -> migrate(copy)).hasMessageContaining("tickets text[] NOT NULL");
+    migrate(
+        "INSERT INTO older VALUES ('reads no protected row'); ALTER TABLE older ADD tickets text[]");
+    assertThat(count("older")).isOne();
+  }
+
+  @Test
+  void aMigrationThatTurnsTriggersOffIsEndedToo() throws Exception {
+    postgres.execute(
+        "SET LOCAL session_replication_role = replica; SELECT fenceline_guard.begin_migration(); UPDATE s.t SET body = trim(body)");
+    try (Connection plain = direct("").getConnection()) {
+      assertThatThrownBy(() -> run(plain, "TABLE t")).hasMessageContaining("not checked");
+    }
+  }
+
+  @Test
+  void aPolicyThatALaterMigrationEnablesApplies() throws Exception {
+    migrate("CREATE POLICY tenant ON t USING (id > 2); INSERT INTO t VALUES (3, 'own', $BOB)");
+    assertThat(run("SELECT id FROM t")).containsExactlyInAnyOrder("2", "3");
+    migrate("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    assertThat(run("SELECT id FROM t")).containsExactly("3");
+  }
+
+  @Test
+  void rowsWithADeferredKeyCanBeChanged() throws Exception {
+    migrate("ALTER TABLE t ADD parent int REFERENCES t INITIALLY DEFERRED");
+    migrate("UPDATE t SET parent = 2");
+    assertThat(run("SELECT parent FROM t")).containsExactly("2");
+  }
+
+  @Test
+  void onlyTheCommitEndsIt() throws Exception {
+    migrate(
+        "SET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE t ADD a int; SET CONSTRAINTS ALL IMMEDIATE; ALTER TABLE t ADD b int DEFAULT 7");
+    assertThat(run("SELECT b FROM t")).containsExactly("7");
+  }
+
+  @Test
+  void aGrantOnTheStoredTableStaysUnlessItIsRevoked() throws Exception {
+    postgres.execute("GRANT SELECT, DELETE ON s.t_stored TO component");
+    migrate("REVOKE DELETE ON t FROM component");
+    assertThat(run("SELECT body FROM t_stored")).containsExactly("live");
+    assertFails("DELETE FROM t_stored", "permission denied");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "t_stored"})
+  void aDefaultThatIsSetOutsideOneIsNeverIgnored(String name) throws Exception {
+    postgres.execute("ALTER TABLE s." + name + " ALTER body SET DEFAULT 'new'");
+    String insert = "INSERT INTO t (id, tickets) VALUES (%s, $BOB) RETURNING body";
+    if (name.equals("t")) {
+      assertThat(run(insert.formatted(3))).containsExactly("new");
+    } else {
+      assertFails(insert.formatted(3), "would be ignored");
+    }
+    migrate("ALTER TABLE t ADD other int");
+    assertThat(run(insert.formatted(4))).containsExactly("new");
+  }
+
+  @Test
+  void anOwningComponentKeepsItsRowsThoughAPolicyIsForOthers() throws Exception {
+    create(
+        """
+        GRANT CREATE ON SCHEMA s TO component;
+        CREATE TABLE own (unit text, tickets text[] NOT NULL); INSERT INTO own VALUES (NULL, $BOB), (NULL, $ANN);
+        ALTER TABLE own OWNER TO component, ENABLE ROW LEVEL SECURITY; CREATE POLICY others ON own TO pg_monitor USING (true)
+        """,
+        "own");
+    assertThat(run("SELECT count(*) FROM own")).containsExactly("1");
+    try (Connection owner = direct("").getConnection()) {
+      run(owner, "SELECT fenceline_guard.begin_migration(); UPDATE own SET unit = 'mg'");
+    }
+    assertThat(count("own WHERE unit = 'mg'")).isEqualTo(2);
+    assertThat(run("SELECT unit FROM own")).containsExactly("mg");
+  }
+
+  private void migrate(String sql) throws SQLException {
+    postgres.execute(
+        withTickets("SET search_path = s; SELECT fenceline_guard.begin_migration(); " + sql));
+  }
+}

@@ -1,0 +1,1029 @@
+-- Fenceline's functions for one PostgreSQL database, version 2. It is safe to run again.
+--
+-- The server does not know which tickets are revoked, and the client does not know which rows a
+-- statement uses. So a protected table is a view that hides the tickets that the client lists, and
+-- reports those of every other row. The client runs the statement again from a savepoint, with a
+-- longer list, until no reported ticket is revoked. The result is then that of a purged table.
+--
+-- A report is a line in an INFO message of state FL100, which no setting suppresses and no rollback
+-- takes back. Reports.java says what each line means, and StatementCheck.java is the client.
+CREATE SCHEMA IF NOT EXISTS fenceline_guard;
+GRANT USAGE ON SCHEMA fenceline_guard TO PUBLIC;
+
+----------------------------------------------------------------------------------------------------
+-- One statement. Its state is in settings that end with the transaction.
+
+-- The mode is one of:
+--   early   report each scanned row before the statement's own conditions see it, and again after
+--   late    report only the rows that meet the conditions
+--   quiet   report no row, since the client checks each row of the result
+--   replace the statement is an upsert of whole rows, and reads nothing
+-- The others are the text of arrays: the tickets to hide, the lines that the client has from an
+-- earlier run, and the options as names and values in turn. RunSettings.java writes them.
+CREATE OR REPLACE FUNCTION fenceline_guard.begin_statement(
+  mode text, hidden text DEFAULT '{}', known text DEFAULT '{}', options text DEFAULT '{}') RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN set_config('fenceline.mode', mode, true) || set_config('fenceline.page', 'i0' || E'\n', true)
+    || set_config('fenceline.options', jsonb_object(options::text[])::text, true)
+    || set_config('fenceline.uses', '', true) || set_config('fenceline.baseline', '', true)
+    || set_config('fenceline.keys', '', true) || set_config('fenceline.ordered', '', true)
+    || set_config('fenceline.parents', '{}', true) || set_config('fenceline.known', known, true)
+    || set_config('fenceline.hidden', hidden, true) IS NOT NULL;
+END $$;
+
+-- The server parses a trigger's condition anew for each statement, so a call is the cheapest one.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_checked() RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN current_setting('fenceline.mode', true) IN ('early', 'late', 'quiet') IS TRUE;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.option(name text) RETURNS text
+LANGUAGE sql STABLE AS $$ SELECT current_setting('fenceline.options')::jsonb ->> name $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.stop_large() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'L';
+  RAISE 'this statement meets too many rows to report' USING ERRCODE = 'FL003';
+END $$;
+
+-- Reports fill pages, and a line is not repeated within one. The first page is sent line by line
+-- ("i"), so that a small statement needs no further round trip. Later pages are sent whole ("b"),
+-- up to the number that the client allows: a rollback loses the lines that have not been sent.
+-- It gives false if a scan has filled all the pages that it may.
+CREATE OR REPLACE FUNCTION fenceline_guard.report(line text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  page text := current_setting('fenceline.page');
+  number int;
+  batched int;
+BEGIN
+  line := line || E'\n';
+  IF strpos(page, E'\n' || line) > 0 THEN
+    RETURN true;
+  ELSIF starts_with(page, 'i') THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = line;
+  END IF;
+  page := page || line;
+  IF octet_length(page) > 2000 THEN
+    number := substr(split_part(page, E'\n', 1), 2)::int + 1;
+    batched := fenceline_guard.option('batched_pages');
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = CASE WHEN starts_with(page, 'b') THEN page ELSE '' END
+      || CASE WHEN number < batched THEN 'B' ELSE '' END;
+    -- The driver keeps every message until the statement ends.
+    IF number > least(25000, batched + 1000) THEN
+      RETURN fenceline_guard.stop_large();
+    ELSIF line ~ '^[SR]' AND number > fenceline_guard.option('scanned_pages')::int THEN
+      RETURN false;
+    END IF;
+    page := CASE WHEN number < batched THEN 'b' ELSE 'i' END || number || E'\n';
+  END IF;
+  RETURN set_config('fenceline.page', page, true) IS NOT NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.report(kind text, tickets text[]) RETURNS boolean
+LANGUAGE sql AS $$ SELECT fenceline_guard.report(kind || array_to_string(tickets, ',', '?')) $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.flush() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = current_setting('fenceline.page');
+END $$;
+
+-- How many rows this session has stored where they have no tickets. Large objects count.
+CREATE OR REPLACE FUNCTION fenceline_guard.plain_writes() RETURNS text
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT current_setting('track_counts')::boolean THEN
+    RAISE 'a write cannot be checked while track_counts is off' USING ERRCODE = 'FL003';
+  END IF;
+  RETURN (SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid)), 0)
+    FROM pg_class c WHERE (c.oid >= 16384 OR c.oid = 'pg_largeobject'::regclass) AND relkind IN ('r', 'm')
+      AND pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid) > 0
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = '~fenceline_tickets'));
+END $$;
+
+-- Refuses a statement that no client checks, unless a superuser runs it. Within a function the
+-- state is the one that "WHEN OTHERS" does not catch.
+CREATE OR REPLACE FUNCTION fenceline_guard.unchecked(stored regclass, nested boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF (SELECT rolsuper FROM pg_roles WHERE rolname = session_user) THEN
+    RETURN true;
+  END IF;
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'U';
+  RAISE 'the table % may hold revoked rows, and this statement is not checked', stored
+    USING ERRCODE = CASE WHEN nested THEN 'P0004' ELSE 'FL003' END,
+      HINT = 'Use GuardedDataSource or GuardedTable. Start a migration with SELECT fenceline_guard.begin_migration().';
+END $$;
+
+-- No policy binds a table's owner or a superuser, and so none binds a definer function of theirs.
+-- This refuses every scan of a stored table within such a function, by whatever SQL. The planner
+-- runs it for each scan that it plans, since it is the expression of one of the table's statistics.
+-- It cannot tell whether the scan comes from the view, so that is refused too.
+CREATE OR REPLACE FUNCTION fenceline_guard.check_definer(stored regclass) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+  stack text;
+BEGIN
+  IF pg_has_role(coalesce(nullif(current_setting('role'), 'none')::name, session_user), current_user, 'USAGE')
+      OR row_security_active(stored) OR current_setting('fenceline.making_room', true) = 'on' THEN
+    RETURN true;
+  END IF;
+  -- The server itself acts as the owner in ANALYZE, which has no caller, and in a foreign key's trigger.
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF strpos(stack, E'\n') = 0 OR pg_trigger_depth() > 0 AND NOT EXISTS (
+      SELECT FROM pg_proc WHERE oid >= 16384 AND prosecdef AND pg_get_userbyid(proowner) = current_user
+        AND array_remove(regexp_split_to_array(proname::text COLLATE "default", '\W+'), '') <@ regexp_split_to_array(stack, '\W+')) THEN
+    RETURN true;
+  END IF;
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = E'U\nD';
+  RAISE 'a SECURITY DEFINER function of % uses %, which cannot be checked; give the function another owner', current_user, stored
+    USING ERRCODE = 'P0004', HINT = 'Row security must apply to that owner. Call the function through GuardedDataSource.';
+END $$;
+
+-- Runs once for each use of a table, before its first row. The route is "view", "policy", or
+-- "invoker" for a view that leads on to the policy. A call stack with a second line that names SQL,
+-- in any language, shows a use within a function, which the statement's plan would not show.
+CREATE OR REPLACE FUNCTION fenceline_guard.open_table(stored regclass, route text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  stack text;
+  uses text := current_setting('fenceline.uses', true);
+  statement text := statement_timestamp();
+  number int := 1;
+  done boolean;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF coalesce(current_setting('fenceline.mode', true), '') IN ('', 'replace') THEN
+    RETURN route = 'policy' AND current_setting('fenceline.mode', true) = 'replace' AND stack NOT LIKE E'%\n%SQL%'
+      OR fenceline_guard.unchecked(stored, stack LIKE E'%\n%SQL%');
+  ELSIF fenceline_guard.option('refuse') = 'all' THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'F';
+    RAISE 'there is no lease' USING ERRCODE = 'FL002';
+  ELSIF route = 'invoker' AND row_security_active(stored) THEN
+    RETURN true;
+  END IF;
+  IF current_setting('fenceline.baseline') = ''
+      AND (pg_current_xact_id_if_assigned() IS NOT NULL OR fenceline_guard.option('writes') IS NOT NULL) THEN
+    done := set_config('fenceline.baseline', fenceline_guard.plain_writes(), true) IS NULL;
+  END IF;
+  IF stack LIKE E'%\n%SQL%' THEN
+    IF uses <> 'nested' THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'N';
+    END IF;
+    -- The planner runs a function that claims to be immutable, and a cached plan keeps its value.
+    IF EXISTS (SELECT FROM pg_proc WHERE oid >= 16384 AND provolatile = 'i' AND strpos(stack, proname) > 0) THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'M';
+    END IF;
+    RETURN set_config('fenceline.uses', 'nested', true) IS NOT NULL;
+  ELSIF uses = 'nested' THEN
+    RETURN true;
+  END IF;
+  -- Each statement of a batch starts at a time of its own.
+  IF split_part(uses, '#', 1) = statement THEN
+    number := split_part(uses, '#', 2)::int + 1;
+  END IF;
+  RETURN set_config('fenceline.uses', statement || '#' || number, true) IS NOT NULL
+    AND fenceline_guard.report('T' || number);
+END $$;
+
+-- For a filter that applies in the present mode: the hidden tickets and the known lines, as the
+-- keys of an object. A survey is a run whose result is thrown away. About half of its filters pass
+-- only the share of their rows that the empty key gives, so that a limit looks further ahead.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_keys(stage text) RETURNS jsonb
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  keys text[];
+BEGIN
+  IF current_setting('fenceline.mode', true) IN ('early', stage) IS NOT TRUE THEN
+    RETURN NULL;
+  ELSIF current_setting('fenceline.hidden') = '{}' AND current_setting('fenceline.known') = '{}' THEN
+    RETURN '{}';
+  END IF;
+  keys := current_setting('fenceline.hidden')::text[] || current_setting('fenceline.known')::text[];
+  RETURN jsonb_object(keys || ''::text, array_fill(NULL::text, ARRAY[cardinality(keys)])
+    || CASE WHEN random() < 0.5 THEN fenceline_guard.option('survey') END);
+END $$;
+
+-- The two filters give false for a row to hide. The planner orders a scan's conditions by cost, so
+-- the first comes before any that calls a function, and the second after the ordinary ones. An
+-- expression that an error has left is slow until the transaction ends, so the stop has its own.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_early(tickets text[], keys jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT COST 0.000001 AS $$
+BEGIN
+  IF keys ?| tickets THEN
+    RETURN false;
+  ELSIF fenceline_guard.report('S', tickets) THEN
+    RETURN coalesce(random() < (keys ->> '')::float8, true);
+  END IF;
+  RETURN fenceline_guard.stop_large();
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_late(tickets text[], keys jsonb) RETURNS boolean
+LANGUAGE plpgsql STABLE STRICT COST 50 AS $$
+BEGIN
+  IF keys ? ('R' || array_to_string(tickets, ',', '?')) THEN
+    RETURN true;
+  ELSIF keys ?| tickets THEN
+    RETURN false;
+  ELSIF fenceline_guard.report('R', tickets) THEN
+    RETURN coalesce(random() < (keys ->> '')::float8, true);
+  END IF;
+  RETURN fenceline_guard.stop_large();
+END $$;
+
+-- The names by which a plan could call something that has side effects, or "*" if it needs none.
+CREATE OR REPLACE FUNCTION fenceline_guard.report_volatile() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  RAISE INFO USING ERRCODE = 'FL100', MESSAGE = (
+    SELECT string_agg(DISTINCT 'V' || CASE WHEN p.oid IN (SELECT oprcode::oid FROM pg_operator UNION SELECT castfunc FROM pg_cast)
+      THEN '*' ELSE quote_ident(proname) END, E'\n')
+    FROM pg_proc p WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype
+      AND pronamespace <> 'fenceline_guard'::regnamespace);
+END $$;
+
+-- Reports each advisory lock that the session holds, and how many times, which only unlocking shows.
+-- The transaction holds the lock meanwhile, so the caller must then roll back to its savepoint.
+-- Given the lines from before a run was repeated, as JSON, it takes back what both runs added.
+CREATE OR REPLACE FUNCTION fenceline_guard.count_locks(before text DEFAULT NULL) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = error AS $$
+DECLARE
+  call text;
+  held int;
+  earlier int;
+  done boolean;
+BEGIN
+  FOR call IN SELECT CASE mode WHEN 'ShareLock' THEN '_shared' ELSE '' END || CASE objsubid
+      WHEN 1 THEN format('(%L::int8)', classid::int8 << 32 | objid::int8) ELSE format('(%L::int, %L::int)', classid::int, objid::int) END
+    FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
+  LOOP
+    EXECUTE 'SELECT pg_advisory_xact_lock' || call;
+    held := 0;
+    LOOP
+      EXECUTE 'SELECT pg_advisory_unlock' || call INTO done;
+      EXIT WHEN NOT done;
+      held := held + 1;
+    END LOOP;
+    earlier := CASE WHEN before IS NULL THEN held ELSE coalesce((before::jsonb ->> call)::int, 0) END;
+    EXECUTE format('SELECT pg_advisory_lock%s FROM generate_series(1, %s)', call, 2 * earlier - held);
+    IF held > 0 THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = format('A"%s": %s', call, held);
+    END IF;
+  END LOOP;
+END $$;
+
+-- "Used" says that the statement used a protected table, and "copies" that it read rows from one
+-- and so must have written no table without tickets.
+CREATE OR REPLACE FUNCTION fenceline_guard.end_statement(used boolean, copies boolean) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF used THEN
+    -- The driver's own cursors are called C_1 and so on.
+    IF EXISTS (SELECT FROM pg_cursor() WHERE is_holdable AND name NOT LIKE 'fenceline\_%'
+                 OR NOT is_holdable AND name !~ '^(C_[0-9]+)?$') THEN
+      RAISE 'a cursor in SQL cannot be checked; close it, and use setFetchSize' USING ERRCODE = 'FL003';
+    END IF;
+    used := fenceline_guard.require_replaced();
+  END IF;
+  IF pg_current_xact_id_if_assigned() IS NOT NULL THEN
+    IF copies AND current_setting('fenceline.baseline') = '' THEN
+      RAISE 'run it again, as a statement that writes' USING ERRCODE = 'FL101';
+    ELSIF copies AND current_setting('fenceline.baseline') <> fenceline_guard.plain_writes() THEN
+      RAISE 'it wrote a table without tickets' USING ERRCODE = 'FL102';
+    END IF;
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'X';
+  END IF;
+  RETURN set_config('fenceline.mode', '', true) IS NOT NULL;
+END $$;
+
+----------------------------------------------------------------------------------------------------
+-- Writes.
+
+-- Before each statement that writes. The owner may update and delete in the stored table itself,
+-- as foreign keys do. An insert could have come through the view, so it must be part of a migration.
+CREATE OR REPLACE FUNCTION fenceline_guard.open_write() RETURNS trigger
+LANGUAGE plpgsql AS $$
+DECLARE
+  stack text;
+  done boolean;
+BEGIN
+  IF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
+    RETURN NULL;
+  END IF;
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  IF NOT fenceline_guard.is_checked() THEN
+    IF TG_OP = 'INSERT' AND current_setting('fenceline.migrating', true) IS DISTINCT FROM 'on'
+        OR NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN
+      done := fenceline_guard.unchecked(TG_RELID, stack LIKE E'%\n%SQL%');
+    END IF;
+    RETURN NULL;
+  ELSIF TG_OP <> 'DELETE' AND fenceline_guard.option('refuse') IS NOT NULL THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'F';
+    RAISE 'this write could not commit' USING ERRCODE = 'FL002';
+  ELSIF stack LIKE E'%\n%SQL%' AND current_setting('fenceline.nested_write', true) IS DISTINCT FROM statement_timestamp()::text THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'n';
+    done := set_config('fenceline.nested_write', statement_timestamp()::text, true) IS NULL;
+  END IF;
+  IF TG_OP <> 'DELETE' THEN
+    done := set_config('fenceline.proposed', '', true) || set_config('fenceline.updated', '', true) IS NULL;
+  END IF;
+  IF TG_OP = 'UPDATE' THEN
+    done := set_config('fenceline.sets_tickets', TG_NARGS::text, true) IS NULL;
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.is_hidden(tickets text[]) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  ticket text;
+BEGIN
+  FOREACH ticket IN ARRAY tickets LOOP
+    IF strpos(current_setting('fenceline.hidden'), '"' || ticket || '"') > 0 THEN
+      RETURN true;
+    END IF;
+  END LOOP;
+  RETURN false;
+END $$;
+
+-- An upsert must replace a revoked row that could not be deleted.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_replaced() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('fenceline.unreplaced', true) <> '' THEN
+    RAISE 'a revoked row holds this key' USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
+END $$;
+
+-- Takes rows that are in the way of a write, as a JSON list of their places and tickets. It deletes
+-- the hidden ones, and reports the others as this kind. A hidden row stays if a live one refers to
+-- it, or if a trigger would be handed its values.
+CREATE OR REPLACE FUNCTION fenceline_guard.clear(places jsonb, kind text, OUT any_live boolean, OUT stuck regclass)
+LANGUAGE plpgsql AS $$
+DECLARE
+  each record;
+BEGIN
+  any_live := false;
+  FOR each IN SELECT * FROM jsonb_to_recordset(places) AS f(part oid, place tid, tickets text[]) LOOP
+    IF NOT fenceline_guard.is_hidden(each.tickets) THEN
+      any_live := fenceline_guard.report(kind, each.tickets);
+      CONTINUE;
+    ELSIF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = each.part AND NOT tgisinternal AND tgtype & 8 <> 0
+                    AND tgenabled IN ('O', 'A') AND tgname !~ '^~fenceline_') THEN
+      stuck := each.part;
+      CONTINUE;
+    END IF;
+    BEGIN
+      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1', each.part::regclass) USING each.place;
+    EXCEPTION WHEN foreign_key_violation OR restrict_violation THEN
+      stuck := each.part;
+    END;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.places_query(stored regclass, condition text) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format($q$SELECT jsonb_agg(jsonb_build_object('part', tableoid, 'place', ctid, 'tickets', tickets)) FROM %s WHERE %s$q$,
+    stored, condition) $$;
+
+-- The tables that a table's rows refer to ("up"), or that refer to them, by its foreign keys'
+-- triggers. The condition picks the rows that are linked with the row $1.
+CREATE OR REPLACE FUNCTION fenceline_guard.links(part regclass, up boolean)
+RETURNS TABLE (other regclass, is_protected boolean, condition text) LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT tgconstrrelid::regclass,
+    EXISTS (SELECT FROM pg_policy WHERE polrelid = tgconstrrelid AND polname = 'fenceline') AND has_table_privilege(tgconstrrelid, 'DELETE'),
+    (SELECT string_agg(format(CASE WHEN up THEN '%I OPERATOR(%s.%s) ($1).%I' ELSE '($1).%I OPERATOR(%s.%s) %I' END,
+        parent.attname, oprnamespace::regnamespace, oprname, child.attname), ' AND ')
+      FROM unnest(confkey, conpfeqop, conkey) AS k(parent_column, operator, child_column) JOIN pg_operator o ON o.oid = operator
+        JOIN pg_attribute parent ON (parent.attrelid, parent.attnum) = (confrelid, parent_column)
+        JOIN pg_attribute child ON (child.attrelid, child.attnum) = (conrelid, child_column))
+  FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint AND contype = 'f'
+  WHERE tgrelid = part AND tgtype & CASE WHEN up THEN 4 ELSE 8 END <> 0;
+END $$;
+
+-- Before a row is written: no revoked row may hold its keys, or stand as the row that it refers to.
+CREATE OR REPLACE FUNCTION fenceline_guard.make_room(holders jsonb, written anyelement, is_insert boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  query text;
+  parents jsonb;
+  done boolean := fenceline_guard.require_replaced();
+BEGIN
+  FOREACH query IN ARRAY current_setting('fenceline.parents')::text[] LOOP
+    EXECUTE query INTO parents USING written;
+    IF (fenceline_guard.clear(parents, 'P')).stuck IS NOT NULL THEN
+      RAISE foreign_key_violation USING MESSAGE = 'this row refers to a revoked row';
+    END IF;
+  END LOOP;
+  IF holders IS NOT NULL THEN
+    done := set_config('fenceline.unreplaced', coalesce((fenceline_guard.clear(holders, 'C')).stuck::text, ''), true)
+      || set_config('fenceline.proposed', CASE WHEN is_insert THEN to_jsonb(written)::text ELSE '' END, true) IS NULL;
+    IF current_setting('fenceline.unreplaced') <> '' THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'O';
+    END IF;
+  END IF;
+END $$;
+
+-- Before a row is deleted: no revoked row may hold it back, and no live row may go with a revoked one.
+CREATE OR REPLACE FUNCTION fenceline_guard.release(part regclass, deleted anyelement, place tid, tickets text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  link record;
+  children jsonb;
+  needed boolean;
+  blocked boolean;
+BEGIN
+  FOR link IN SELECT * FROM fenceline_guard.links(part, false) LOOP
+    IF link.is_protected THEN
+      EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND (tableoid, ctid) <> ($2, $3)')
+        INTO children USING deleted, part, place;
+      SELECT any_live OR stuck IS NOT NULL, stuck IS NOT NULL INTO needed, blocked FROM fenceline_guard.clear(children, 'P');
+      IF blocked AND NOT fenceline_guard.is_hidden(tickets) THEN
+        RAISE 'a revoked row of % refers to this one, and cannot be deleted here; purge that table first', link.other
+          USING ERRCODE = 'FL003';
+      END IF;
+    ELSIF NOT fenceline_guard.is_hidden(tickets) THEN
+      CONTINUE;
+    ELSIF has_table_privilege(link.other, 'SELECT') AND NOT row_security_active(link.other) THEN
+      EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', link.other, link.condition) INTO needed USING deleted;
+    ELSE
+      needed := true;
+    END IF;
+    IF needed AND fenceline_guard.is_hidden(tickets) THEN
+      RAISE foreign_key_violation USING MESSAGE = 'live rows refer to a revoked row';
+    END IF;
+  END LOOP;
+END $$;
+
+-- The columns that hold data: not the tickets, nor what the server computes or makes up as a key.
+CREATE OR REPLACE FUNCTION fenceline_guard.data_columns(stored regclass, OUT name name, OUT is_key boolean)
+RETURNS SETOF record LANGUAGE sql STABLE AS $$
+  SELECT attname, indrelid IS NOT NULL FROM pg_attribute
+    LEFT JOIN pg_index ON indrelid = attrelid AND indisprimary AND attnum = ANY (indkey[0:indnkeyatts - 1])
+  WHERE attrelid = stored AND attnum > 0 AND NOT attisdropped AND attname <> 'tickets' AND attgenerated = ''
+    AND NOT (indrelid IS NOT NULL AND (atthasdef OR attidentity <> '')) $$;
+
+-- Whether the statement itself gave every value of an updated row, by the constants in its plan.
+-- Each constant that it assigns accounts for one column, and a key may be one that it looked for.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_given(stored regclass, updated anyelement) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  assigned text[] := fenceline_guard.option('assigned');
+  each record;
+  value text;
+  is_now boolean;
+  place int;
+BEGIN
+  FOR each IN SELECT * FROM fenceline_guard.data_columns(stored) ORDER BY is_key LOOP
+    EXECUTE format('SELECT CASE WHEN num_nonnulls(($1).%1$I) = 1 THEN concat(($1).%1$I) END,'
+      ' concat(($1).%1$I) IN (now()::text, localtimestamp::text)', each.name) INTO value, is_now USING updated;
+    place := array_position(assigned, value);
+    IF place IS NOT NULL THEN
+      assigned := assigned[:place - 1] || assigned[place + 1:];
+    ELSIF value IS NOT NULL AND NOT is_now AND NOT (each.is_key AND value = ANY (fenceline_guard.option('sought')::text[])) THEN
+      RETURN false;
+    END IF;
+  END LOOP;
+  RETURN true;
+END $$;
+
+-- Keeps a row under the tickets of all the data in it, old and new, and reports them.
+CREATE OR REPLACE FUNCTION fenceline_guard.write_tickets() RETURNS trigger
+LANGUAGE plpgsql AS $$
+DECLARE
+  proposed jsonb;
+  replaced boolean := false;
+  added text[] := '{}';
+  ticket text;
+  done boolean;
+BEGIN
+  -- Triggers fire in the order of their names, and "~" comes after every letter and digit of ASCII.
+  IF current_setting('fenceline.ordered') <> TG_RELID::text THEN
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgtype & 3 = 3 AND tgname > '~fenceline' AND tgname !~ '^~fenceline_') THEN
+      RAISE 'a trigger on % would change rows after their tickets are settled; give it an earlier name', TG_TABLE_NAME USING ERRCODE = 'FL003';
+    END IF;
+    done := set_config('fenceline.ordered', TG_RELID::text, true) IS NULL;
+  END IF;
+  IF TG_OP = 'INSERT' THEN
+    -- An update that moves a row to another partition ends as an insert of that same row.
+    done := TG_NARGS > 0 AND current_setting('fenceline.updated', true) = to_jsonb(NEW)::text;
+    done := done IS TRUE OR fenceline_guard.report('I', NEW.tickets);
+    RETURN NEW;
+  END IF;
+  proposed := nullif(current_setting('fenceline.proposed', true), '');
+  IF proposed IS NOT NULL THEN
+    -- An upsert keeps nothing old if it leaves the very row that it would have inserted.
+    done := set_config('fenceline.proposed', '', true) IS NULL;
+    added := ARRAY(SELECT jsonb_array_elements_text(proposed -> 'tickets'));
+    replaced := NEW.tickets = added AND (OLD.tickets = added
+      OR NOT EXISTS (SELECT FROM fenceline_guard.data_columns(TG_RELID), to_jsonb(NEW) AS given
+                     WHERE given -> name::text <> proposed -> name::text));
+  END IF;
+  IF fenceline_guard.is_hidden(OLD.tickets) THEN
+    IF NOT replaced THEN
+      -- A foreign key's action can reach a revoked row, which stays revoked.
+      done := fenceline_guard.require_replaced() AND (pg_trigger_depth() > 1 OR fenceline_guard.report('C', OLD.tickets));
+      NEW.tickets := OLD.tickets;
+      RETURN NEW;
+    END IF;
+    done := set_config('fenceline.unreplaced', '', true) IS NULL OR fenceline_guard.report('H');
+  ELSE
+    done := fenceline_guard.report('C', OLD.tickets);
+  END IF;
+  IF proposed IS NULL AND NEW.tickets = OLD.tickets
+      AND (current_setting('fenceline.sets_tickets', true) = '1' AND fenceline_guard.option('bound') IS NOT NULL) IS NOT TRUE THEN
+    -- Too few tickets would let the new values outlive their grant, and a reader's would end the row.
+    added := fenceline_guard.option('work');
+    IF added IS NULL OR fenceline_guard.option('may_be_readers') IS NOT NULL AND NOT OLD.tickets @> added THEN
+      RAISE 'this update of % needs a ticket for its new values; add SET tickets = tickets || ?, or SET tickets = ''{}'' to add none, as for a reader',
+        TG_TABLE_NAME USING ERRCODE = 'FL003';
+    END IF;
+  ELSIF proposed IS NULL AND NOT NEW.tickets @> OLD.tickets AND NEW.tickets <> '{}' THEN
+    replaced := CASE WHEN fenceline_guard.option('assigned') IS NULL THEN NOT fenceline_guard.report('K')
+      ELSE fenceline_guard.is_given(TG_RELID, NEW) END;
+  END IF;
+  IF NOT replaced THEN
+    added := NEW.tickets || added;
+    NEW.tickets := OLD.tickets;
+    FOREACH ticket IN ARRAY added LOOP
+      NEW.tickets := CASE WHEN ticket = ANY (NEW.tickets) THEN NEW.tickets ELSE NEW.tickets || ticket END;
+    END LOOP;
+  END IF;
+  IF TG_NARGS > 0 THEN
+    done := set_config('fenceline.updated', to_jsonb(NEW)::text, true) IS NULL;
+  END IF;
+  done := fenceline_guard.report('W', NEW.tickets);
+  RETURN NEW;
+END $$;
+
+-- A query for the rows that a new row collides with, on any unique index or exclusion constraint.
+CREATE OR REPLACE FUNCTION fenceline_guard.holders_query(stored regclass, new_row text) RETURNS text
+LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+  WITH source AS (
+    -- A trigger's row lacks its generated columns.
+    SELECT format('(SELECT %s FROM (SELECT (%s).*) AS n) AS n', string_agg(format('%s AS %I',
+      CASE WHEN attgenerated = '' THEN quote_ident(attname)
+        ELSE format('(%s)::%s', pg_get_expr(adbin, adrelid), format_type(atttypid, atttypmod)) END, attname), ', '), new_row) AS sql
+    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attrelid = stored AND attnum > 0 AND NOT attisdropped),
+  keys AS (
+    SELECT format('(%s AND %s)', predicate, string_agg(format(
+      CASE WHEN indnullsnotdistinct THEN '((%1$s) %2$s %3$s (SELECT %1$s FROM %4$s WHERE %5$s)'
+          ' OR (%1$s) IS NULL AND (SELECT (%1$s) IS NULL FROM %4$s WHERE %5$s))'
+        ELSE '(%1$s) %2$s %3$s (SELECT %1$s FROM %4$s WHERE %5$s)' END,
+      pg_get_indexdef(indexrelid, k, true), 'COLLATE ' || nullif(indcollation[k - 1], 0)::regcollation,
+      format('OPERATOR(%s.%s)', oprnamespace::regnamespace, oprname), source.sql, predicate), ' AND ')) AS sql
+    FROM source, pg_index
+      CROSS JOIN coalesce(pg_get_expr(indpred, indrelid), 'true') AS predicate
+      CROSS JOIN generate_series(1, indnkeyatts) AS k
+      JOIN pg_opclass class ON class.oid = indclass[k - 1]
+      JOIN pg_operator operator ON operator.oid = coalesce(
+        (SELECT conexclop[k] FROM pg_constraint WHERE conindid = indexrelid AND conrelid = indrelid AND conexclop IS NOT NULL),
+        (SELECT amopopr FROM pg_amop WHERE (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)))
+    WHERE indrelid = stored AND (indisunique OR indisexclusion)
+    GROUP BY indexrelid, predicate)
+  SELECT fenceline_guard.places_query(stored, coalesce(string_agg(sql, ' OR '), 'false')) FROM keys $$;
+
+-- Differs once a table has other keys than its trigger was written for.
+CREATE OR REPLACE FUNCTION fenceline_guard.keys_of(stored regclass) RETURNS text
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT split_part(pg_get_indexdef(indexrelid), ' USING ', 2) FROM pg_index
+    WHERE indrelid = stored AND (indisunique OR indisexclusion) ORDER BY 1);
+END $$;
+
+-- Looks up a table's links once for a run of its rows, and says whether its keys are still these.
+CREATE OR REPLACE FUNCTION fenceline_guard.look_up_keys(part regclass, known text) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN set_config('fenceline.parents', ARRAY(SELECT fenceline_guard.places_query(other, condition)
+      FROM fenceline_guard.links(part, true) WHERE is_protected)::text, true) IS NOT NULL
+    AND set_config('fenceline.keys', CASE WHEN fenceline_guard.keys_of(part) = known THEN part::oid::text ELSE '' END, true) <> '';
+END $$;
+
+----------------------------------------------------------------------------------------------------
+-- For the tables' owners.
+
+-- Each protected table, and its view unless it has none yet.
+CREATE OR REPLACE VIEW fenceline_guard.tables AS
+  SELECT polrelid::regclass AS stored, (
+    SELECT DISTINCT ev_class::regclass FROM pg_depend on_table
+      JOIN pg_depend on_filter USING (classid, objid) JOIN pg_rewrite r ON r.oid = objid
+    WHERE classid = 'pg_rewrite'::regclass AND (on_table.refclassid, on_table.refobjid) = ('pg_class'::regclass, polrelid)
+      AND (on_filter.refclassid, on_filter.refobjid) = ('pg_proc'::regclass, 'fenceline_guard.open_table'::regproc)) AS shown
+  FROM pg_policy WHERE polname = 'fenceline';
+GRANT SELECT ON fenceline_guard.tables TO PUBLIC;
+
+-- Which of a result's columns, given by their places and origins, are a protected table's tickets.
+CREATE OR REPLACE FUNCTION fenceline_guard.ticket_columns(places int[], relations oid[], numbers int[]) RETURNS SETOF int
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  each record;
+BEGIN
+  FOR each IN SELECT place, relation, relkind FROM unnest(places, relations, numbers) AS result(place, relation, number)
+    JOIN pg_attribute ON (attrelid, attnum, attname) = (relation, number, 'tickets') JOIN pg_class c ON c.oid = relation
+  LOOP
+    IF EXISTS (SELECT FROM fenceline_guard.tables WHERE each.relation IN (stored, shown)) THEN
+      RETURN NEXT each.place;
+    ELSIF each.relkind IN ('r', 'p') THEN
+      RAISE '% is not protected; see fenceline_guard.protect', each.relation::regclass USING ERRCODE = 'FL003';
+    END IF;
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.with_children(target regclass) RETURNS SETOF regclass
+LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE tree(id) AS (SELECT target::oid UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = id)
+  SELECT id::regclass FROM tree $$;
+
+-- The statistics that have the planner call check_definer for a table, or null.
+CREATE OR REPLACE FUNCTION fenceline_guard.definer_check_on(part regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('%s.%I', stxnamespace::regnamespace, stxname) FROM pg_statistic_ext s
+    JOIN pg_depend ON (classid, objid, refclassid) = (s.tableoid, s.oid, 'pg_proc'::regclass)
+  WHERE stxrelid = part AND refobjid = 'fenceline_guard.check_definer'::regproc $$;
+
+-- Why the rows of a stored table could be read unchecked, or null.
+CREATE OR REPLACE FUNCTION fenceline_guard.bypass(target regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  WITH RECURSIVE above(id, filtered) AS (
+    SELECT target::oid, false
+    UNION SELECT ev_class, filtered OR ev_class IN (SELECT shown FROM fenceline_guard.tables WHERE stored = target AND shown IS NOT NULL)
+    FROM above JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
+      JOIN pg_rewrite r ON r.oid = objid)
+  SELECT CASE relkind WHEN 'm' THEN format('the materialized view %s holds a copy of its rows; drop it', id::regclass)
+    ELSE format('the view %s or a rule on it shows its rows unchecked; define it over the protected name', id::regclass) END
+  FROM above JOIN pg_class c ON c.oid = id
+  WHERE id <> target AND (relkind = 'm' OR NOT filtered AND EXISTS (SELECT FROM pg_class t, pg_roles o
+    WHERE t.oid = target AND o.oid = c.relowner AND (rolsuper OR rolbypassrls OR NOT t.relforcerowsecurity AND pg_has_role(o.oid, t.relowner, 'USAGE'))))
+  UNION ALL SELECT format('the function %s is bound to it, and would read it unchecked; create it again', objid::regprocedure)
+  FROM pg_depend WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
+  UNION ALL SELECT 'nothing keeps definer functions from its rows; call fenceline_guard.protect again'
+  WHERE fenceline_guard.definer_check_on(target) IS NULL
+  UNION ALL SELECT format('its rows can be read through %s, which is not protected', inhparent::regclass)
+  FROM pg_inherits WHERE inhrelid = target AND inhparent NOT IN (SELECT stored FROM fenceline_guard.tables)
+  UNION ALL SELECT format('its child %s is not protected; call fenceline_guard.protect again', inhrelid::regclass)
+  FROM pg_inherits WHERE inhparent = target AND inhrelid NOT IN (SELECT stored FROM fenceline_guard.tables)
+  LIMIT 1 $$;
+
+-- Views and SQL functions are bound to a relation, and not to its name. Running these after another
+-- relation has taken the name binds them to that one.
+CREATE OR REPLACE FUNCTION fenceline_guard.definitions_on(target regclass) RETURNS text[]
+LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(
+    SELECT format('CREATE OR REPLACE VIEW %s %s AS %s', ev_class::regclass,
+      'WITH (' || array_to_string(reloptions, ',') || ')', pg_get_viewdef(ev_class))
+    FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class v ON v.oid = ev_class AND relkind = 'v'
+    WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, target) AND ev_class <> target
+    UNION SELECT pg_get_functiondef(objid) FROM pg_depend
+    WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)) $$;
+
+-- Gives one relation the grants of another and no others, or none at all.
+CREATE OR REPLACE FUNCTION fenceline_guard.copy_grants(source regclass, target regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN
+    SELECT CASE WHEN c.oid = target THEN format('REVOKE ALL ON %s FROM %s CASCADE', target, role)
+      ELSE format('GRANT %s %s ON %s TO %s %s', privilege_type, columns, target, role, CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END) END
+    FROM pg_class c,
+      LATERAL (SELECT relacl, '' UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
+               WHERE attrelid = c.oid AND NOT attisdropped) AS granted(acl, columns),
+      aclexplode(acl), coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') AS role
+    WHERE c.oid IN (source, target) AND grantee <> relowner ORDER BY c.oid <> target
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $$;
+
+-- The planner expects nearly every row to pass a test for null, and only half to pass another.
+-- An operator here, or NULLIF, would add to the cost, and put a condition of one call ahead of it.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_sql(stage text) RETURNS text
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT format($f$CASE WHEN fenceline_guard.filter_%s(tickets, (SELECT fenceline_guard.filter_keys(%1$L))) IS NOT FALSE THEN true END IS NOT NULL$f$,
+    stage) $$;
+
+-- Adds the policy, which filters a statement that names the stored table. Conditions that are not
+-- leakproof can use no index under a policy, which is why the table also gets a view.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_policy(part regclass, exempt text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = part) THEN
+    EXECUTE format('DROP POLICY IF EXISTS fenceline_all_rows ON %1$s; CREATE POLICY fenceline_all_rows ON %1$s USING (true);'
+      ' ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY', part);
+  END IF;
+  -- A row that is being written has no place yet, and the triggers see to it.
+  EXECUTE format($p$DROP POLICY IF EXISTS fenceline ON %1$s; CREATE POLICY fenceline ON %1$s AS RESTRICTIVE
+    USING (CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
+      WHEN (SELECT fenceline_guard.open_table(%1$L, 'policy')) THEN %2$s END) WITH CHECK (true)$p$,
+    part, fenceline_guard.filter_sql('late'), exempt);
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.add_definer_check(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  own pg_class := (SELECT c FROM pg_class c WHERE oid = part);
+BEGIN
+  EXECUTE coalesce('DROP STATISTICS ' || fenceline_guard.definer_check_on(part), '');
+  EXECUTE format('CREATE STATISTICS %1$s.%2$I ON (fenceline_guard.check_definer(%3$L) AND tickets IS NULL) FROM %3$s;'
+    ' ALTER STATISTICS %1$s.%2$I SET STATISTICS 0; ALTER STATISTICS %1$s.%2$I OWNER TO %4$s',
+    own.relnamespace::regnamespace, 'fenceline_' || md5(own.relname), part, own.relowner::regrole);
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass, exempt text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  checked text := 'fenceline_guard.is_checked()';
+  handler text;
+  owner regrole;
+  key_changed text;
+BEGIN
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER "~fenceline_open" BEFORE INSERT OR UPDATE OR DELETE ON %1$s
+      FOR EACH STATEMENT %3$s EXECUTE FUNCTION fenceline_guard.open_write();
+    CREATE OR REPLACE TRIGGER "~fenceline_sets" BEFORE UPDATE OF tickets ON %1$s
+      FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$,
+    part, checked, 'WHEN (NOT ' || nullif(exempt, 'false') || ')');
+  -- A partition takes its row triggers from its parent.
+  SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
+  FROM pg_class WHERE oid = part AND NOT relispartition;
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER'
+    ' SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS %L', handler, format($b$
+    #variable_conflict use_column
+    DECLARE
+      holders jsonb;
+      before text := coalesce(current_setting('fenceline.making_room', true), '');
+      done text;
+    BEGIN
+      -- A foreign key's action can reach a revoked row, which needs no room.
+      IF TG_OP = 'UPDATE' AND fenceline_guard.is_hidden(OLD.tickets) THEN
+        RETURN NEW;
+      END IF;
+      done := set_config('fenceline.making_room', 'on', true);
+      IF TG_OP = 'DELETE' THEN
+        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, OLD.tickets);
+      ELSIF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.look_up_keys(TG_RELID, %L) THEN
+        holders := (%s);
+      ELSE
+        EXECUTE fenceline_guard.holders_query(TG_RELID, '$1') INTO holders USING NEW;
+      END IF;
+      IF TG_OP <> 'DELETE' AND (holders IS NOT NULL OR current_setting('fenceline.parents') <> '{}') THEN
+        PERFORM fenceline_guard.make_room(holders, NEW, TG_OP = 'INSERT');
+      END IF;
+      done := set_config('fenceline.making_room', before, true);
+      -- A survey goes on past a row that would end it.
+      RETURN CASE WHEN holders IS NULL OR fenceline_guard.option('survey') IS NULL THEN coalesce(NEW, OLD) END;
+    END$b$, fenceline_guard.keys_of(part), fenceline_guard.holders_query(part, 'NEW')));
+  EXECUTE format('ALTER FUNCTION %1$s() OWNER TO %2$s; REVOKE ALL ON FUNCTION %1$s() FROM PUBLIC', handler, owner);
+  -- Column 0 stands for a key whose changes the columns alone do not show.
+  SELECT CASE WHEN bool_or(attname IS NULL OR attgenerated <> '') THEN 'true'
+    ELSE string_agg(format('OLD.%1$I::text IS DISTINCT FROM NEW.%1$I::text', coalesce(attname, '')), ' OR ') END INTO key_changed
+  FROM (SELECT unnest(CASE WHEN indpred IS NULL THEN indkey[0:indnkeyatts - 1] ELSE '{0}' END)
+        FROM pg_index WHERE indrelid = part AND (indisunique OR indisexclusion)
+        UNION SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = part AND contype = 'f') AS keys(k)
+    LEFT JOIN pg_attribute ON (attrelid, attnum) = (part, k);
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER "~fenceline_insert" BEFORE INSERT ON %1$s
+      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION %3$s();
+    CREATE OR REPLACE TRIGGER "~fenceline_delete" BEFORE DELETE ON %1$s
+      FOR EACH ROW WHEN (current_setting('fenceline.mode', true) IN ('early', 'late')) EXECUTE FUNCTION %3$s();
+    CREATE OR REPLACE TRIGGER "~fenceline_tickets" BEFORE INSERT OR UPDATE ON %1$s
+      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.write_tickets(%5$s);
+    CREATE OR REPLACE TRIGGER "~fenceline_update" BEFORE UPDATE ON %1$s
+      FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'),
+    (SELECT '''partitioned''' FROM pg_class WHERE oid = part AND relkind = 'p'));
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = part ORDER BY 1) <> '{fenceline,fenceline_all_rows}' $$;
+
+-- Whether a component's role, which is one that hide_values has set up, has the owner's rights.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_owned_by_component(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_roles r, pg_class c WHERE c.oid = part AND NOT rolsuper
+    AND rolconfig @> '{log_parameter_max_length=0, log_min_error_statement=panic}' AND pg_has_role(r.oid, relowner, 'USAGE')) $$;
+
+-- Renames the table, and gives its name and its grants to a view. The view reads as the owner, to
+-- whom no policy applies. Where one must, the view acts as its caller, and the table keeps its grants.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_view(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  binds_owner boolean := fenceline_guard.is_owned_by_component(part);
+  invoker boolean := binds_owner OR fenceline_guard.has_own_policies(part);
+  definitions text[] := fenceline_guard.definitions_on(part);
+  shown text := (SELECT t.shown FROM fenceline_guard.tables t WHERE stored = part);
+  is_new boolean := shown IS NULL;
+  own pg_class := (SELECT c FROM pg_class c WHERE oid = part);
+BEGIN
+  IF is_new THEN
+    shown := format('%s.%I', own.relnamespace::regnamespace, own.relname);
+    EXECUTE format('ALTER TABLE %s RENAME TO %I', part, left(own.relname, 56) || '_stored');
+  END IF;
+  EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_invoker = %L) AS SELECT * FROM %s'
+    ' WHERE (SELECT fenceline_guard.open_table(%3$L, %L)) AND %s AND %s; ALTER VIEW %1$s OWNER TO %7$s',
+    shown, invoker::text, part, CASE WHEN invoker THEN 'invoker' ELSE 'view' END,
+    fenceline_guard.filter_sql('early'), fenceline_guard.filter_sql('late'), own.relowner::regrole);
+  -- Without these, SET x = DEFAULT would give null.
+  EXECUTE coalesce((SELECT string_agg(format('ALTER VIEW %s ALTER %I %s', shown, attname,
+      coalesce('SET DEFAULT ' || pg_get_expr(adbin, adrelid), 'DROP DEFAULT')), ';')
+    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''
+    WHERE attrelid = part AND attnum > 0 AND NOT attisdropped), '');
+  IF is_new THEN
+    PERFORM fenceline_guard.copy_grants(part, shown::regclass);
+    EXECUTE array_to_string(definitions, ';');
+    IF pg_trigger_depth() = 0 AND NOT own.relispartition THEN
+      RAISE WARNING 'the rows of % are now in %; pg_dump --table, pg_get_serial_sequence and replication need that name', shown, part;
+    END IF;
+  END IF;
+  IF binds_owner THEN
+    EXECUTE format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', part);
+  END IF;
+  IF invoker THEN
+    PERFORM fenceline_guard.copy_grants(shown::regclass, part);
+  ELSE
+    EXECUTE format('ALTER TABLE %s NO FORCE ROW LEVEL SECURITY', part);
+    IF is_new THEN
+      PERFORM fenceline_guard.copy_grants(NULL, part);
+    END IF;
+  END IF;
+END $$;
+
+-- The tables that the open transactions' migrations have yet to protect.
+CREATE TABLE IF NOT EXISTS fenceline_guard.migrating (target oid NOT NULL);
+ALTER TABLE fenceline_guard.migrating REPLICA IDENTITY FULL;
+GRANT SELECT, INSERT, DELETE ON fenceline_guard.migrating TO PUBLIC;
+
+-- Whether a component of version 1 has checked this statement. The planner runs it, as that version
+-- expects: it changes the search path to have a statement planned again.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_admitted(stored regclass) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  stack text;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack NOT LIKE E'%\n%SQL%') IS TRUE;
+END $$;
+
+-- Locks these tables and the caller's views of them, outermost first. A component that waited for
+-- one while it held another would fail as a deadlock, so this lets go in time, and starts again.
+CREATE OR REPLACE FUNCTION fenceline_guard.lock_all(parts regclass[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  callers text := current_setting('lock_timeout');
+  give_up timestamptz := clock_timestamp() + nullif(callers::interval, '0');
+  let_go timestamptz;
+  command text;
+BEGIN
+  LOOP
+    BEGIN
+      let_go := clock_timestamp() + current_setting('deadlock_timeout')::interval / 2;
+      -- LOCK would go on to every table that a view reads. This takes the same lock, and changes nothing.
+      FOR command IN WITH RECURSIVE above(id, depth) AS (
+          SELECT unnest(parts)::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
+            JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
+            JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth < 2)
+        SELECT format('ALTER TABLE %s OWNER TO %s', id::regclass, relowner::regrole) FROM above JOIN pg_class c ON c.oid = id
+        WHERE pg_has_role(relowner, 'USAGE') ORDER BY depth DESC, relispartition
+      LOOP
+        PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM let_go - clock_timestamp()) * 1000)::int::text, true);
+        EXECUTE command;
+      END LOOP;
+      EXIT WHEN set_config('lock_timeout', callers, true) IS NOT NULL;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() > give_up THEN
+        RAISE;
+      END IF;
+      PERFORM pg_sleep(0.1);
+    END;
+  END LOOP;
+END $$;
+
+-- It changes no row. With "rolling", a table that version 1 protected stays open to its components.
+-- That spares an upgrade an outage. It is off because those components check less, and only leakproof
+-- conditions then use the indexes. Use it while both releases run. See journal/protected-tables.md.
+DROP FUNCTION IF EXISTS fenceline_guard.protect(regclass);
+CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass, rolling boolean DEFAULT false) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+  part regclass;
+  fault text;
+  exempt text := CASE WHEN rolling THEN 'fenceline_guard.is_admitted(%L::regclass)' ELSE 'false' END;
+BEGIN
+  target := coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = target), target);
+  IF NOT EXISTS (SELECT FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p')
+                 WHERE attrelid = target AND attname = 'tickets' AND atttypid = 'text[]'::regtype AND attnotnull) THEN
+    RAISE 'the table % needs the column "tickets text[] NOT NULL"', target;
+  ELSIF rolling AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'fenceline') THEN
+    RAISE 'the table % was not protected by version 1, so call protect without "rolling"', target;
+  ELSIF current_setting('fenceline.migrating', true) = 'on' AND NOT rolling THEN
+    INSERT INTO fenceline_guard.migrating VALUES (target);
+    RETURN;
+  END IF;
+  PERFORM fenceline_guard.lock_all(ARRAY(SELECT fenceline_guard.with_children(target)));
+  IF rolling THEN
+    EXECUTE format($t$CREATE OR REPLACE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
+      WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row' AND coalesce(current_setting('fenceline.mode', true), '') = '')
+      EXECUTE FUNCTION fenceline_guard.keep_tickets()$t$, target);
+  ELSE
+    EXECUTE format('DROP TRIGGER IF EXISTS fenceline ON %s', target);
+  END IF;
+  FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    PERFORM fenceline_guard.add_policy(part, format(exempt, part));
+    IF NOT rolling THEN
+      PERFORM fenceline_guard.add_view(part);
+    END IF;
+  END LOOP;
+  FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    PERFORM fenceline_guard.add_triggers(part, format(exempt, part)), fenceline_guard.add_definer_check(part);
+    fault := fenceline_guard.bypass(part);
+    IF fault IS NOT NULL THEN
+      RAISE 'cannot protect %: %', part, fault USING ERRCODE = 'FL003';
+    END IF;
+  END LOOP;
+END $$;
+
+-- Makes these protected tables, or all of the caller's, plain tables under their own names until
+-- the transaction commits. It holds their locks, so no other session sees them like that.
+CREATE OR REPLACE FUNCTION fenceline_guard.begin_migration(VARIADIC targets regclass[] DEFAULT '{}') RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+  each record;
+  definitions text[];
+  command text;
+  parts regclass[] := ARRAY(SELECT stored FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
+    WHERE shown IS NOT NULL AND CASE WHEN targets = '{}' THEN pg_has_role(relowner, 'USAGE') ELSE stored IN (
+      SELECT fenceline_guard.with_children(stored) FROM fenceline_guard.tables WHERE shown = ANY (targets)) END);
+BEGIN
+  PERFORM fenceline_guard.lock_all(parts), set_config('fenceline.migrating', 'on', true);
+  FOR each IN
+    SELECT t.*, v.relname, fenceline_guard.has_own_policies(stored) AS has_own_policies
+    FROM fenceline_guard.tables t JOIN pg_class v ON v.oid = shown WHERE stored = ANY (parts) ORDER BY stored
+  LOOP
+    definitions := fenceline_guard.definitions_on(each.shown);
+    EXECUTE format('ALTER VIEW %s RENAME TO fenceline_leaving', each.shown);
+    EXECUTE format('ALTER TABLE %s RENAME TO %I', each.stored, each.relname);
+    EXECUTE array_to_string(definitions, ';');
+    PERFORM fenceline_guard.copy_grants(each.shown, each.stored);
+    EXECUTE format('DROP VIEW %s; DROP POLICY fenceline ON %s', each.shown, each.stored);
+    EXECUTE coalesce('DROP STATISTICS ' || fenceline_guard.definer_check_on(each.stored), '');
+    IF NOT each.has_own_policies THEN
+      EXECUTE format('DROP POLICY fenceline_all_rows ON %1$s; ALTER TABLE %1$s DISABLE ROW LEVEL SECURITY', each.stored);
+    END IF;
+    FOR command IN SELECT CASE tgname WHEN '~fenceline_insert' THEN format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure)
+        ELSE format('DROP TRIGGER IF EXISTS %I ON %s', tgname, each.stored) END
+      FROM pg_trigger WHERE tgrelid = each.stored AND tgname ~ '^~fenceline_' AND tgparentid = 0
+    LOOP
+      EXECUTE command;
+    END LOOP;
+    INSERT INTO fenceline_guard.migrating VALUES (each.stored);
+  END LOOP;
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.end_migration() RETURNS trigger
+LANGUAGE plpgsql AS $$
+DECLARE
+  targets oid[] := ARRAY(SELECT DISTINCT target FROM fenceline_guard.migrating);
+BEGIN
+  PERFORM set_config('fenceline.migrating', '', true);
+  DELETE FROM fenceline_guard.migrating;
+  -- A table may have been dropped meanwhile, and a parent's protection covers its children.
+  PERFORM fenceline_guard.protect(c.oid) FROM pg_class c WHERE c.oid = ANY (targets)
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY (targets));
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'fenceline_guard.migrating'::regclass) THEN
+    CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON fenceline_guard.migrating INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION fenceline_guard.end_migration();
+  END IF;
+END $$;
+
+-- For a superuser. The server's log is not guarded, and errors and parameters quote values.
+-- It applies to the role's new sessions.
+CREATE OR REPLACE FUNCTION fenceline_guard.hide_values(component regrole) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  setting text;
+BEGIN
+  FOREACH setting IN ARRAY ARRAY[
+    'log_min_messages = log', 'log_min_error_statement = panic', 'log_error_verbosity = terse',
+    'log_parameter_max_length = 0']
+  LOOP
+    EXECUTE format('ALTER ROLE %s SET %s', component, setting);
+  END LOOP;
+  PERFORM fenceline_guard.protect(stored) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
+  WHERE shown IS NOT NULL AND NOT relforcerowsecurity AND fenceline_guard.is_owned_by_component(stored);
+END $$;
+
+GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fenceline_guard TO PUBLIC;

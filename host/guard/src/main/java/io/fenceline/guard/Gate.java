@@ -63,18 +63,21 @@ public final class Gate {
   }
 
   /**
-   * The first write to a destination with no permit, or the first that only passed because the gate
-   * observes.
+   * The first write to a destination with no permit, or the first of a unit of work that could get
+   * none.
    *
    * @param destination as {@link #declare} takes it
    * @param refused false if the gate only observes
-   * @param cause null if the write had no tickets, and otherwise why its permit would be refused
+   * @param cause null if the write had no tickets, and otherwise why it could get no permit
    * @param stack shows who wrote
    */
   public record Report(
       String destination, boolean refused, @Nullable Exception cause, Throwable stack) {
     /** What to tell of a write that has a {@link #cause}. */
     public String unstopped() {
+      if (refused) {
+        return "refused a write to %s: %s".formatted(destination, cause);
+      }
       return "let a write to %s through, only because the gate observes. It would be refused: %s"
           .formatted(destination, cause);
     }

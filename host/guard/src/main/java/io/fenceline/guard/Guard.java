@@ -222,7 +222,11 @@ public interface Guard extends AutoCloseable {
    */
   long awaitPositionAfter(long seen, Duration timeout) throws InterruptedException;
 
-  /** Starts nothing more, aborts what is open, and leaves the registry once that has ended. */
+  /**
+   * Starts nothing more, aborts what is open, and leaves the registry once that has ended. It waits
+   * for peers to take the bytes that finished effects left in sockets, unless none takes any for 30
+   * s.
+   */
   @Override
   void close();
 

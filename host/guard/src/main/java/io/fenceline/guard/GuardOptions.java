@@ -77,10 +77,11 @@ public record GuardOptions(
 
   /** What receipts say held this component's deadlines. */
   public String claim() {
-    if (enforcement != Enforcement.KERNEL_TIMER || (intercepts && !observes)) {
-      return enforcement.label();
+    if (!intercepts || observes) {
+      return enforcement.label() + (intercepts ? "-observing" : "-sinks-only");
     }
-    return enforcement.label() + (intercepts ? "-observing" : "-sinks-only");
+    // In the receipts of older guards, the bare word means that there was no gate.
+    return enforcement.label() + (enforcement == Enforcement.RECEIVER ? "-gated" : "");
   }
 
   /**

@@ -58,10 +58,6 @@ final class GuardThread implements Runnable {
     return whyDetached;
   }
 
-  boolean isClosed() {
-    return closed;
-  }
-
   /** Has the thread look at everything now. */
   void wake() {
     if (current != null) {
@@ -74,6 +70,10 @@ final class GuardThread implements Runnable {
     if (attachment != null) {
       action.accept(attachment);
     }
+  }
+
+  void abortUnlessSending() {
+    withCurrent(attachment -> attachment.core.abortUnlessSending());
   }
 
   /**

@@ -6,9 +6,11 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.core.Counts;
 import io.fenceline.guard.internal.core.KernelTimer;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.OpenGuards;
 import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Interception;
 import io.fenceline.guard.internal.shm.Table;
+import io.fenceline.guard.sink.SocketSink;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,6 +46,7 @@ final class HostGuard implements Guard {
   private final AtomicInteger waiters = new AtomicInteger();
   private final AtomicBoolean hasExplainedWait = new AtomicBoolean();
   private final GuardThread guardThread;
+  private volatile boolean closed;
 
   HostGuard(GuardOptions options) throws IOException {
     enforcement = options.enforcement();
@@ -52,12 +55,13 @@ final class HostGuard implements Guard {
     if (enforcement == Enforcement.KERNEL_TIMER) {
       KernelTimer.checkUsable();
     }
-    if (enforcement != Enforcement.RECEIVER && options.intercepts()) {
+    if (options.intercepts()) {
       Gate.declare(declaredByProperty());
       intercept();
       WriteGate.turnOn(options.observes());
     }
     guardThread = GuardThread.start(options, waiters, this::signalWaiters);
+    OpenGuards.add(this);
   }
 
   private static String[] declaredByProperty() {
@@ -233,7 +237,7 @@ final class HostGuard implements Guard {
   }
 
   private void requireOpen() {
-    if (guardThread.isClosed()) {
+    if (closed) {
       throw new IllegalStateException("the guard is closed");
     }
   }
@@ -298,7 +302,7 @@ final class HostGuard implements Guard {
     try {
       long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);
       while (!done.getAsBoolean()) {
-        if (leftNanos <= 0 || guardThread.isClosed()) {
+        if (leftNanos <= 0 || closed) {
           return false;
         }
         leftNanos = woken.awaitNanos(leftNanos);
@@ -323,7 +327,14 @@ final class HostGuard implements Guard {
 
   @Override
   public void close() {
-    guardThread.close();
+    OpenGuards.remove(this);
+    closed = true;
     signalWaiters();
+    try {
+      guardThread.abortUnlessSending();
+      SocketSink.awaitSent(this);
+    } finally {
+      guardThread.close();
+    }
   }
 }

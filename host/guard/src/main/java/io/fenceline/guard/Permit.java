@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Permit extends AutoCloseable {
   /**
-   * The permit of this thread's innermost {@code run}, {@code call} or {@link #makeCurrent}; else
-   * the newest that it has {@linkplain Guard#begin begun} for itself; or null. It may be a {@link
-   * UnitOfWork}, which holds nothing open.
+   * The permit of this thread's innermost {@code run}, {@code call} or {@link #makeCurrent}, or the
+   * one that it has {@linkplain Guard#begin begun} for itself if that is newer, or null. It may be
+   * a {@link UnitOfWork}, which holds nothing open, and stays current when a permit is begun in it.
    */
   static @Nullable Permit current() {
     return NestedPermit.current();
@@ -114,7 +114,12 @@ public interface Permit extends AutoCloseable {
    */
   void outcomeUnknown();
 
-  /** Says that this process does no more for the effect. Closing again does nothing. */
+  /**
+   * Says that this process does no more for the effect. Closing again does nothing.
+   *
+   * @throws java.io.UncheckedIOException if the permit covered a thread, and some of what that
+   *     wrote could not be passed on. The permit is closed all the same.
+   */
   @Override
   void close();
 

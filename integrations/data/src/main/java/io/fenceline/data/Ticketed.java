@@ -5,6 +5,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
+import io.fenceline.guard.internal.core.OpenGuards;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Holding one permits nothing. Give it to a guarded table, cache, queue or export, which checks
  * as it acts, or {@link #use} it. What is derived from it inherits its tickets.
  *
- * <p>Deriving from a value that came from a guarded source is checked too. Without a lease it
+ * <p>Deriving is checked too, by the source's guard or by one that is open. Without a lease it
  * throws {@link UncheckedRefused}. For revoked data the function is not run, and the result has no
  * value: destinations leave it out as revoked, so the rest of a batch goes on.
  *
@@ -30,7 +31,7 @@ public final class Ticketed<T> {
   private final List<Ticket> tickets;
   private final @Nullable T value;
 
-  /** Null for a value that the program has just made, and so holds anyway. */
+  /** Null if any open guard of the tickets' cluster will do. */
   private final @Nullable Guard guard;
 
   /** Why there is no value, if there is none. */
@@ -163,8 +164,9 @@ public final class Ticketed<T> {
   /** The revoke that forbids a look at the value, or null if one is allowed now. */
   private @Nullable Refused refusal() {
     try {
-      if (guard != null && emptiedBy == null) {
-        guard.check(tickets);
+      Guard checker = guard != null ? guard : OpenGuards.forTicket(tickets.get(0));
+      if (checker != null && emptiedBy == null) {
+        checker.check(tickets);
       }
       return emptiedBy;
     } catch (Refused refused) {

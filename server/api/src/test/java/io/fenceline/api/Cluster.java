@@ -100,7 +100,8 @@ final class Cluster implements AutoCloseable {
     List<Guard> guards = new ArrayList<>();
     for (String name : names) {
       GuardOptions options = GuardOptions.of(table(host), name, kind, owner);
-      guards.add(closing(Guard.open(options.withEnforcement(Enforcement.RECEIVER))));
+      guards.add(
+          closing(Guard.open(options.withEnforcement(Enforcement.RECEIVER).withoutInterception())));
     }
     for (Guard guard : guards) {
       if (!guard.awaitLease(START)) {

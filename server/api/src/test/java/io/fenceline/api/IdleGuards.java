@@ -28,7 +28,7 @@ final class IdleGuards {
   public static void main(String[] args) throws IOException {
     for (String name : args[3].split(",", -1)) {
       GuardOptions options = GuardOptions.of(Path.of(args[0]), name, args[1], args[2]);
-      var _ = Guard.open(options.withEnforcement(Enforcement.RECEIVER));
+      var _ = Guard.open(options.withEnforcement(Enforcement.RECEIVER).withoutInterception());
     }
     System.in.readAllBytes();
   }

@@ -117,13 +117,15 @@ class BareIoIT extends OnCluster {
   void permitThatOverlapsAnothersDoesNotInheritItsTickets() throws Exception {
     try (Peer peer = new Peer()) {
       Permit first = guard.begin(ticket, EffectOptions.DEFAULT);
-      try (Socket socket = peer.connect();
-          Permit second = guard.begin(othersTicket, EffectOptions.DEFAULT)) {
+      Socket socket = peer.connect();
+      try (Permit second = guard.begin(othersTicket, EffectOptions.DEFAULT)) {
         first.close();
         socket.getOutputStream().write(new byte[Peer.BYTES]);
       }
+      Future<?> closing = Peer.startClosing(socket);
       revoke();
       assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
+      closing.get();
     }
   }
 
@@ -154,14 +156,15 @@ class BareIoIT extends OnCluster {
   @Test
   void soIsThatOfAChannelThatWasClosedInTheEffect() throws Exception {
     try (Peer peer = new Peer()) {
-      guard.run(
-          ticket,
-          permit -> {
-            try (SocketChannel channel = SocketChannel.open(peer.address())) {
-              channel.setOption(StandardSocketOptions.SO_SNDBUF, 4 * Peer.BYTES);
+      SocketChannel channel = SocketChannel.open(peer.address());
+      channel.setOption(StandardSocketOptions.SO_SNDBUF, 4 * Peer.BYTES);
+      var unused =
+          begin(permit -> {
+            try (channel) {
               channel.write(ByteBuffer.allocate(Peer.BYTES));
             }
           });
+      Wait.until("the close", PATIENCE, () -> !channel.isOpen());
       revoke();
       peer.assertNothingMoreArrives();
     }
@@ -170,11 +173,13 @@ class BareIoIT extends OnCluster {
   @Test
   void slowPeerGetsAllValidBytesAndAnOrderlyEndAfterTheSenderHasClosed() throws Exception {
     try (Peer peer = new Peer()) {
-      try (Socket socket = peer.connect()) {
-        guard.run(othersTicket, permit -> socket.getOutputStream().write(new byte[Peer.BYTES]));
-      }
+      Socket socket = peer.connect();
+      guard.run(othersTicket, permit -> socket.getOutputStream().write(new byte[Peer.BYTES]));
+      Future<?> closing = Peer.startClosing(socket);
+      Wait.until("the close", PATIENCE, socket::isClosed);
       revoke();
       assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
+      closing.get();
     }
   }
 

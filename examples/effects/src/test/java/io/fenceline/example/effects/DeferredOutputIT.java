@@ -1,9 +1,12 @@
 package io.fenceline.example.effects;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Wait;
@@ -13,6 +16,9 @@ import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -25,6 +31,7 @@ import java.util.zip.ZipFile;
 import javax.crypto.Cipher;
 import javax.crypto.CipherOutputStream;
 import javax.crypto.KeyGenerator;
+import javax.crypto.SecretKey;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -98,7 +105,7 @@ class DeferredOutputIT extends OnCluster {
     revoke();
 
     assertThatThrownBy(() -> guard.run(othersTicket, permit -> out.write(RECORD)))
-        .satisfies(OnCluster::assertRevoked);
+        .satisfies(OnCluster::assertRepeatable);
     assertThatThrownBy(out::close).satisfies(OnCluster::assertRevoked);
     assertThat(path).isEmptyFile();
   }
@@ -200,5 +207,63 @@ class DeferredOutputIT extends OnCluster {
     revoke();
 
     assertThat(descriptor).doesNotExist();
+  }
+
+  @Test
+  void streamCipherKeepsNothingForARevokeToStop() throws Exception {
+    Path path = directory.resolve("secret");
+    Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
+    cipher.init(Cipher.ENCRYPT_MODE, KeyGenerator.getInstance("AES").generateKey());
+    try (OutputStream out = new CipherOutputStream(Files.newOutputStream(path), cipher)) {
+      guard.run(ticket, permit -> out.write(RECORD));
+      revoke();
+      guard.run(othersTicket, permit -> out.write(RECORD));
+    }
+    assertThat(path).hasSize(2L * RECORD.length);
+  }
+
+  @Test
+  void cipherThatKeepsEverythingNeedsEveryWritersTicket() throws Exception {
+    Path path = directory.resolve("plain");
+    SecretKey key = KeyGenerator.getInstance("AES").generateKey();
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(Cipher.ENCRYPT_MODE, key);
+    byte[] sealed = cipher.doFinal(new byte[100]);
+    cipher.init(Cipher.DECRYPT_MODE, key, cipher.getParameters());
+    OutputStream out = new CipherOutputStream(Files.newOutputStream(path), cipher);
+    guard.run(ticket, permit -> out.write(sealed, 0, 76));
+    for (int i = 76; i < sealed.length; i++) {
+      byte next = sealed[i];
+      guard.run(cluster.grant("sealed" + i, "labs"), permit -> out.write(next));
+    }
+
+    revoke();
+
+    assertThatThrownBy(out::close).satisfies(OnCluster::assertRevoked);
+    assertThat(path).isEmptyFile();
+  }
+
+  @Test
+  void channelOfAZipEntryIsHeldLikeItsStream() throws Exception {
+    FileSystem bytes = zip("bytes.zip");
+    FileSystem file = zip("file.zip");
+    List<WritableByteChannel> channels =
+        guard.call(
+            List.of(othersTicket),
+            EffectOptions.DEFAULT,
+            permit ->
+                List.of(
+                    Files.newByteChannel(bytes.getPath("r"), CREATE, WRITE),
+                    FileChannel.open(file.getPath("r"), CREATE, WRITE)));
+    for (WritableByteChannel channel : channels) {
+      guard.run(ticket, permit -> channel.write(ByteBuffer.wrap(RECORD)));
+      guard.run(othersTicket, permit -> channel.close());
+    }
+
+    revoke();
+
+    assertThatThrownBy(bytes::close).satisfies(OnCluster::assertRevoked);
+    assertThatThrownBy(file::close).satisfies(OnCluster::assertRevoked);
+    assertThat(entries("bytes.zip") + entries("file.zip")).isZero();
   }
 }

@@ -149,7 +149,7 @@ class GuardDocIT extends OnCluster {
           .containsEntry("component", "kernel-timer")
           .containsEntry("sinks", "kernel-timer-sinks-only")
           .containsEntry("observing", "kernel-timer-observing")
-          .containsEntry("remote", "receiver")
+          .containsEntry("remote", "receiver-gated")
           .containsEntry("trusting", "self-reported");
     }
   }

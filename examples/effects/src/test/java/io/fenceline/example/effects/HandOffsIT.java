@@ -1,13 +1,19 @@
 package io.fenceline.example.effects;
 
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.data.Series;
+import io.fenceline.data.Ticketed;
 import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Wait;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +25,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.FutureTask;
@@ -280,5 +288,30 @@ class HandOffsIT extends OnCluster {
           ticket, permit -> IntStream.range(0, 64).boxed().parallel().forEach(i -> write.run()));
       assertThat(path).isNotEmptyFile().hasSize(written.get());
     }
+  }
+
+  @Test
+  void taskOfAnEffectThatOneOfOurLibrariesRunsIsFollowed() throws Exception {
+    Path path = directory.resolve("record");
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    Ticketed<String> row = Ticketed.of(ticket, "row");
+    Guard.HandOver<String, Exception> store =
+        value -> pool.submit(() -> Files.writeString(path, value, CREATE, APPEND)).get();
+    row.use(guard, store);
+    try (Series series = new Series(guard)) {
+      series.use(row, store);
+    }
+    pool.shutdown();
+    assertThat(path).hasContent("rowrow");
+  }
+
+  @Test
+  void functionIsNotRunOnAStoredValueThatIsRevoked() {
+    Ticketed<String> stored = Ticketed.of(List.of(ticket), "row");
+    List<String> seen = new ArrayList<>();
+    assertThat(stored.map(seen::add).uncheckedValue()).isTrue();
+    revoke();
+    assertThat(stored.map(seen::add).isKnownRevoked(guard)).isTrue();
+    assertThat(seen).containsExactly("row");
   }
 }

@@ -132,4 +132,20 @@ class LogsIT extends OnCluster {
     }
     assertThat(RecordingFile.readAllEvents(file)).isNotEmpty();
   }
+
+  @Test
+  void threadDumpIsWrittenLikeALog() throws Exception {
+    Path dump = directory.resolve("threads");
+    String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+    String pid = Long.toString(ProcessHandle.current().pid());
+    // Java 17 has only the dump that jcmd prints.
+    var command =
+        Runtime.version().feature() < 21
+            ? new ProcessBuilder(jcmd, pid, "Thread.print").redirectOutput(dump.toFile())
+            : new ProcessBuilder(jcmd, pid, "Thread.dump_to_file", dump.toString());
+    try (Permit.Scope own = Permit.outside()) {
+      assertThat(command.start().waitFor()).isZero();
+    }
+    assertThat(dump).content().contains("fenceline-guard");
+  }
 }

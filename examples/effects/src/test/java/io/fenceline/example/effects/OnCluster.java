@@ -9,15 +9,18 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Threads;
+import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -107,5 +110,32 @@ abstract class OnCluster {
   static void assertRevoked(Throwable failure) {
     assertThat(Refused.find(failure)).as("the refusal in %s", failure).isNotNull();
     assertThat(Refused.find(failure).reason()).as("%s", failure).isEqualTo(Refused.Reason.REVOKED);
+  }
+
+  /** Runs it on a thread that has no permit. */
+  static <T> Future<T> inBackground(Callable<T> step) {
+    try (Permit.Scope own = Permit.outside()) {
+      FutureTask<T> task = new FutureTask<>(step);
+      Threads.start(task);
+      return task;
+    }
+  }
+
+  /** Runs the step while the host has no lease, and returns once it has one again. */
+  static void inOutage(Callable<?> step) throws Exception {
+    host.cutOff();
+    try {
+      Wait.until("the lease's end", PATIENCE, () -> !guard.hasLease());
+      step.call();
+    } finally {
+      host.heal();
+      assertThat(guard.awaitLease(PATIENCE)).isTrue();
+    }
+  }
+
+  /** A failure after which a job is repeated, and not dropped as revoked. */
+  static void assertRepeatable(Throwable failure) {
+    assertThat(failure).isInstanceOfAny(IOException.class, UncheckedIOException.class);
+    assertThat(Refused.find(failure)).as("the refusal in %s", failure).isNull();
   }
 }

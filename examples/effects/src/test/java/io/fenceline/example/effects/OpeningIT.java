@@ -2,8 +2,10 @@ package io.fenceline.example.effects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
@@ -21,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.objectweb.asm.ClassWriter;
@@ -71,6 +74,22 @@ class OpeningIT extends OnCluster {
     var declared = JavaCommand.COMPONENT.with("-Dfenceline.gate.declare=program:x, file:" + state);
     assertThat(outputOf(declared, "enforce")).contains("refusals: 0");
     assertThat(state).hasContent("2");
+  }
+
+  @Test
+  void guardForReceiversHasTheGateToo() throws Exception {
+    assertThat(outputOf(JavaCommand.COMPONENT, "receiver")).contains("refused a write to file:");
+    assertThat(directory.resolve("state")).doesNotExist();
+  }
+
+  @Test
+  void refusalAtExitIsPrintedAsTheLogMayHaveStopped() throws Exception {
+    assertThat(outputOf(JavaCommand.COMPONENT, "exit")).contains("fenceline: refused a write");
+  }
+
+  @Test
+  void reportsGoOnAfterAThousandTemporaryFiles() throws Exception {
+    assertThat(outputOf(JavaCommand.COMPONENT, "many")).contains("reported program:true");
   }
 
   @Test
@@ -127,13 +146,25 @@ class OpeningIT extends OnCluster {
     /** Takes the host's directory, a ticket and what to do. */
     public static void main(String[] args) throws Exception {
       GuardOptions options = GuardOptions.of(Path.of(args[0]), args[2], "test", "tests");
+      if (args[2].equals("receiver")) {
+        options = options.withEnforcement(Enforcement.RECEIVER);
+      }
       try (Guard guard = Guard.open(args[2].equals("observe") ? options.observing() : options)) {
         System.out.println("opened");
         guard.awaitLease(Duration.ofSeconds(20));
         Ticket ticket = Ticket.parse(args[1]);
         switch (args[2]) {
           case "observe" -> observe(guard, ticket);
-          case "enforce" -> keepState();
+          case "enforce", "receiver" -> keepState();
+          case "exit" -> {
+            Gate.reportTo(stoppedLog -> {});
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> tryToWrite("state")));
+          }
+          case "many" -> {
+            Gate.reportTo(report -> System.out.println("reported " + report.destination()));
+            IntStream.range(0, 1_100).forEach(i -> tryToWrite("temporary" + i));
+            new ProcessBuilder("true").start();
+          }
           case "load" -> loadDriver();
           case "twice" -> {
             record(guard, ticket, "first");
@@ -155,6 +186,10 @@ class OpeningIT extends OnCluster {
       Files.writeString(Path.of("state"), "1");
       Files.writeString(Path.of("state"), "2");
       System.out.println("refusals: " + Gate.refusals());
+    }
+
+    private static void tryToWrite(String name) {
+      assertThatIOException().isThrownBy(() -> Files.writeString(Path.of(name), "1"));
     }
 
     private static void observe(Guard guard, Ticket ticket) throws Exception {

@@ -2,6 +2,7 @@ package io.fenceline.example.effects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -9,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.concurrent.Future;
 
 /** The far end of one connection. It has a small buffer, and reads only when it is told to. */
 final class Peer implements AutoCloseable {
@@ -67,5 +69,13 @@ final class Peer implements AutoCloseable {
         accepted.close();
       }
     }
+  }
+
+  /** Closing waits for the peer to take what is queued, so a test that reads later does it so. */
+  static Future<?> startClosing(Closeable sender) {
+    return OnCluster.inBackground(() -> {
+      sender.close();
+      return true;
+    });
   }
 }

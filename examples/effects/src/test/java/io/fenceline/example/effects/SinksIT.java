@@ -114,7 +114,7 @@ class SinksIT extends OnCluster {
     guard.run(ticket, permit -> out.write(new byte[Peer.BYTES]));
     assertThat(peer.in().read()).isZero();
     peer.close();
-    out.close();
+    assertThatIOException().isThrownBy(out::close).withMessageContaining("before its peer had all");
   }
 
   @Test

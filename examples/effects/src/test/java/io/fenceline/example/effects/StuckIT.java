@@ -2,15 +2,23 @@ package io.fenceline.example.effects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.List;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -102,5 +110,77 @@ class StuckIT extends OnCluster {
       assertRevoked(job);
       assertThat(query.execute("SELECT 1")).isTrue();
     }
+  }
+
+  @Test
+  void childThatIsPausedWithItsComponentNeverWakes() throws Exception {
+    Path ticks = directory.resolve("ticks");
+    try (Child component =
+        Child.java(
+            directory.resolve("log"), Parent.class.getName(), host.directory(), ticket, ticks)) {
+      Ticker.awaitTicking(ticks);
+      component.awaitOutput("waiting");
+      // The child has made a group of its own, which the guard needs a moment to find.
+      Thread.sleep(500);
+      List<ProcessHandle> children = component.process().descendants().toList();
+      List<ProcessHandle> all = Stream.concat(children.stream(), watchdogsOf(component)).toList();
+      component.signal("STOP");
+      try {
+        for (ProcessHandle process : all) {
+          Child.signal(process, "STOP");
+        }
+        revoke();
+        for (ProcessHandle child : children) {
+          Child.signal(child, "CONT");
+        }
+        Ticker.assertStopped(ticks);
+      } finally {
+        all.forEach(ProcessHandle::destroyForcibly);
+      }
+    }
+  }
+
+  /** They are nobody's children, but read a pipe of the component's. */
+  private static Stream<ProcessHandle> watchdogsOf(Child component) {
+    long child = component.process().children().findFirst().orElseThrow().pid();
+    return ProcessHandle.allProcesses().filter(process -> sharePipe(process.pid(), child));
+  }
+
+  private static boolean sharePipe(long one, long other) {
+    try {
+      return Files.isSameFile(
+          Path.of("/proc/" + one + "/fd/9"), Path.of("/proc/" + other + "/fd/9"));
+    } catch (IOException none) {
+      return false;
+    }
+  }
+
+  /** Waits in an effect for a shell, which has the writing done in another process group. */
+  static final class Parent {
+    private Parent() {}
+
+    public static void main(String[] args) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(args[0]), "parent", "test", "tests"));
+      own.awaitLease(PATIENCE);
+      String loop = "for i in $(seq 3000); do echo secret >>\"$0\"; sleep 0.01; done";
+      var shell =
+          new ProcessBuilder("bash", "-c", "set -m; (%s) & set +m; %1$s".formatted(loop), args[2]);
+      own.<Exception>run(
+          Ticket.parse(args[1]),
+          permit -> {
+            Process child = shell.start();
+            System.out.println("waiting");
+            child.waitFor();
+          });
+    }
+  }
+
+  @Test
+  void shellsIdleTimeoutDoesNotEndAValidChild() throws Exception {
+    var builder = new ProcessBuilder("sleep", "2");
+    builder.environment().put("TMOUT", "1");
+    int status =
+        guard.call(List.of(ticket), EffectOptions.DEFAULT, permit -> builder.start().waitFor());
+    assertThat(status).isZero();
   }
 }

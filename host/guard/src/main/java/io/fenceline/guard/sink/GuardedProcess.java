@@ -1,5 +1,7 @@
 package io.fenceline.guard.sink;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -24,46 +26,59 @@ import org.jspecify.annotations.Nullable;
 /**
  * A child process under the current permit's tickets. It runs in a session of its own, and a permit
  * stays open until that session is empty. An abort kills the whole session. So does this process's
- * death: a small watchdog in the session waits on a pipe that only this process holds open.
+ * death: the kernel then kills the session's groups, and a small watchdog, which waits on a pipe
+ * that only this process holds open, looks for any descendants that have left them.
  */
 public final class GuardedProcess {
   private static final String WATCHDOG = "fenceline-watch";
+  private static final long FIRST_POLL_MILLIS = 10;
   private static final long POLL_MILLIS = 100;
 
   /** Dash drops variables whose names are not identifiers, such as {@code log.level}. */
   private static final String SHELL = new File("/bin/bash").canExecute() ? "/bin/bash" : "/bin/sh";
 
   /**
-   * Its arguments are the pipe, the mark and the command. The second fork hides it from the
-   * command. Dash calls the limit {@code -w}.
+   * Its arguments are the child's session and the mark. A line on the pipe dismisses it. It
+   * inherits the child's environment, in which {@code TMOUT} would end its wait.
+   */
+  private static final String WATCH =
+      """
+      set +efu
+      unset TMOUT
+      trap '' HUP INT TERM
+      printf %s >/proc/self/comm
+      read -r _ <&9 && exit
+      session=$1 mark=$2
+      read -r me _ </proc/self/stat
+      for stat in /proc/[0-9]*/stat; do
+        read -r line <"$stat" || continue
+        set -- ${line##*) }
+        pid=${line%%%% *}
+        [ "$4" = "$session" ] || [ "/proc/$pid/fd/9" -ef "/proc/$me/fd/9" ] || continue
+        [ "$pid" != "$me" ] && kill -KILL "$pid"
+      done
+      for limits in $(grep -ls "^Max file locks  *$mark " /proc/[0-9]*/limits); do
+        pid=${limits#/proc/}
+        kill -KILL "${pid%%/*}"
+      done
+      """
+          .formatted(WATCHDOG);
+
+  /**
+   * Its arguments are the pipe, the mark, {@code setsid}, the shell, the watchdog's script and the
+   * command. It waits for a line, which says that the kernel's signal is set up. The second fork
+   * hides the watchdog from the command, and its own session spares it that signal. Dash calls the
+   * limit {@code -w}.
    */
   private static final String SCRIPT =
       """
       exec 9<"$1" || exit 126
-      fenceline_mark=$2
-      shift 2
-      ( (
-        trap '' HUP INT TERM
-        printf %s >/proc/self/comm
-        read -r me _ </proc/self/stat
-        read -r _ <&9
-        for stat in /proc/[0-9]*/stat; do
-          read -r line <"$stat" || continue
-          set -- ${line##*) }
-          pid=${line%%%% *}
-          [ "$4" = $$ ] || [ "/proc/$pid/fd/9" -ef "/proc/$me/fd/9" ] || continue
-          [ "$pid" != "$me" ] && kill -KILL "$pid"
-        done
-        for limits in $(grep -ls "^Max file locks  *$fenceline_mark " /proc/[0-9]*/limits); do
-          pid=${limits#/proc/}
-          kill -KILL "${pid%%/*}"
-        done
-        kill -KILL 0
-      ) </dev/null >/dev/null 2>&1 & )
-      { ulimit -S -x "$fenceline_mark" || ulimit -S -w "$fenceline_mark"; } 2>/dev/null
+      ( unset TMOUT; read -r _ <&9 ) || exit 126
+      ( "$3" "$4" -c "$5" "$0" $$ "$2" </dev/null >/dev/null 2>&1 & )
+      { ulimit -S -x "$2" || ulimit -S -w "$2"; } 2>/dev/null
+      shift 5
       exec "$@"
-      """
-          .formatted(WATCHDOG);
+      """;
 
   /** Every descendant inherits the pipe under this number, even one that leaves the session. */
   private static final int INHERITED = 9;
@@ -77,6 +92,7 @@ public final class GuardedProcess {
   private final Permit permit;
   private final long mark;
   private final int[] pipe;
+  private final ChildGroups groups = new ChildGroups();
   private final CountDownLatch changed = new CountDownLatch(1);
 
   private GuardedProcess(Permit outer) throws Refused, IOException {
@@ -161,6 +177,7 @@ public final class GuardedProcess {
     String lifeline = "/proc/" + ProcessHandle.current().pid() + "/fd/" + pipe[0];
     List<String> all =
         new ArrayList<>(List.of("setsid", SHELL, "-c", SCRIPT, WATCHDOG, lifeline, "" + mark));
+    all.addAll(List.of(requireNonNullElse(onPath("setsid"), "setsid"), SHELL, WATCH));
     // Java looks a program up on its own path, and the shell would use the child's.
     String found = command.get(0).contains("/") ? null : onPath(command.get(0));
     all.add(found == null ? command.get(0) : found);
@@ -174,6 +191,13 @@ public final class GuardedProcess {
       release();
       return;
     }
+    try {
+      groups.tieLeader(process.pid());
+      SystemCalls.writeLine(pipe[1]);
+    } catch (IOException goneOrNoDescriptors) {
+      // It has not begun its command, and nothing would stop it in time.
+      process.destroyForcibly();
+    }
     ChildInputs.register(process, permit.tickets());
     var unused = process.onExit().thenRun(changed::countDown);
     Daemons.named("fenceline-child").newThread(() -> follow(process)).start();
@@ -181,9 +205,14 @@ public final class GuardedProcess {
 
   private void follow(Process process) {
     try {
-      changed.await();
+      for (long pause = FIRST_POLL_MILLIS;
+          !changed.await(pause, TimeUnit.MILLISECONDS);
+          pause = Math.min(2 * pause, POLL_MILLIS)) {
+        groups.tieOthers(List.of(process.pid()), this::isMarked);
+      }
       for (List<Long> left = members(process); !left.isEmpty(); left = members(process)) {
         if (permit.abortedBy() == null) {
+          groups.tieOthers(left, this::isMarked);
           awaitAbort();
         } else {
           // This reads every process's status, and finds nothing once the leader has gone.
@@ -210,7 +239,13 @@ public final class GuardedProcess {
     }
   }
 
+  private boolean isMarked(long pid) {
+    return SystemCalls.fileLockLimit(pid) == mark;
+  }
+
   private void release() {
+    groups.release();
+    SystemCalls.writeLine(pipe[1]);
     SystemCalls.close(pipe[0]);
     SystemCalls.close(pipe[1]);
     permit.close();
@@ -223,8 +258,7 @@ public final class GuardedProcess {
    */
   private List<Long> members(Process leader) throws IOException {
     Path own = Files.readSymbolicLink(Path.of("/proc/self/fd/" + pipe[0]));
-    LongPredicate marked =
-        pid -> SystemCalls.sessionOf(pid) == leader.pid() || SystemCalls.fileLockLimit(pid) == mark;
+    LongPredicate marked = pid -> SystemCalls.sessionOf(pid) == leader.pid() || isMarked(pid);
     LongPredicate piped = pid -> hasPipe(pid, own);
     for (LongPredicate sign : List.of(marked, piped, marked, piped)) {
       List<Long> members = scan(sign);

@@ -1,10 +1,18 @@
 package io.fenceline.guard.sink;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.gate.Losses;
+import io.fenceline.guard.internal.gate.WriteGate;
+import io.fenceline.guard.internal.intercept.SocketHooks;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A socket's output, plain or TLS, whose bytes stay under the current permit's tickets until the
@@ -32,26 +40,67 @@ public final class GuardedSocketStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
+    if (WriteGate.isExemptAlone() || SocketHooks.followsBuffersOf(socket)) {
+      // A refusal beneath a buffer would lose other jobs' bytes too, so the hooks hold this write.
+      try {
+        send(bytes, offset, length);
+        return;
+      } catch (IOException failure) {
+        throw Losses.recordIfPrinting(failure);
+      }
+    }
     Permit permit = Sinks.currentPermit("a guarded socket");
-    try (Permit.Scope writing = sink.writing(permit.guard(), permit.tickets());
-        Permit.Scope covered = Permit.outside()) {
-      out.write(bytes, offset, length);
+    List<Ticket> tickets = WriteGate.ticketsOfSink("a guarded socket");
+    try (Permit.Scope writing = sink.writing(permit.guard(), tickets)) {
+      send(bytes, offset, length);
     } catch (Refused refused) {
-      throw Sinks.asIo(refused);
+      IOException failure = explain(Sinks.asIo(refused), tickets);
+      // After a reset for another's sake, the job may go on with a new connection.
+      throw failure.getCause() != null ? Losses.record(failure) : Losses.recordIfPrinting(failure);
     } catch (IOException failure) {
-      Refused abort = sink.abortedBy();
-      throw abort == null ? failure : Sinks.asIo(abort);
+      throw Losses.recordIfPrinting(explain(failure, tickets));
     }
   }
 
-  /** Waits until the peer has everything, then closes the socket. */
+  private void send(byte[] bytes, int offset, int length) throws IOException {
+    try (Permit.Scope covered = Permit.outside()) {
+      out.write(bytes, offset, length);
+    }
+  }
+
+  private IOException explain(IOException failure, List<Ticket> tickets) {
+    try {
+      sink.requireUnreset(tickets);
+      return failure;
+    } catch (IOException reset) {
+      return reset;
+    }
+  }
+
+  /**
+   * Waits until the peer has everything, then closes the socket.
+   *
+   * @throws IOException if the connection ended before the peer had everything
+   */
   @Override
   public void close() throws IOException {
     try (socket;
         sink) {
+      IOException failure = drain();
+      if (failure != null) {
+        throw Losses.recordIfPrinting(failure);
+      }
+    }
+  }
+
+  private @Nullable IOException drain() throws IOException {
+    try {
       sink.drain();
-    } catch (Refused refused) {
-      throw Sinks.asIo(refused);
+      return sink.loss();
+    } catch (Refused reset) {
+      Permit permit = Permit.current();
+      IOException own = Sinks.asIo(reset);
+      return requireNonNullElse(sink.loss(), permit == null ? own : explain(own, permit.tickets()));
     }
   }
 }

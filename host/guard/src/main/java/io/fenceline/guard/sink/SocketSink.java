@@ -1,5 +1,7 @@
 package io.fenceline.guard.sink;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * }
  */
 public final class SocketSink implements AutoCloseable {
+  /** How long closing and exiting wait for a peer that takes none of its bytes. */
+  public static final Duration PATIENCE = Duration.ofSeconds(30);
+
   /** With this many tickets open, the socket is drained before more are taken on. */
   private static final int MAX_OPEN_TICKETS = 256;
 
@@ -62,16 +69,23 @@ public final class SocketSink implements AutoCloseable {
   }
 
   private final TcpSocket socket;
+  private final String peer;
   private final List<Hold> holds = new CopyOnWriteArrayList<>();
   private final Map<Ticket, Hold> byTicket = new HashMap<>();
   private @Nullable Refused abort;
   private @Nullable WatchedSocket watched;
+
+  /** Set once bytes whose tickets were current have gone from the queue unacknowledged. */
+  private @Nullable String loss;
+
+  private boolean lostByGuard;
   private boolean polling;
   private boolean closed;
 
   /** It closes the socket in the end. */
   public SocketSink(TcpSocket socket) {
     this.socket = socket;
+    peer = socket.peer();
   }
 
   /** Gets the host ready in the background, which spares the first write a wait of about 1 s. */
@@ -184,8 +198,9 @@ public final class SocketSink implements AutoCloseable {
     boolean added = false;
     try {
       synchronized (this) {
-        if (closed || abort != null) {
-          throw new IOException("the socket's sink is closed", abort);
+        requireUnreset(hold.permit.tickets());
+        if (closed) {
+          throw new IOException("the socket's sink is closed");
         }
         socket.discardOnExit(true);
         hold.writers = 1;
@@ -208,7 +223,7 @@ public final class SocketSink implements AutoCloseable {
     try {
       // In this order an acknowledgement between the two readings errs on the late side.
       boolean counts = wrote && !used.isEmpty() && abort == null;
-      long endOffset = counts ? socket.unsentBytes() + socket.acknowledgedBytes() : 0;
+      long endOffset = counts ? socket.unacknowledgedBytes() + socket.acknowledgedBytes() : 0;
       for (Hold hold : used) {
         hold.writers--;
         hold.endOffset = Math.max(hold.endOffset, endOffset);
@@ -240,7 +255,7 @@ public final class SocketSink implements AutoCloseable {
   /** Closes the permits whose bytes have gone. */
   private void releaseDrained() throws IOException {
     if (!holds.isEmpty()) {
-      long acknowledged = socket.unsentBytes() == 0 ? Long.MAX_VALUE : socket.acknowledgedBytes();
+      long acknowledged = settledOffset();
       for (Hold hold : holds) {
         if (abort != null || (hold.writers == 0 && hold.endOffset <= acknowledged)) {
           hold.released = true;
@@ -264,6 +279,42 @@ public final class SocketSink implements AutoCloseable {
     }
   }
 
+  /** How far the bytes have left the queue, whether to the peer or with the connection. */
+  private long settledOffset() throws IOException {
+    if (socket.unacknowledgedBytes() == 0) {
+      return Long.MAX_VALUE;
+    }
+    long acknowledged = socket.acknowledgedBytes();
+    if (!socket.hasEnded()) {
+      return acknowledged;
+    }
+    if (abort == null && watched != null && watched.hasRunOut()) {
+      abort = Refused.leaseExpired("this process did not renew its lease in time");
+      noteLoss(socket.acknowledgedBytes(), abort);
+    } else if (abort == null && socket.unacknowledgedBytes() > 0) {
+      noteLoss(socket.acknowledgedBytes(), null);
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * @param why the reason for the guard's reset, or null if the connection ended otherwise
+   */
+  private void noteLoss(long acknowledged, @Nullable Refused why) {
+    if (loss == null
+        && holds.stream().anyMatch(hold -> hold.endOffset > acknowledged && !isRevoked(hold))) {
+      lostByGuard = why != null;
+      loss =
+          why == null
+              ? "the connection ended before its peer had all the bytes"
+              : Unfinished.recordDrop(peer, String.valueOf(why.getMessage()));
+    }
+  }
+
+  private static boolean isRevoked(Hold hold) {
+    return !hold.permit.guard().findRevoked(hold.permit.tickets()).isEmpty();
+  }
+
   private void abort(Hold hold) {
     Refused why = hold.permit.abortedBy();
     boolean urgent = why == null || why.reason() == Refused.Reason.REVOKED;
@@ -282,15 +333,93 @@ public final class SocketSink implements AutoCloseable {
         Daemons.schedule(
             () -> resetUnlessDrained(hold, dueNanos, nextNanos), Math.min(pauseNanos, leftNanos));
       } else if (!hold.released) {
-        socket.reset();
-        Refused why = hold.permit.abortedBy();
-        abort = why != null ? why : Refused.leaseExpired("the effect was aborted");
-        releaseDrained();
+        reset(hold.permit);
       }
     } catch (IOException e) {
       // The permit stays open, so the kernel ends the process and drops the queue.
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Drops the queue and resets the connection, because that permit has been aborted. */
+  public synchronized void reset(Permit aborted) throws IOException {
+    Refused why =
+        requireNonNullElse(aborted.abortedBy(), Refused.leaseExpired("the effect was aborted"));
+    releaseDrained();
+    // A reset clears the count.
+    long acknowledged = socket.acknowledgedBytes();
+    socket.reset();
+    abort = requireNonNullElse(abort, why);
+    noteLoss(acknowledged, why);
+    releaseDrained();
+  }
+
+  /**
+   * Throws if the guard has reset the connection. The cause is a {@link Refused} only if one of
+   * those tickets is revoked, since any other job must be neither dropped nor tried here again.
+   */
+  public synchronized void requireUnreset(List<Ticket> tickets) throws IOException {
+    if (abort != null) {
+      Ticket revoked = abort.ticket();
+      throw new IOException(
+          "the guard has reset this connection (%s); open another".formatted(abort.getMessage()),
+          revoked != null && tickets.contains(revoked) ? abort : null);
+    }
+  }
+
+  /** What to throw if the guard has dropped bytes whose tickets were current, or else null. */
+  public synchronized @Nullable IOException drop() {
+    return lostByGuard ? new IOException(loss) : null;
+  }
+
+  /** The same, whoever ended the connection. */
+  synchronized @Nullable IOException loss() {
+    return loss == null ? null : new IOException(loss);
+  }
+
+  /** On how many of this JVM's connections the guard has dropped such bytes. */
+  public static long drops() {
+    return Unfinished.drops();
+  }
+
+  /**
+   * Waits until what has been written so far has left the queue.
+   *
+   * @throws IOException if the peer takes nothing for that long. The bytes stay covered.
+   */
+  public void awaitSent(Duration patience) throws IOException {
+    if (!Unfinished.await(List.of(this), permit -> true, patience).isEmpty()) {
+      throw new InterruptedIOException(
+          "gave up waiting for %s to take what was written, which may never arrive"
+              .formatted(peer));
+    }
+  }
+
+  /** The same for all of a guard's sockets, with {@link #PATIENCE}. It gives up quietly. */
+  public static void awaitSent(Guard guard) {
+    Unfinished.await(guard);
+  }
+
+  /** Where the bytes end that have been written under such permits. */
+  synchronized long endOffset(Predicate<Permit> wanted) {
+    return holds.stream()
+        .filter(hold -> wanted.test(hold.permit))
+        .mapToLong(hold -> hold.endOffset)
+        .max()
+        .orElse(0);
+  }
+
+  /** How many covered bytes before that offset are still in the queue. */
+  synchronized long queuedBefore(long offset) {
+    try {
+      return isDrained() ? 0 : Math.max(0, offset - settledOffset());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  String peer() {
+    return peer;
   }
 
   /** Whether nothing that it covered can still land. */

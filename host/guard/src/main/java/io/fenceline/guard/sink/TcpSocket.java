@@ -3,6 +3,7 @@ package io.fenceline.guard.sink;
 import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -118,12 +119,26 @@ public final class TcpSocket implements AutoCloseable {
 
   /** The bytes that can still land: unsent, or sent and not acknowledged. */
   public synchronized int unsentBytes() throws IOException {
+    int bytes = unacknowledgedBytes();
+    return bytes > 0 && hasEnded() ? 0 : bytes;
+  }
+
+  /** A connection that was reset has dropped its queue, but goes on counting it here. */
+  synchronized int unacknowledgedBytes() throws IOException {
     int bytes = SystemCalls.sendQueue(descriptor);
     if (bytes < 0) {
       throw new IOException("the kernel would not give the socket's send queue");
     }
-    // A connection that was reset has dropped its queue, but goes on counting it.
-    return bytes > 0 && hasEnded() ? 0 : bytes;
+    return bytes;
+  }
+
+  /** The other end's address, for messages. */
+  synchronized String peer() {
+    try {
+      return Objects.toString(SystemCalls.address(descriptor, true), "a peer");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** How many unacknowledged bytes the peer has said it has room for. Always 0 before Linux 5.4. */

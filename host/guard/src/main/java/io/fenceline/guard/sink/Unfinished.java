@@ -1,38 +1,112 @@
 package io.fenceline.guard.sink;
 
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.linux.Daemons;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 
-/** The sockets with covered bytes in their queues. An orderly exit gives them a moment to drain. */
+/**
+ * The sockets with covered bytes in their queues. The jobs that wrote those have returned, so
+ * closing a guard and exiting wait for the bytes, and any that must be dropped are reported.
+ */
 final class Unfinished {
-  private static final long EXIT_WAIT_NANOS = 1_000_000_000;
-  private static final Set<SocketSink> SINKS = ConcurrentHashMap.newKeySet();
+  private static final long FIRST_POLL_NANOS = 50_000;
+  private static final long LAST_POLL_NANOS = 5_000_000;
 
-  static {
-    try {
-      Runtime.getRuntime()
-          .addShutdownHook(Daemons.named("fenceline-drain").newThread(Unfinished::await));
-    } catch (IllegalStateException alreadyExiting) {
-      // What is still queued at the end is dropped, as when the wait runs out.
-    }
-  }
+  private static final Set<SocketSink> SINKS = ConcurrentHashMap.newKeySet();
+  private static final AtomicBoolean HOOKED = new AtomicBoolean();
+  private static final LongAdder DROPS = new LongAdder();
 
   private Unfinished() {}
 
   static void add(SocketSink sink) {
     SINKS.add(sink);
+    if (!HOOKED.get() && !HOOKED.getAndSet(true)) {
+      try {
+        Runtime.getRuntime()
+            .addShutdownHook(Daemons.named("fenceline-drain").newThread(Unfinished::exit));
+      } catch (IllegalStateException alreadyExiting) {
+        // Closing the socket or the guard still waits for the bytes.
+      }
+    }
   }
 
   static void remove(SocketSink sink) {
     SINKS.remove(sink);
   }
 
-  private static void await() {
-    long startNanos = System.nanoTime();
-    while (!SINKS.isEmpty() && System.nanoTime() - startNanos < EXIT_WAIT_NANOS) {
-      LockSupport.parkNanos(1_000_000);
+  private static void exit() {
+    await(SINKS, permit -> true, SocketSink.PATIENCE)
+        .forEach(sink -> recordDrop(sink.peer(), "the process is exiting"));
+  }
+
+  /** What is left is reported when the guard's abort drops it. */
+  static void await(Guard guard) {
+    await(SINKS, permit -> permit.guard().equals(guard), SocketSink.PATIENCE);
+  }
+
+  /**
+   * Waits for the bytes that have been written under such permits so far.
+   *
+   * @return the sinks that still have some, after that long with no progress or after an interrupt
+   */
+  static Set<SocketSink> await(
+      Collection<SocketSink> sinks, Predicate<Permit> wanted, Duration patience) {
+    Map<SocketSink, Long> ends = new HashMap<>();
+    sinks.forEach(sink -> ends.put(sink, sink.endOffset(wanted)));
+    long least = Long.MAX_VALUE;
+    long progressNanos = 0;
+    for (long pause = FIRST_POLL_NANOS; ; pause = Math.min(2 * pause, LAST_POLL_NANOS)) {
+      long queued = dropSent(ends);
+      if (queued < least) {
+        least = queued;
+        progressNanos = System.nanoTime();
+      }
+      if (ends.isEmpty()
+          || System.nanoTime() - progressNanos > patience.toNanos()
+          || Thread.currentThread().isInterrupted()) {
+        return ends.keySet();
+      }
+      LockSupport.parkNanos(pause);
     }
+  }
+
+  /** Removes the sinks that are done, and returns how many bytes the others have left. */
+  private static long dropSent(Map<SocketSink, Long> ends) {
+    long total = 0;
+    for (var each = ends.entrySet().iterator(); each.hasNext(); ) {
+      var end = each.next();
+      long queued = end.getKey().queuedBefore(end.getValue());
+      total += queued;
+      if (queued == 0) {
+        each.remove();
+      }
+    }
+    return total;
+  }
+
+  /** Returns the message. */
+  static String recordDrop(String peer, String why) {
+    String message =
+        "the guard reset the connection to %s (%s), and dropped bytes that were written under current tickets"
+            .formatted(peer, why);
+    DROPS.increment();
+    try (Permit.Scope own = Permit.outside()) {
+      System.err.println("fenceline: " + message);
+    }
+    return message;
+  }
+
+  static long drops() {
+    return DROPS.sum();
   }
 }

@@ -22,9 +22,13 @@ public final class ApplicationCode {
     }
   }
 
+  /** Whether the class is in one of Fenceline's libraries. */
+  public static boolean isFencelines(Class<?> type) {
+    return OWN_LIBRARIES.matcher(type.getPackageName()).matches();
+  }
+
   public static boolean contains(Class<?> type) {
-    String name = type.getPackageName();
-    return ORGANISATIONS.contains(organisation(name)) && !OWN_LIBRARIES.matcher(name).matches();
+    return ORGANISATIONS.contains(organisation(type.getPackageName())) && !isFencelines(type);
   }
 
   public static String organisation(String packageName) {

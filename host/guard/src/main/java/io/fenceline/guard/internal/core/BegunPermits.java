@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The open permits that a thread has begun for itself, as in {@code try (Permit p = begin(...))}.
- * The newest covers what the thread does outside any {@code run}. They are not nested in each
- * other, since they may close in any order.
+ * The newest covers what the thread does, except in a {@code run} that starts after it. They are
+ * not nested in each other, since they may close in any order.
  */
 final class BegunPermits {
   /** Others are forgotten, as another thread may have closed them. */
@@ -42,6 +42,26 @@ final class BegunPermits {
       own.removeFirst();
     }
     return own == null ? null : own.peekFirst();
+  }
+
+  /** The newest, if it was begun while that permit was current. */
+  @SuppressWarnings("ReferenceEquality")
+  static @Nullable OpenEffect newestUnder(@Nullable NestedPermit current) {
+    OpenEffect newest = newest();
+    return newest != null && newest.begunUnder == current ? newest : null;
+  }
+
+  /** Those that outlast the permit in which they were begun go on under the one before it. */
+  @SuppressWarnings("ReferenceEquality")
+  static void moveOut(NestedPermit ended, @Nullable NestedPermit before) {
+    Deque<OpenEffect> own = OWN.get();
+    if (own != null && !own.isEmpty()) {
+      for (OpenEffect permit : own) {
+        if (permit.begunUnder == ended && !permit.closed) {
+          permit.moveUnder(before);
+        }
+      }
+    }
   }
 
   /** Sets them aside until the result is run. */

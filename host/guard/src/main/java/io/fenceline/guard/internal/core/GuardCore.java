@@ -45,6 +45,7 @@ public final class GuardCore {
   private final Lane lane;
 
   private volatile @Nullable String retiredBecause;
+  private volatile boolean closing;
 
   /** The executor runs abort hooks, which may block. */
   public GuardCore(
@@ -315,6 +316,12 @@ public final class GuardCore {
     }
   }
 
+  /** Aborts what is open, apart from the permits of bytes that are on their way. */
+  public void abortUnlessSending() {
+    closing = true;
+    sweep();
+  }
+
   public boolean isRetired() {
     return retiredBecause != null;
   }
@@ -393,6 +400,9 @@ public final class GuardCore {
     if (why == null) {
       String retired = retiredBecause;
       why = retired == null ? check.objection(effect) : Refused.leaseExpired(retired);
+    }
+    if (why == null && closing && !effect.sends) {
+      why = Refused.leaseExpired("the guard is closed");
     }
     if (why == null && nowNanos >= abortAtNanos(effect)) {
       why = Refused.leaseExpired("the permit's time is up");

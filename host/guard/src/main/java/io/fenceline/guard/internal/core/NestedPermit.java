@@ -28,7 +28,24 @@ public abstract class NestedPermit implements Permit {
 
   public static @Nullable NestedPermit current() {
     NestedPermit current = CURRENT.get();
-    return current != null ? current : BegunPermits.newest();
+    if (current == null) {
+      return BegunPermits.newest();
+    }
+    OpenEffect begun =
+        current instanceof OpenEffect effect && !effect.isEndingHere()
+            ? BegunPermits.newestUnder(current)
+            : null;
+    return begun == null ? current : begun;
+  }
+
+  /** The permit of the thread's innermost {@link #makeCurrent}, or null. */
+  static @Nullable NestedPermit innermost() {
+    return CURRENT.get();
+  }
+
+  /** The newest permit that this thread has begun since another became current, or null. */
+  public static @Nullable Permit begunInside() {
+    return BegunPermits.newestUnder(CURRENT.get());
   }
 
   /** The newest permit that this thread has begun for itself, even if another is current. */
@@ -103,13 +120,34 @@ public abstract class NestedPermit implements Permit {
   @Override
   public final Scope makeCurrent() {
     NestedPermit before = CURRENT.get();
-    if (before != null && enclosing == null && !before.isWithin(this)) {
-      enclosing = before;
-      nestedIn(before);
-    }
+    boolean unused = nestIn(before);
     announce();
     CURRENT.set(this);
+    return () -> {
+      CURRENT.set(before);
+      BegunPermits.moveOut(this, before);
+    };
+  }
+
+  /** Makes this the current permit, without nesting it in the one that was. */
+  final Scope takeOverThread() {
+    NestedPermit before = CURRENT.get();
+    CURRENT.set(this);
     return () -> CURRENT.set(before);
+  }
+
+  /** False if it is nested already, or cannot be. */
+  final boolean nestIn(@Nullable NestedPermit outer) {
+    if (outer == null || enclosing != null || outer.isWithin(this)) {
+      return false;
+    }
+    enclosing = outer;
+    nestedIn(outer);
+    return true;
+  }
+
+  final void unnest() {
+    enclosing = null;
   }
 
   final void announce() {
@@ -139,6 +177,12 @@ public abstract class NestedPermit implements Permit {
         effect.checkIfOpen();
       }
     }
+  }
+
+  /** Tells this permit, and those that it is nested in, of a refusal that its code never saw. */
+  public final void reportSwallowed(Refused why) {
+    innerEffectAborted(why);
+    reportAbort(why);
   }
 
   final void reportAbort(Refused why) {

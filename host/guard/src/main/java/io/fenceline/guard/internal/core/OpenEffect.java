@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** A permit. The lane's monitor guards the fields that the core uses. */
@@ -49,11 +51,28 @@ public final class OpenEffect extends NestedPermit {
   /** Made on first use, under this permit's lock, as most effects never need it. */
   private volatile @Nullable Abort abort;
 
-  private Scope enclosingAbort = NOTHING_TO_UNDO;
+  private volatile Scope enclosingAbort = NOTHING_TO_UNDO;
 
-  // Only the beginner uses these.
+  /** Set once it has been begun for its thread. Whoever ends that holds it. */
+  private volatile @Nullable ReentrantLock uncovering;
+
+  private volatile boolean coversThread;
+
+  /** What was current when it began to cover its thread. */
+  volatile @Nullable NestedPermit begunUnder;
+
+  /** Whether it is nested only for as long as it covers its thread. */
+  private volatile boolean nestedWhileCovering;
+
+  /** The thread that is running its last steps, which for a begun permit may be any. */
+  private volatile @Nullable Thread ender;
+
+  /** Once some of its bytes are lost, it can end only in this failure. */
+  private final AtomicReference<@Nullable IOException> lost = new AtomicReference<>();
+
+  // Only the beginner uses these, and then the ender.
   private boolean performing;
-  private boolean coversThread;
+  private boolean flushing;
   private @Nullable Object attachment;
   private @Nullable Deque<Finisher> finishers;
   private @Nullable Deque<Runnable> endings;
@@ -81,6 +100,7 @@ public final class OpenEffect extends NestedPermit {
         end();
       } finally {
         performing = false;
+        forgetSteps();
         scope.close();
       }
     }
@@ -92,42 +112,95 @@ public final class OpenEffect extends NestedPermit {
    */
   public void coverThread() {
     if (direct && hook == null) {
+      uncovering = new ReentrantLock();
       coversThread = true;
+      moveUnder(innermost());
       BegunPermits.add(this);
       announce();
     }
   }
 
+  /** Inside an effect, it needs that one's tickets too, as a nested {@code run} would. */
+  void moveUnder(@Nullable NestedPermit current) {
+    if (nestedWhileCovering) {
+      enclosingAbort.close();
+      unnest();
+    }
+    begunUnder = current;
+    nestedWhileCovering = current instanceof OpenEffect && nestIn(current);
+  }
+
+  /** Finishes what its thread did under it. That takes this permit's tickets, and no other's. */
   private void uncoverThread() {
-    if (coversThread && beginner.equals(Thread.currentThread())) {
-      try {
+    ReentrantLock lock = uncovering;
+    if (lock == null) {
+      return;
+    }
+    lock.lock();
+    try {
+      if (coversThread) {
+        finishAlone();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void finishAlone() {
+    Scope alone = takeOverThread();
+    try {
+      finish();
+    } catch (Refused refused) {
+      throw new UncheckedIOException(new IOException(refused.getMessage(), refused));
+    } finally {
+      try (alone) {
         end();
       } finally {
         coversThread = false;
+        forgetSteps();
         BegunPermits.remove(this);
+        moveUnder(null);
       }
     }
   }
 
   private void end() {
-    while (endings != null && !endings.isEmpty()) {
-      endings.remove().run();
+    Thread before = ender;
+    ender = Thread.currentThread();
+    try {
+      while (endings != null && !endings.isEmpty()) {
+        endings.remove().run();
+      }
+    } finally {
+      ender = before;
     }
+  }
+
+  /** The permit may be performed again. */
+  private void forgetSteps() {
+    finishers = null;
+    lost.set(null);
   }
 
   /** The innermost open effect that this thread is performing, or null. */
   public static @Nullable OpenEffect inProgress() {
     for (NestedPermit permit = current(); permit != null; permit = permit.enclosing()) {
-      if (permit instanceof OpenEffect effect
-          && (effect.isPerformedHere() || effect.coversThisThread())) {
+      if (permit instanceof OpenEffect effect && effect.isInProgressHere()) {
         return effect;
       }
     }
     return null;
   }
 
-  private boolean coversThisThread() {
-    return beginner.equals(Thread.currentThread()) && coversThread && !closed;
+  /** Whether this thread is performing it, is covered by it, or is ending it. */
+  public boolean isInProgressHere() {
+    return !closed
+        && (isEndingHere()
+            || (beginner.equals(Thread.currentThread()) && (performing || coversThread)));
+  }
+
+  boolean isEndingHere() {
+    return Thread.currentThread().equals(ender);
   }
 
   private boolean isPerformedHere() {
@@ -136,10 +209,68 @@ public final class OpenEffect extends NestedPermit {
 
   /** Adds a step for the end of an effect in progress, whether it succeeds or fails. */
   public void atEnd(Runnable step) {
+    endings().addLast(step);
+  }
+
+  /** As {@link #atEnd}, ahead of the steps that it has. */
+  public void atEndFirst(Runnable step) {
+    endings().addFirst(step);
+  }
+
+  private Deque<Runnable> endings() {
     if (endings == null) {
       endings = new ArrayDeque<>();
     }
-    endings.add(step);
+    return endings;
+  }
+
+  /** Adds a step for an effect in progress that returns, or whose begun permit is closed. */
+  public void atFinish(Finisher step) {
+    finishers().addLast(step);
+  }
+
+  /** As {@link #atFinish}, ahead of the steps that it has. */
+  public void atFinishFirst(Finisher step) {
+    finishers().addFirst(step);
+  }
+
+  private Deque<Finisher> finishers() {
+    if (finishers == null) {
+      finishers = new ArrayDeque<>();
+    }
+    return finishers;
+  }
+
+  /**
+   * Records that bytes of this effect were not written. It then fails, whoever catches the
+   * exception. Any thread may call it.
+   */
+  public void lose(IOException why) {
+    lost.compareAndSet(null, why);
+  }
+
+  /** Whether the guard itself is flushing the effect's buffers. */
+  public boolean isFlushing() {
+    return flushing;
+  }
+
+  public void setFlushing(boolean value) {
+    flushing = value;
+  }
+
+  /**
+   * Holds back this thread's interrupt until the scope is closed. It would close a channel that
+   * other jobs share.
+   */
+  public static Scope uninterrupted() {
+    deferInterrupts(true);
+    boolean interrupted = Thread.interrupted();
+    return () -> {
+      deferInterrupts(false);
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    };
   }
 
   /**
@@ -204,19 +335,29 @@ public final class OpenEffect extends NestedPermit {
     if (!isPerformedHere()) {
       return false;
     }
-    if (finishers == null) {
-      finishers = new ArrayDeque<>();
-    }
-    return finishers.add(step);
+    atFinish(step);
+    return true;
   }
 
   private void finish() throws Refused {
+    ender = Thread.currentThread();
     try {
+      requireNothingLost();
       while (finishers != null && !finishers.isEmpty()) {
         finishers.remove().finish();
+        requireNothingLost();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      ender = null;
+    }
+  }
+
+  private void requireNothingLost() throws IOException {
+    IOException why = lost.get();
+    if (why != null) {
+      throw why;
     }
   }
 
@@ -314,7 +455,11 @@ public final class OpenEffect extends NestedPermit {
   @Override
   public void close() {
     try {
-      uncoverThread();
+      if (isPerformedHere()) {
+        end();
+      } else {
+        uncoverThread();
+      }
     } finally {
       release();
     }

@@ -1,5 +1,7 @@
 package io.fenceline.guard.internal.gate;
 
+import java.io.PrintStream;
+import java.io.PrintWriter;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
 import java.util.Set;
@@ -17,6 +19,7 @@ public final class Callers {
           "ch.qos.logback.core.",
           "org.apache.logging.log4j.core.",
           "java.util.logging.",
+          "jdk.internal.vm.ThreadDumper",
           "jdk.jfr.");
 
   /** A {@code Pipe}, both of whose ends are in this process. */
@@ -55,6 +58,12 @@ public final class Callers {
               + "|java.io.ObjectOutputStream.<init>|jdk.nio.zipfs.ZipFileSystem.<init>"
               + "|sun.security.ssl.SSLSocketOutputRecord.encodeAlert");
 
+  /** The methods in which a printer catches its stream's exceptions. */
+  private static final Pattern PRINTERS_WRITES =
+      Pattern.compile("(?i)(impl)?(write|writeln|newLine|flush|close)");
+
+  private static final String URL_CLIENT = "sun.net.www.";
+
   private static final String DRIVER = "org.postgresql.";
 
   /** The calls of PostgreSQL's driver that send none of the application's data, and commit none. */
@@ -87,6 +96,11 @@ public final class Callers {
     return !isJdk(frame) || isLogger(frame.getClassName()) || frame.getClassName().equals(PIPE);
   }
 
+  /** Whether a logging library is making this thread's write. */
+  public static boolean isLogging() {
+    return isLogger(writer());
+  }
+
   static boolean isLogger(String writer) {
     return LOGGERS.stream().anyMatch(writer::startsWith);
   }
@@ -110,6 +124,36 @@ public final class Callers {
             .takeWhile(Callers::isJdk)
             .map(Callers::call)
             .anyMatch(FRAMING.asMatchPredicate()));
+  }
+
+  /**
+   * Whether the failure of this thread's write will end in a {@code PrintWriter} or a {@code
+   * PrintStream}, which tell nobody. The JDK's HTTP client asks its own, and tries again.
+   */
+  public static boolean isPrinting() {
+    List<StackFrame> above = STACK.walk(all -> all.dropWhile(frame -> !isPrinter(frame)).toList());
+    return !above.isEmpty()
+        && PRINTERS_WRITES.matcher(above.get(0).getMethodName()).matches()
+        && above.stream()
+            .takeWhile(Callers::isJdk)
+            .noneMatch(frame -> frame.getClassName().startsWith(URL_CLIENT));
+  }
+
+  private static boolean isPrinter(StackFrame frame) {
+    return frame.getDeclaringClass() == PrintWriter.class
+        || frame.getDeclaringClass() == PrintStream.class;
+  }
+
+  /**
+   * Whether one of the JDK's own clients or servers made the call, on a thread that others need.
+   */
+  public static boolean isJdkService() {
+    return STACK.walk(all ->
+        beneathHooks(all)
+            .takeWhile(Callers::isJdk)
+            .anyMatch(frame ->
+                !frame.getDeclaringClass().getModule().equals(Object.class.getModule())
+                    || frame.getClassName().startsWith(URL_CLIENT)));
   }
 
   /** Whether PostgreSQL's driver is only keeping up a connection, for a pool or after a failure. */

@@ -74,6 +74,11 @@ public final class Output {
     return free;
   }
 
+  /** Whether a logging library writes it. */
+  public boolean isLog() {
+    return Callers.isLogger(writer);
+  }
+
   boolean isAnotherCopys() {
     return OtherCopies.claim(destination, writer);
   }

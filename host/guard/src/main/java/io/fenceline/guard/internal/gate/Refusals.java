@@ -19,7 +19,11 @@ public final class Refusals {
 
   private static final LongAdder COUNT = new LongAdder();
   private static final Set<String> DESTINATIONS = new LinkedHashSet<>();
-  private static final Set<String> UNSTOPPED = new HashSet<>();
+  private static final Set<String> WITH_TICKETS = new HashSet<>();
+
+  /** Once a set is full, files are reported by their directories, and the oldest are forgotten. */
+  private static final Set<String> OVERFLOW = new LinkedHashSet<>();
+
   private static volatile Consumer<Gate.Report> log = Refusals::print;
 
   private Refusals() {}
@@ -45,23 +49,42 @@ public final class Refusals {
   }
 
   /** It had tickets, so it is not counted, and needs no declaration. */
-  static void recordUnstopped(Destination destination, Exception why) {
+  static void recordWithTickets(Destination destination, Exception why, boolean refused) {
     String declaration = destination.declaration();
     // A lapsed lease must not use up the one report that a revoke would get.
-    Object kind = why instanceof Refused refused ? refused.reason() : why.getClass();
-    if (isNew(UNSTOPPED, kind + " " + declaration)) {
-      report(new Gate.Report(declaration, false, why, Callers.trace()));
+    Object kind = why instanceof Refused refusal ? refusal.reason() : why.getClass();
+    if (isNew(WITH_TICKETS, kind + " " + declaration)) {
+      report(new Gate.Report(declaration, refused, why, Callers.trace()));
     }
   }
 
   private static void report(Gate.Report report) {
     try (Permit.Scope own = Permit.outside()) {
-      log.accept(report);
+      if (isExiting()) {
+        print(report);
+      } else {
+        log.accept(report);
+      }
+    }
+  }
+
+  /** A logging library may have been shut down by then, and would drop the report. */
+  private static boolean isExiting() {
+    try {
+      return Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+    } catch (IllegalStateException exiting) {
+      return true;
     }
   }
 
   private static synchronized boolean isNew(Set<String> reported, String name) {
-    return reported.size() < MAX_DESTINATIONS && reported.add(name);
+    if (reported.size() < MAX_DESTINATIONS || reported.contains(name)) {
+      return reported.add(name);
+    }
+    if (OVERFLOW.size() > MAX_DESTINATIONS) {
+      OVERFLOW.remove(OVERFLOW.iterator().next());
+    }
+    return OVERFLOW.add(name.replaceFirst("/[^/]*$", ""));
   }
 
   private static void print(Gate.Report report) {

@@ -70,12 +70,16 @@ public final class WriteGate {
     return (effect != null && effect.isDirect() && hasAllTickets(effect)) || Exemptions.isExempt();
   }
 
-  /** A unit of work inside the effect may have gathered more. */
+  /** A unit of work inside the effect, or a permit begun in that, may have more. */
   private static boolean hasAllTickets(OpenEffect effect) {
     Permit current = Permit.current();
-    return current == null
-        || current.equals(effect)
-        || Set.copyOf(effect.tickets()).containsAll(current.tickets());
+    if (current == null || current.equals(effect)) {
+      return true;
+    }
+    Permit begun = NestedPermit.begunInside();
+    Set<Ticket> held = Set.copyOf(effect.tickets());
+    return held.containsAll(current.tickets())
+        && (begun == null || held.containsAll(begun.tickets()));
   }
 
   /**
@@ -105,6 +109,7 @@ public final class WriteGate {
       return holder.hold(current.guard(), tickets);
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
       if (output.refuse()) {
+        Refusals.recordWithTickets(output.destination(), why, true);
         throw new IOException(why.getMessage(), why);
       }
       return null;
@@ -117,7 +122,7 @@ public final class WriteGate {
       guard.check(tickets);
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
       if (output.refuse()) {
-        Refusals.recordUnstopped(output.destination(), why);
+        Refusals.recordWithTickets(output.destination(), why, false);
       }
     }
   }
@@ -130,6 +135,26 @@ public final class WriteGate {
       return current == null ? List.of() : current.tickets();
     }
     return Stream.concat(current.tickets().stream(), begun.tickets().stream()).distinct().toList();
+  }
+
+  /** Whether the thread has no tickets, and has said that it writes no patient data. */
+  public static boolean isExemptAlone() {
+    return Exemptions.isExempt() && tickets().isEmpty();
+  }
+
+  /**
+   * The tickets that a sink's write needs.
+   *
+   * @throws IllegalStateException if the thread has none
+   */
+  public static List<Ticket> ticketsOfSink(String sink) {
+    List<Ticket> tickets =
+        Permit.current() instanceof OpenEffect effect ? effect.tickets() : tickets();
+    if (tickets.isEmpty()) {
+      throw new IllegalStateException(
+          sink + " was used outside guard.run, so no ticket covers its data");
+    }
+    return tickets;
   }
 
   /** An effect that is not direct leaves its deadline to whoever gets its bytes. */

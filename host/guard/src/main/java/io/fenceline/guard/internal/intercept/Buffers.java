@@ -1,55 +1,190 @@
 package io.fenceline.guard.internal.intercept;
 
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.intercept.SharedOutput.Share;
+import io.fenceline.guard.sink.SocketSink;
 import java.io.Flushable;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.zip.DeflaterOutputStream;
+import org.jspecify.annotations.Nullable;
 
-/** The buffers that may hold one permit's bytes. Only one thread uses it. */
+/**
+ * The buffers that may hold one permit's bytes. Before the permit closes, each is flushed. One that
+ * cannot be is emptied, since its bytes would otherwise leave after the receipt.
+ */
 final class Buffers {
   /** A flush fills the buffers beneath it, so this many layers are followed. */
   private static final int MAX_FLUSH_ROUNDS = 16;
 
+  /** Whose bytes they are. Any thread may call it. */
+  interface Owner {
+    /** Some of the bytes have not been written. */
+    void lose(IOException why);
+
+    /** Holds what is written to the socket in the scope under the owner's tickets too. */
+    Permit.Scope cover(SocketSink sink) throws IOException;
+  }
+
+  final Owner owner;
+
   /** One that is garbage can never land its bytes. */
-  private final Set<Flushable> filled = Collections.newSetFromMap(new WeakHashMap<>(4));
+  private final Map<Flushable, Share> filled = new WeakHashMap<>(4);
 
-  void add(Flushable buffer) {
-    filled.add(buffer);
+  private boolean flushing;
+  private boolean anyFailed;
+
+  Buffers(Owner owner) {
+    this.owner = owner;
   }
 
-  void remove(Flushable buffer) {
-    filled.remove(buffer);
-  }
-
-  void flushAll() throws IOException {
-    for (int round = 0; round < MAX_FLUSH_ROUNDS && !filled.isEmpty(); round++) {
-      flushEach(new ArrayList<>(filled));
+  synchronized void add(Flushable buffer) {
+    Share share = filled.get(buffer);
+    if (share == null) {
+      share = join(buffer);
+    }
+    if (anyFailed && !flushing) {
+      setFailed(share.output, false);
     }
   }
 
-  private void flushEach(List<Flushable> some) throws IOException {
-    IOException first = null;
-    for (Flushable buffer : some) {
-      try {
-        if (!filled.remove(buffer)) {
-          continue;
-        }
-        if (buffer instanceof DeflaterOutputStream compressor) {
-          Compressors.flush(compressor);
-        } else {
-          PrintStreams.ownerOrSelf(buffer).flush();
-        }
-      } catch (IOException e) {
-        // Whoever closed it has flushed it.
-        first = first != null || FileHooks.isClosed(e) ? first : e;
+  /** A flush stops at a compressor, and another thread's may take the bytes there. */
+  @SuppressWarnings("ReferenceEquality")
+  private Share join(Flushable buffer) {
+    if (PrintStreams.ownerOrSelf(buffer) != buffer) {
+      return put(buffer, null);
+    }
+    List<Object> stack = Descriptors.stack(buffer);
+    SharedOutput output = SharedOutput.of(Descriptors.bottom(stack));
+    for (Object lower : stack.subList(1, stack.size())) {
+      if (lower instanceof DeflaterOutputStream compressor
+          && !filled.containsKey(compressor)
+          && Compressors.leadsOut(compressor)) {
+        put(compressor, output);
       }
     }
-    if (first != null) {
-      throw first;
+    return put(buffer, output);
+  }
+
+  private Share put(Flushable buffer, @Nullable SharedOutput output) {
+    Share share = new Share(this, output);
+    filled.put(buffer, share);
+    if (output != null) {
+      output.add(share);
     }
+    return share;
+  }
+
+  synchronized void remove(Flushable buffer) {
+    Share share = filled.remove(buffer);
+    if (share != null && share.output != null) {
+      share.output.remove(share);
+    }
+  }
+
+  /** The owner's own call failed. Unless the guard made it, the owner may still try again. */
+  synchronized void failed(SharedOutput output, IOException failure) {
+    if (flushing) {
+      owner.lose(failure);
+    } else {
+      anyFailed = true;
+      setFailed(output, true);
+    }
+  }
+
+  private void setFailed(@Nullable SharedOutput output, boolean failed) {
+    for (Share share : filled.values()) {
+      if (output != null && output.equals(share.output)) {
+        share.failed = failed;
+      }
+    }
+  }
+
+  /** Tells the owner if any bytes are lost, and throws only what is unchecked. */
+  void flushAll() {
+    if (remaining().isEmpty()) {
+      return;
+    }
+    setFlushing(true);
+    try (Permit.Scope open = OpenEffect.uninterrupted()) {
+      dropFailed();
+      RuntimeException first = null;
+      for (int round = 0; round < MAX_FLUSH_ROUNDS && !remaining().isEmpty(); round++) {
+        for (Flushable buffer : remaining()) {
+          RuntimeException failure = flush(buffer);
+          first = first == null ? failure : first;
+        }
+      }
+      if (first != null) {
+        throw first;
+      }
+    } finally {
+      remaining().forEach(this::remove);
+      setFlushing(false);
+    }
+  }
+
+  /** The owner knows that these were not written, and may have sent them some other way. */
+  private void dropFailed() {
+    for (Flushable buffer : anyFailed ? remaining() : List.<Flushable>of()) {
+      Share share = shareOf(buffer);
+      if (share != null && share.failed && discard(buffer, new IOException("a write failed"))) {
+        remove(buffer);
+      }
+    }
+  }
+
+  private @Nullable RuntimeException flush(Flushable buffer) {
+    try {
+      if (shareOf(buffer) == null) {
+        return null;
+      } else if (buffer instanceof DeflaterOutputStream compressor) {
+        Compressors.flush(compressor);
+      } else {
+        PrintStreams.ownerOrSelf(buffer).flush();
+      }
+    } catch (IOException e) {
+      // A closed output is harmless if the bytes had left, and the buffer's hook has judged that.
+      if (!FailedWrites.isClosed(e)) {
+        owner.lose(e);
+      }
+      discard(buffer, e);
+    } catch (RuntimeException e) {
+      discard(buffer, e);
+      return e;
+    } finally {
+      remove(buffer);
+    }
+    return null;
+  }
+
+  /** False if it is a sound compressor, whose bytes the rest of its stream depends on. */
+  private boolean discard(Flushable buffer, Exception why) {
+    List<Object> stack = Descriptors.stack(buffer);
+    SharedOutput output = SharedOutput.of(Descriptors.bottom(stack));
+    for (int i = 0; i < stack.size(); i++) {
+      if (stack.get(i) instanceof DeflaterOutputStream compressor
+          && !Compressors.discardIfDamaged(compressor)) {
+        return i > 0;
+      }
+      JdkBuffers.discard(stack.get(i), () -> output.failOthers(List.of(this), why));
+    }
+    return true;
+  }
+
+  private synchronized @Nullable Share shareOf(Flushable buffer) {
+    return filled.get(buffer);
+  }
+
+  private synchronized List<Flushable> remaining() {
+    return filled.isEmpty() ? List.of() : new ArrayList<>(filled.keySet());
+  }
+
+  private synchronized void setFlushing(boolean value) {
+    flushing = value;
   }
 }

@@ -5,14 +5,17 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import javax.crypto.CipherOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,30 +24,35 @@ import org.jspecify.annotations.Nullable;
  * the later call that sends those bytes runs as an effect under them.
  */
 final class DeferredOutput {
-  /** A cipher keeps less than this many bytes back, so those of earlier effects have left. */
-  private static final int CIPHER_BYTES = 32;
-
   private static final WeakIdentityMap<DeferredOutput> ALL = new WeakIdentityMap<>();
   private static final Permit.Scope NOTHING = () -> {};
 
   /** One for each sending call that this thread is in. */
-  private static final ThreadLocal<Deque<Call>> CALLS = ThreadLocal.withInitial(ArrayDeque::new);
-
-  private record Call(@Nullable Object output, Permit.Scope scope) {}
+  private static final ThreadLocal<Deque<Permit.Scope>> CALLS =
+      ThreadLocal.withInitial(ArrayDeque::new);
 
   private record Writer(Guard guard, List<Ticket> tickets) {}
 
   private final Guard guard;
 
-  /** The tickets of each effect that wrote, oldest first. */
+  /** The tickets of each effect that wrote. For a cipher, its tail has them. */
   private final Set<List<Ticket>> writers = new LinkedHashSet<>();
+
+  private final CipherTail tail = new CipherTail();
 
   private DeferredOutput(Guard guard) {
     this.guard = guard;
   }
 
   static void writing(@Nullable Object output) {
-    remember(output, writer(), Integer.MAX_VALUE);
+    Writer writer = output == null ? null : writer();
+    if (output != null && writer != null) {
+      of(output, writer).add(writer.tickets());
+    }
+  }
+
+  private static DeferredOutput of(Object output, Writer writer) {
+    return ALL.computeIfAbsent(output, () -> new DeferredOutput(writer.guard()));
   }
 
   /** An entry's stream may have been opened before the effect. */
@@ -54,28 +62,39 @@ final class DeferredOutput {
     }
   }
 
-  /** A zip file system, given itself or the stream of an entry. */
+  /**
+   * A zip file system, given itself or an entry's stream or channel. Null for one that only reads.
+   */
   static @Nullable Object zipOf(Object subject) {
-    return subject instanceof FileSystem
-        ? subject
-        : Interception.read(Interception.field(subject.getClass(), "this$0"), subject);
+    if (subject instanceof FileSystem) {
+      return subject;
+    }
+    Class<?> type = subject.getClass();
+    return type.getEnclosingClass() == null
+        ? null
+        : Interception.read(Interception.field(type, "this$0"), subject);
   }
 
   /** Each write also sends what the cipher kept of earlier ones. */
-  @SuppressWarnings("ReferenceEquality")
-  static void encrypting(@Nullable Object stream) throws IOException {
-    // Once sending has begun, as in an outer overload, the permit has earlier writers' tickets too.
-    Call outer = CALLS.get().peek();
-    Writer writer = outer != null && outer.output() == stream ? null : writer();
-    sending(stream);
-    remember(stream, writer, CIPHER_BYTES);
-  }
-
-  private static void remember(@Nullable Object output, @Nullable Writer writer, int most) {
-    if (output != null && writer != null) {
-      ALL.computeIfAbsent(output, () -> new DeferredOutput(writer.guard()))
-          .add(writer.tickets(), most);
+  static @Nullable Object encrypting(@Nullable Object stream, @Nullable Object arguments)
+      throws IOException {
+    if (!(arguments instanceof Object[] given)
+        || stream == null
+        || (given.length == 1 && given[0] instanceof byte[])) {
+      // That overload only calls another.
+      sending(null);
+      return null;
     }
+    // Once sending has begun, the permit has earlier writers' tickets too.
+    Writer writer = writer();
+    sending(stream);
+    DeferredOutput deferred = writer == null ? ALL.get(stream) : of(stream, writer);
+    if (deferred != null) {
+      deferred.tail.add(
+          writer == null ? List.of() : writer.tickets(),
+          given.length == 1 ? 1 : (Integer) given[2]);
+    }
+    return null;
   }
 
   /** An effect, or a unit of work whose write the gate is holding. */
@@ -96,8 +115,8 @@ final class DeferredOutput {
 
   private static void sending(@Nullable Object output) throws IOException {
     DeferredOutput deferred = output == null ? null : ALL.get(output);
-    Permit.Scope scope = deferred == null ? NOTHING : deferred.begin();
-    CALLS.get().push(new Call(output, scope));
+    Permit.Scope scope = output == null || deferred == null ? NOTHING : deferred.begin(output);
+    CALLS.get().push(scope);
   }
 
   /** A zip file that a revoke has made unwritable is closed, or its finalizer would try again. */
@@ -105,38 +124,41 @@ final class DeferredOutput {
     try {
       sending(output);
     } catch (IOException e) {
-      if (output instanceof FileSystem
-          && e.getCause() instanceof Refused why
-          && why.reason() == Refused.Reason.REVOKED) {
+      DeferredOutput deferred = output instanceof FileSystem ? ALL.get(output) : null;
+      if (output != null
+          && deferred != null
+          && !deferred.guard.findRevoked(deferred.tickets(output)).isEmpty()) {
         Interception.field(output.getClass(), "isOpen").setBoolean(output, false);
       }
       throw e;
     }
   }
 
-  static void sent(@Nullable Object result) {
-    Call call = CALLS.get().poll();
-    if (call != null) {
-      call.scope().close();
+  static void sent(@Nullable Object result) throws IOException {
+    Permit.Scope call = CALLS.get().poll();
+    try {
+      if (call != null) {
+        call.close();
+      }
+    } catch (UncheckedIOException lastFlush) {
+      throw lastFlush.getCause();
     }
   }
 
-  private synchronized void add(List<Ticket> tickets, int most) {
-    writers.remove(tickets);
+  private synchronized void add(List<Ticket> tickets) {
     writers.add(tickets);
-    if (writers.size() > most) {
-      writers.remove(writers.iterator().next());
-    }
   }
 
-  private synchronized List<Ticket> tickets() {
-    return writers.stream().flatMap(List::stream).distinct().toList();
+  private synchronized List<Ticket> tickets(Object output) {
+    return output instanceof CipherOutputStream stream
+        ? tail.tickets(stream)
+        : writers.stream().flatMap(List::stream).distinct().toList();
   }
 
-  private Permit.Scope begin() throws IOException {
-    List<Ticket> tickets = tickets();
+  private Permit.Scope begin(Object output) throws IOException {
+    List<Ticket> tickets = tickets(output);
     Writer writer = writer();
-    if (writer != null && writer.tickets().containsAll(tickets)) {
+    if (tickets.isEmpty() || (writer != null && writer.tickets().containsAll(tickets))) {
       return NOTHING;
     }
     try {
@@ -149,8 +171,13 @@ final class DeferredOutput {
         }
       };
     } catch (Refused refused) {
-      throw new IOException(
-          "what an earlier effect wrote here may not be sent: " + refused.getMessage(), refused);
+      // A job that is told of another's revoke would be dropped for it.
+      Ticket revoked = refused.ticket();
+      boolean anothers = writer != null && revoked != null && !writer.tickets().contains(revoked);
+      throw Losses.recordIfPrinting(
+          new IOException(
+              "what an earlier effect wrote here may not be sent: " + refused.getMessage(),
+              anothers ? null : refused));
     }
   }
 }

@@ -10,13 +10,16 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.net.Socket;
 import java.net.SocketImpl;
+import java.nio.channels.AsynchronousByteChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the descriptor beneath a stream, by the fields with which the JDK's streams are stacked.
+ * Finds the descriptor beneath a stream, by the fields with which the JDK's streams and the guard's
+ * sinks are stacked.
  */
 final class Descriptors {
   private static final List<Class<?>> LINK_TYPES =
@@ -25,6 +28,7 @@ final class Descriptors {
           OutputStream.class,
           Writer.class,
           WritableByteChannel.class,
+          AsynchronousByteChannel.class,
           Socket.class,
           SocketImpl.class);
 
@@ -35,7 +39,8 @@ final class Descriptors {
         protected Field[] computeValue(Class<?> type) {
           Class<?> parent = type.getSuperclass();
           List<Field> links = new ArrayList<>(parent == null ? List.of() : List.of(get(parent)));
-          for (Field field : Callers.isJdk(type) ? type.getDeclaredFields() : new Field[0]) {
+          boolean known = Callers.isJdk(type) || type.getName().startsWith("io.fenceline.guard.");
+          for (Field field : known ? type.getDeclaredFields() : new Field[0]) {
             if (!Modifier.isStatic(field.getModifiers())
                 && LINK_TYPES.stream().anyMatch(link -> link.isAssignableFrom(field.getType()))) {
               links.add(Interception.field(type, field.getName()));
@@ -47,6 +52,11 @@ final class Descriptors {
 
   private static final Field NUMBER = Interception.field(FileDescriptor.class, "fd");
 
+  private static final Class<?> SOCKET = Interception.jdkClass(HookPoint.SOCKET);
+  private static final Field STATE = Interception.field(SOCKET, "state");
+  private static final Field CLOSING = Interception.field(SOCKET, "ST_CLOSING");
+  private static final Field TIMEOUT = Interception.field(SOCKET, "timeout");
+
   /** The way that a search has come. Some streams refer back to those above them. */
   private record Way(Object stream, @Nullable Way above) {
     @SuppressWarnings("ReferenceEquality")
@@ -57,21 +67,47 @@ final class Descriptors {
 
   private Descriptors() {}
 
-  /** Null if the stream fills memory, or leads into a library's own. */
+  /**
+   * Null if the stream fills memory, leads into a library's own, or is closed. A closed socket
+   * keeps its descriptor's number, which may be another connection's by now.
+   */
   static @Nullable FileDescriptor beneath(@Nullable Object stream) {
-    return search(stream, null);
+    Way found = search(stream, null);
+    for (Way way = found; way != null; way = way.above) {
+      if (isClosedSocket(way.stream)) {
+        return null;
+      }
+    }
+    return found == null ? null : (FileDescriptor) found.stream;
   }
 
-  private static @Nullable FileDescriptor search(@Nullable Object stream, @Nullable Way above) {
-    if (stream instanceof FileDescriptor descriptor) {
-      return descriptor.valid() ? descriptor : null;
+  /** The stream and all that lies beneath it, as far as that can be followed, closed or not. */
+  static List<Object> stack(Object stream) {
+    Way found = search(stream, null);
+    List<Object> stack = new ArrayList<>();
+    for (Way way = found != null ? found : descend(new Way(stream, null));
+        way != null;
+        way = way.above) {
+      stack.add(0, way.stream);
     }
+    return stack;
+  }
+
+  /** The last of {@link #stack}, which all streams to one destination have in common. */
+  static Object bottom(List<Object> stack) {
+    return stack.get(stack.size() - 1);
+  }
+
+  private static @Nullable Way search(@Nullable Object stream, @Nullable Way above) {
     if (stream == null || (above != null && above.passes(stream))) {
       return null;
     }
     Way way = new Way(stream, above);
+    if (stream instanceof FileDescriptor descriptor) {
+      return descriptor.valid() ? way : null;
+    }
     for (Field link : LINKS.get(stream.getClass())) {
-      FileDescriptor found = search(Interception.read(link, stream), way);
+      Way found = search(Interception.read(link, stream), way);
       if (found != null) {
         return found;
       }
@@ -79,7 +115,35 @@ final class Descriptors {
     return null;
   }
 
+  private static Way descend(Way way) {
+    for (Field link : LINKS.get(way.stream.getClass())) {
+      Object next = Interception.read(link, way.stream);
+      if (next != null && !way.passes(next)) {
+        return descend(new Way(next, way));
+      }
+    }
+    return way;
+  }
+
+  private static boolean isClosedSocket(Object stream) {
+    return stream instanceof SocketChannel channel
+        ? !channel.isOpen()
+        : SOCKET.isInstance(stream) && number(STATE, stream) >= number(CLOSING, stream);
+  }
+
+  /** The {@code SO_TIMEOUT} of the socket in the stack, even once it is closed, or 0. */
+  static int timeoutMillis(List<Object> stack) {
+    return stack.stream()
+        .filter(SOCKET::isInstance)
+        .mapToInt(socket -> number(TIMEOUT, socket))
+        .sum();
+  }
+
   static int number(FileDescriptor descriptor) {
-    return (Integer) requireNonNull(Interception.read(NUMBER, descriptor));
+    return number(NUMBER, descriptor);
+  }
+
+  private static int number(Field field, Object owner) {
+    return (Integer) requireNonNull(Interception.read(field, owner));
   }
 }

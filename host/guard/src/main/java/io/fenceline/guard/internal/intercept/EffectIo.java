@@ -6,27 +6,26 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.sink.SocketSink;
+import java.io.Flushable;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What one effect has done without a sink. Only its own thread uses it. */
-final class EffectIo {
+/** What one effect has done without a sink. Other threads use it only as the buffers' owner. */
+final class EffectIo implements Buffers.Owner {
   final OpenEffect effect;
-
-  final Buffers buffers = new Buffers();
-
-  /** Sockets whose bytes have no permit but the effect's own. */
-  final Set<SocketSink> borrowers = new HashSet<>(0);
+  final Buffers buffers = new Buffers(this);
 
   // What an entry hook leaves for its exit hook.
-  Permit.@Nullable Scope socketCall;
   Permit.@Nullable Scope statement;
   Permit.@Nullable Scope request;
 
-  private boolean refused;
-  private boolean ending;
+  /** Sockets whose bytes have no permit but the effect's own. It is fixed once that is over. */
+  private final Set<SocketSink> borrowers = new HashSet<>(0);
+
+  private volatile boolean over;
+  private boolean flushIsDue;
 
   private EffectIo(OpenEffect effect) {
     this.effect = effect;
@@ -43,8 +42,7 @@ final class EffectIo {
     }
     EffectIo io = new EffectIo(effect);
     effect.attach(io);
-    effect.onFinish(io::finish);
-    effect.atEnd(io::end);
+    effect.atEndFirst(io::end);
     return io;
   }
 
@@ -56,44 +54,73 @@ final class EffectIo {
 
   /** Whether the guard began to abort the effect that long ago, and must stop it by itself. */
   static boolean ignoresAbort(OpenEffect effect, long nanos) {
-    return effect.abortedForNanos() >= nanos && effect.hasDefaultAbort();
+    // The last flush must go through, or its bytes would land after the permit has closed.
+    return effect.abortedForNanos() >= nanos && effect.hasDefaultAbort() && !effect.isFlushing();
   }
 
+  /** A PrintWriter swallows it, so it also keeps the job from passing for done. */
   IOException refusal() {
-    refused = true;
     Refused why = requireNonNull(effect.abortedBy());
-    return new IOException(why.getMessage(), why);
+    IOException refusal = new IOException(why.getMessage(), why);
+    effect.lose(refusal);
+    return refusal;
   }
 
-  /** The last flush must go through, or its bytes would land after the permit has closed. */
-  boolean isEnding() {
-    return ending;
-  }
-
-  private void finish() throws IOException, Refused {
-    // A PrintWriter swallows a refusal, and the job would pass for done.
-    if (refused) {
-      throw requireNonNull(effect.abortedBy());
+  /** The buffers are flushed before any sink finishes, and again if that fills them. */
+  void filling(Flushable buffer) {
+    buffers.add(buffer);
+    if (!flushIsDue) {
+      flushIsDue = true;
+      effect.atFinishFirst(this::flushAll);
     }
-    flushAll();
+  }
+
+  @Override
+  public void lose(IOException why) {
+    if (!over) {
+      effect.lose(why);
+    }
+  }
+
+  @Override
+  public Permit.Scope cover(SocketSink sink) throws IOException {
+    try {
+      return over ? () -> {} : sink.writing(effect.guard(), effect.tickets());
+    } catch (Refused | IllegalStateException noNewPermit) {
+      return lend(sink);
+    }
+  }
+
+  /** The effect's own permit is still open, and an aborted effect may have a ROLLBACK to send. */
+  private synchronized Permit.Scope lend(SocketSink sink) throws IOException {
+    if (over) {
+      return () -> {};
+    }
+    borrowers.add(sink);
+    return sink.writingUnder(effect);
   }
 
   private void end() {
     try {
       flushAll();
-    } catch (IOException | RuntimeException e) {
-      // The effect has failed already, and its own exception says more.
+    } catch (RuntimeException e) {
+      // If the effect has failed already, its own exception says more.
+      effect.lose(new IOException(e));
+    }
+    synchronized (this) {
+      over = true;
     }
     borrowers.forEach(sink -> sink.drain(effect));
     effect.attach(null);
   }
 
-  private void flushAll() throws IOException {
-    ending = true;
+  private void flushAll() {
+    effect.setFlushing(true);
     try {
       buffers.flushAll();
     } finally {
-      ending = false;
+      effect.setFlushing(false);
+      flushIsDue = false;
     }
   }
 }

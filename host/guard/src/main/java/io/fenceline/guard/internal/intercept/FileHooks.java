@@ -1,13 +1,14 @@
 package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.sink.GuardedFile;
+import io.fenceline.guard.sink.GuardedSocketStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterOutputStream;
 import java.io.Flushable;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.zip.DeflaterOutputStream;
@@ -28,14 +29,15 @@ final class FileHooks {
     if (io != null && buffer instanceof Flushable flushable) {
       ChildInputs.check(buffer, io.effect::tickets);
       stopIfIgnoring(io.effect, buffer, io.effect.graceNanos());
-      io.buffers.add(flushable);
+      io.filling(flushable);
     }
   }
 
   static void compressing(@Nullable Object stream) throws IOException {
     if (stream instanceof DeflaterOutputStream compressor
-        && EffectIo.current() != null
+        && (EffectIo.current() != null || HeldWrite.isUnderWay())
         && Compressors.leadsOut(compressor)) {
+      Compressors.follow(compressor);
       buffering(compressor);
     }
   }
@@ -58,12 +60,14 @@ final class FileHooks {
    */
   static boolean leadsOut(@Nullable Object out) {
     return out instanceof FilterOutputStream
+        || out instanceof GuardedFile
+        || out instanceof GuardedSocketStream
         || (out != null
             && out.getClass().getClassLoader() == null
             && !(out instanceof ByteArrayOutputStream));
   }
 
-  static void flushing(@Nullable Object buffer) {
+  static void flushed(@Nullable Object buffer) {
     EffectIo io = EffectIo.existing();
     if (io != null && buffer instanceof Flushable flushable) {
       io.buffers.remove(flushable);
@@ -118,16 +122,11 @@ final class FileHooks {
     OpenEffect.deferInterrupts(false);
   }
 
-  static boolean isClosed(IOException failure) {
-    return failure instanceof ClosedChannelException
-        || "Stream closed".equalsIgnoreCase(failure.getMessage());
-  }
-
   /** A log still takes an aborted effect's lines, which may be all that shows what it did. */
   private static void stopIfIgnoring(OpenEffect effect, @Nullable Object stream, long graceNanos)
       throws IOException {
     EffectIo io = EffectIo.ignoresAbort(effect, graceNanos) ? EffectIo.current() : null;
-    if (io != null && !io.isEnding() && !isBeneathBuffer() && !Outputs.isFree(stream)) {
+    if (io != null && !isBeneathBuffer() && !Outputs.isFree(stream)) {
       throw io.refusal();
     }
   }

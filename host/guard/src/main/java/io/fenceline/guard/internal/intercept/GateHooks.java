@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.gate.Destination;
 import io.fenceline.guard.internal.gate.Exemptions;
+import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.Output;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.io.File;
@@ -61,9 +62,13 @@ final class GateHooks {
       HeldWrite.enter(null, null);
       return;
     }
-    Outputs.requireSound(descriptor);
-    boolean passes = WriteGate.passesThread() || HeldWrite.covers(descriptor);
-    HeldWrite.enter(descriptor, passes ? null : admit(descriptor, stream));
+    try {
+      Outputs.requireSound(descriptor);
+      boolean passes = WriteGate.passesThread() || HeldWrite.covers(descriptor);
+      HeldWrite.enter(descriptor, passes ? null : admit(descriptor, stream));
+    } catch (IOException refusal) {
+      throw Losses.recordIfPrinting(refusal);
+    }
     if (stream instanceof Flushable buffer) {
       HeldWrite.filling(descriptor, buffer);
     }
@@ -72,12 +77,12 @@ final class GateHooks {
   private static Permit.@Nullable Scope admit(FileDescriptor descriptor, @Nullable Object stream)
       throws IOException {
     Output output = Outputs.of(descriptor);
+    Object owner = stream == null ? descriptor : stream;
     try {
       return WriteGate.admit(
           output,
           (guard, tickets) -> {
-            Permit.Scope queue =
-                SocketHooks.holdQueue(descriptor, Descriptors.number(descriptor), guard, tickets);
+            Permit.Scope queue = SocketHooks.holdQueue(owner, guard, tickets);
             if (queue != null) {
               return queue;
             }
@@ -87,7 +92,7 @@ final class GateHooks {
             return WriteGate.briefly(guard, tickets);
           });
     } catch (WriteGate.NoPermitException e) {
-      Outputs.poison(descriptor, output);
+      Outputs.poison(descriptor, owner, output);
       throw e;
     }
   }

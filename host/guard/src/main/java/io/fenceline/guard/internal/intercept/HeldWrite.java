@@ -1,8 +1,11 @@
 package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.sink.SocketSink;
 import java.io.Flushable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +14,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Hooked methods call each other, so every one of them enters and leaves, held or not.
  */
-final class HeldWrite {
+final class HeldWrite implements Buffers.Owner {
   private static final ThreadLocal<@Nullable HeldWrite> CURRENT = new ThreadLocal<>();
 
   private final @Nullable HeldWrite outer = CURRENT.get();
   private final @Nullable Object target;
   private final Permit.Scope permit;
-  private final Buffers buffers = new Buffers();
+  private final Buffers buffers = new Buffers(this);
   private int innerCalls;
+  private volatile @Nullable IOException lost;
 
   private HeldWrite(@Nullable Object target, Permit.Scope permit) {
     this.target = target;
@@ -68,5 +72,29 @@ final class HeldWrite {
     } finally {
       CURRENT.set(current.outer);
     }
+    IOException why = current.lost;
+    if (why != null) {
+      throw why;
+    }
+  }
+
+  /** Those of the calls that this thread is in. */
+  static List<Buffers> buffersInUse() {
+    List<Buffers> all = new ArrayList<>();
+    for (HeldWrite call = CURRENT.get(); call != null; call = call.outer) {
+      all.add(call.buffers);
+    }
+    return all;
+  }
+
+  @Override
+  public void lose(IOException why) {
+    lost = why;
+  }
+
+  /** Its own permit holds the socket's queue until its bytes have been flushed. */
+  @Override
+  public Permit.Scope cover(SocketSink sink) {
+    return () -> {};
   }
 }

@@ -28,8 +28,13 @@ record HookPoint(
     NONE,
     /** Nothing, and the hook is called last, as a void method returns normally. */
     AFTERWARDS,
-    /** The number of the receiver's field {@code fd}. */
-    DESCRIPTOR,
+    /**
+     * The exception with which the method ends, and the hook is called only then. Such a point must
+     * follow the method's others, so it does not see what their hooks throw.
+     */
+    FAILURE,
+    /** Nothing. If the hook gives a stream or a writer, the {@code write} goes there instead. */
+    DIVERTED,
     /** The first argument that is a task, a channel or a request. The hook's result replaces it. */
     ARGUMENT,
     /** An array of the arguments, in which primitives other than {@code int} are null. */
@@ -80,20 +85,29 @@ record HookPoint(
     }
   }
 
+  static final String ENCODER = "sun/nio/cs/StreamEncoder";
+  static final String CHUNKS = "sun/net/www/http/ChunkedOutputStream";
+  static final List<String> PLAIN_BUFFERS =
+      List.of("java/io/BufferedWriter", "java/io/BufferedOutputStream");
   static final List<String> BUFFERS =
-      List.of("java/io/BufferedWriter", "java/io/BufferedOutputStream", "sun/nio/cs/StreamEncoder");
+      Stream.concat(PLAIN_BUFFERS.stream(), Stream.of(ENCODER, CHUNKS)).toList();
 
   static final String COMPRESSOR = "java/util/zip/DeflaterOutputStream";
   static final String HTTP = "jdk/internal/net/http/";
 
   static final String ZIP = "jdk/nio/zipfs/ZipFileSystem";
   static final List<String> ZIP_ENTRIES =
-      List.of(ZIP + "$EntryOutputStream", ZIP + "$DeflatingEntryOutputStream");
+      List.of(
+          ZIP + "$EntryOutputStream",
+          ZIP + "$DeflatingEntryOutputStream",
+          // An entry's file channel, and the superclass of its byte channel.
+          ZIP + "$1",
+          "jdk/nio/zipfs/ByteArrayChannel");
   static final String CIPHER = "javax/crypto/CipherOutputStream";
   private static final String FUTURE = "java/util/concurrent/CompletableFuture";
-  private static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
+  static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
-  private static final String SOCKET = "sun/nio/ch/NioSocketImpl";
+  static final String SOCKET = "sun/nio/ch/NioSocketImpl";
   private static final String STREAM = "java/util/stream/";
   private static final String CONCURRENT = "java/util/concurrent/";
 
@@ -115,10 +129,6 @@ record HookPoint(
   /** These follow an effect's data. */
   private static final List<HookPoint> EFFECTS =
       List.of(
-          at(BUFFERS, "write", "append").onEnter(FileHooks::buffering),
-          at(BUFFERS, "flush", "close").onEnter(FileHooks::flushing),
-          at(COMPRESSOR, "write").onEnter(FileHooks::compressing),
-          at(COMPRESSOR, "close").onEnter(FileHooks::flushing),
           at(List.of("java/io/FileOutputStream", "java/io/RandomAccessFile"), "write")
               .onEnter(FileHooks::writingStream),
           at(CHANNEL, "write", "transferFrom").onEnter(FileHooks::writingChannel),
@@ -135,7 +145,9 @@ record HookPoint(
           at(ZIP, "checkWritable").onEnter(DeferredOutput::writing),
           at(ZIP_ENTRIES, "write").onEnter(DeferredOutput::writingZipEntry),
           at("sun/net/www/http/PosterOutputStream", "write").onEnter(DeferredOutput::writing),
-          at(CIPHER, "write").onEnter(DeferredOutput::encrypting).onExit(DeferredOutput::sent),
+          at(CIPHER, "write")
+              .onEnter(Operand.ALL_ARGUMENTS, DeferredOutput::encrypting)
+              .onExit(DeferredOutput::sent),
           at(List.of(ZIP, CIPHER), "close")
               .onEnter(DeferredOutput::closing)
               .onExit(DeferredOutput::sent),
@@ -146,11 +158,13 @@ record HookPoint(
           at(CHANNEL, "beginBlocking").onEnter(FileHooks::blocking),
           at(CHANNEL, "endBlocking").onExit(FileHooks::unblocked),
           at(List.of(SOCKET, "sun/nio/ch/SocketChannelImpl"), "write", "blockingWriteFully")
-              .onEnter(Operand.DESCRIPTOR, SocketHooks::writing)
+              .onEnter(SocketHooks::writing)
               .onExit(SocketHooks::returned),
-          at(SOCKET, "implRead")
-              .onEnter(Operand.DESCRIPTOR, SocketHooks::reading)
-              .onExit(SocketHooks::returned),
+          at(
+                  List.of("java/net/Socket", "java/nio/channels/spi/AbstractInterruptibleChannel"),
+                  "close")
+              .afterwards(HeldSocket::closed),
+          at(SOCKET, "implRead").onEnter(SocketHooks::reading).onExit(SocketHooks::returned),
           at(HTTP + "HttpClientImpl", "send")
               .onEnter(HttpClientHooks::waiting)
               .onExit(HttpClientHooks::answered),
@@ -229,7 +243,9 @@ record HookPoint(
 
   /** Of two points in one method, the earlier is entered first and left last. */
   static final List<HookPoint> ALL =
-      Stream.concat(GatePoints.all().stream(), EFFECTS.stream()).toList();
+      Stream.of(GatePoints.all(), BufferPoints.filling(), EFFECTS, BufferPoints.failing())
+          .flatMap(List::stream)
+          .toList();
 
   boolean isIn(String type) {
     for (String owner : owners) {
@@ -264,6 +280,10 @@ record HookPoint(
 
   HookPoint onEnter(Operand given, Hook hook) {
     return new HookPoint(owners, methods, given, hook.asFunction(), exit);
+  }
+
+  HookPoint afterwards(Observer hook) {
+    return new HookPoint(owners, methods, Operand.AFTERWARDS, hook.asFunction(), exit);
   }
 
   HookPoint onExit(Observer hook) {

@@ -25,7 +25,8 @@ final class HttpClientHooks {
 
   static @Nullable Object sending(@Nullable Object client, @Nullable Object request) {
     SocketHooks.Sender sender = request == null || SENDERS.get(request) != null ? null : sender();
-    if (request == null || sender == null) {
+    // A WebSocket outlives its sender, so the gate decides on each of its writes.
+    if (request == null || sender == null || Client.opensWebSocket(request)) {
       return request;
     }
     Object own = Client.copy(request);
@@ -102,6 +103,14 @@ final class HttpClientHooks {
     private static final Field MULTI = Interception.field(type("Exchange"), "multi");
     private static final Field REQUEST = Interception.field(type("MultiExchange"), "userRequest");
     private static final Field CONNECTION = Interception.field(type("Http1Exchange"), "connection");
+
+    private static final Field WEB_SOCKET =
+        Interception.field(type("HttpRequestImpl"), "isWebSocket");
+
+    static boolean opensWebSocket(Object request) {
+      return WEB_SOCKET.getDeclaringClass().isInstance(request)
+          && Boolean.TRUE.equals(Interception.read(WEB_SOCKET, request));
+    }
 
     /** Under HTTP/2 it would share its connection with other patients, and a reset hit them too. */
     static Object copy(Object request) {

@@ -10,6 +10,7 @@ import java.lang.instrument.Instrumentation;
 import java.lang.instrument.UnmodifiableClassException;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.security.ProtectionDomain;
 import java.util.Arrays;
@@ -44,7 +45,7 @@ public final class Interception implements ClassFileTransformer {
   private static final List<String> OPTIONAL =
       List.of(
           HookPoint.HTTP,
-          HookPoint.ZIP,
+          "jdk/nio/zipfs/",
           "sun/nio/ch/sctp/",
           "org/",
           "java/lang/VirtualThread",
@@ -124,6 +125,11 @@ public final class Interception implements ClassFileTransformer {
     }
   }
 
+  /** A class of java.base that is not public, by its name in class files. */
+  static Class<?> jdkClass(String name) {
+    return requireNonNull(Class.forName(Object.class.getModule(), name.replace('/', '.')), name);
+  }
+
   /** A field of the JDK that no method gives away. */
   static Field field(Class<?> type, String name) {
     requireNonNull(installed).open(type.getModule(), type.getPackageName());
@@ -145,6 +151,31 @@ public final class Interception implements ClassFileTransformer {
       return method;
     } catch (NoSuchMethodException e) {
       throw new LinkageError("the guard does not know this JDK's " + type.getName(), e);
+    }
+  }
+
+  /** Calls such a method, and passes its exception on as it is. */
+  static void call(Method method, Object owner) throws IOException {
+    try {
+      method.invoke(owner);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof IOException failure) {
+        throw failure;
+      }
+      if (e.getCause() instanceof RuntimeException failure) {
+        throw failure;
+      }
+      throw new IOException(e.getCause());
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot call " + method, e);
+    }
+  }
+
+  static void write(Field field, Object owner, Object value) {
+    try {
+      field.set(owner, value);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot write " + field, e);
     }
   }
 

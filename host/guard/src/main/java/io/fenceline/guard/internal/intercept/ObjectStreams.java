@@ -3,7 +3,6 @@ package io.fenceline.guard.internal.intercept;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.lang.reflect.Field;
-import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 
 /**
@@ -28,18 +27,6 @@ final class ObjectStreams {
 
   /** Unlike a flush, it leaves a buffer beneath to gather the bytes. */
   static void drain(ObjectOutputStream stream) throws IOException {
-    try {
-      DRAIN.invoke(stream);
-    } catch (InvocationTargetException e) {
-      if (e.getCause() instanceof IOException failure) {
-        throw failure;
-      }
-      if (e.getCause() instanceof RuntimeException failure) {
-        throw failure;
-      }
-      throw new IOException(e.getCause());
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("cannot call " + DRAIN, e);
-    }
+    Interception.call(DRAIN, stream);
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.guard.internal.intercept;
 
+import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.internal.gate.Destination;
 import io.fenceline.guard.internal.gate.Output;
 import io.fenceline.guard.internal.gate.WriteGate;
@@ -67,10 +68,37 @@ final class Outputs {
     return descriptor != null && of(descriptor).isFree();
   }
 
-  static void poison(FileDescriptor descriptor, Output output) {
+  /**
+   * Whether the stream leads to standard output or to a log, whose trouble fails no job. It notes
+   * nothing, since the guard may be asking on the writer's behalf.
+   */
+  static boolean isLog(@Nullable Object stream) {
+    FileDescriptor descriptor = Descriptors.beneath(stream);
+    if (descriptor == null) {
+      return false;
+    }
+    Output known = KNOWN.get(descriptor);
+    return (known != null && known.isLog())
+        || Callers.isLogging()
+        || Output.isStandardStream(Path.of(OPEN, Integer.toString(Descriptors.number(descriptor))));
+  }
+
+  /**
+   * @param owner the stream that leads to the descriptor
+   */
+  static void poison(FileDescriptor descriptor, Object owner, Output output) throws IOException {
     POISONED.put(descriptor, output);
-    // A client would otherwise wait for the answer to what it has not sent. A file is unaffected.
-    SystemCalls.shutDown(Descriptors.number(descriptor));
+    int number = Descriptors.number(descriptor);
+    if (SystemCalls.option(number, SOL_SOCKET, SO_ACCEPTCONN, Integer.BYTES) == null) {
+      return;
+    }
+    int copy = SystemCalls.duplicate(number);
+    // If the socket is open now, the copy is its own, and not that of a later one.
+    if (Descriptors.beneath(owner) != null) {
+      // A client would otherwise wait for the answer to what it has not sent.
+      SystemCalls.shutDown(copy);
+    }
+    SystemCalls.close(copy);
   }
 
   static boolean anyPoisoned() {

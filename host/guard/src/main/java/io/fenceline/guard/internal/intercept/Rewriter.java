@@ -18,7 +18,6 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.FLOAT;
 import static org.objectweb.asm.Opcodes.F_FULL;
 import static org.objectweb.asm.Opcodes.F_SAME1;
-import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IFNULL;
@@ -189,10 +188,13 @@ final class Rewriter {
     @Override
     public void visitCode() {
       super.visitCode();
-      if (point.enter() != null && point.operand() != HookPoint.Operand.AFTERWARDS) {
+      if (point.enter() != null
+          && point.operand() != HookPoint.Operand.AFTERWARDS
+          && point.operand() != HookPoint.Operand.FAILURE) {
         loadHook(false);
         switch (point.operand()) {
-          case NONE, AFTERWARDS, DESCRIPTOR -> observeReceiver();
+          case NONE, AFTERWARDS, FAILURE -> observeReceiver();
+          case DIVERTED -> divert();
           case ARGUMENT -> replace(receiverSlot, argumentSlot, String.valueOf(argument));
           case ALL_ARGUMENTS -> observeArguments();
           case INSTEAD -> returnIfDone();
@@ -204,21 +206,7 @@ final class Rewriter {
 
     private void observeReceiver() {
       super.visitVarInsn(ALOAD, 0);
-      if (point.operand() == HookPoint.Operand.DESCRIPTOR) {
-        String access = "jdk/internal/access/JavaIOFileDescriptorAccess";
-        super.visitMethodInsn(
-            INVOKESTATIC,
-            "jdk/internal/access/SharedSecrets",
-            "getJavaIOFileDescriptorAccess",
-            "()L" + access + ";",
-            false);
-        super.visitVarInsn(ALOAD, 0);
-        super.visitFieldInsn(GETFIELD, owner, "fd", "Ljava/io/FileDescriptor;");
-        super.visitMethodInsn(INVOKEINTERFACE, access, "get", "(Ljava/io/FileDescriptor;)I", true);
-        boxInt();
-      } else {
-        super.visitInsn(ACONST_NULL);
-      }
+      super.visitInsn(ACONST_NULL);
       apply();
       super.visitInsn(POP);
     }
@@ -276,6 +264,26 @@ final class Rewriter {
       super.visitInsn(POP);
     }
 
+    private void divert() {
+      String type = owner.endsWith("Writer") ? "java/io/Writer" : "java/io/OutputStream";
+      Label notDiverted = new Label();
+      super.visitVarInsn(ALOAD, 0);
+      super.visitInsn(ACONST_NULL);
+      apply();
+      super.visitInsn(DUP);
+      super.visitJumpInsn(IFNULL, notDiverted);
+      super.visitTypeInsn(CHECKCAST, type);
+      for (int i = 0, slot = 1; i < arguments.length; slot += arguments[i++].getSize()) {
+        super.visitVarInsn(arguments[i].getOpcode(ILOAD), slot);
+      }
+      super.visitMethodInsn(
+          INVOKEVIRTUAL, type, "write", Type.getMethodDescriptor(returned, arguments), false);
+      super.visitInsn(RETURN);
+      super.visitLabel(notDiverted);
+      super.visitFrame(F_SAME1, 0, null, 1, new Object[] {"java/lang/Object"});
+      super.visitInsn(POP);
+    }
+
     private void replace(int subjectSlot, int slot, String type) {
       if (subjectSlot < 0) {
         super.visitInsn(ACONST_NULL);
@@ -304,12 +312,15 @@ final class Rewriter {
 
     @Override
     public void visitMaxs(int maxStack, int maxLocals) {
+      if (point.operand() == HookPoint.Operand.FAILURE) {
+        observeFailure();
+      }
       if (point.exit() != null) {
         // Added last, so that the method's own handlers come first.
         Label handler = new Label();
         super.visitTryCatchBlock(body, handler, handler, null);
         super.visitLabel(handler);
-        super.visitFrame(F_FULL, 0, new Object[0], 1, new Object[] {"java/lang/Throwable"});
+        visitFrameWith("java/lang/Throwable");
         super.visitInsn(ACONST_NULL);
         callExit();
         super.visitInsn(ATHROW);
@@ -320,20 +331,36 @@ final class Rewriter {
       super.visitMaxs(maxStack + 6, maxLocals);
     }
 
-    /**
-     * Outside the handler's range, so that a hook which throws is not called again. The arguments
-     * stay in the frame, since another agent may add code here that reads them.
-     */
-    private void exitAndReturn() {
+    private void observeFailure() {
+      Label handler = new Label();
+      super.visitTryCatchBlock(body, handler, handler, null);
+      super.visitLabel(handler);
+      visitFrameWith("java/lang/Throwable");
+      super.visitInsn(DUP);
+      loadHook(false);
+      super.visitInsn(SWAP);
+      super.visitVarInsn(ALOAD, 0);
+      super.visitInsn(SWAP);
+      apply();
+      super.visitInsn(POP);
+      super.visitInsn(ATHROW);
+    }
+
+    /** The arguments stay in it, since another agent may add code that reads them. */
+    private void visitFrameWith(Object... stack) {
       Object[] locals =
           Stream.concat(
                   isStatic ? Stream.of() : Stream.of(owner),
                   Stream.of(arguments).map(Rewriter::inFrame))
               .toArray();
-      Object[] stack =
-          returned.equals(Type.VOID_TYPE) ? new Object[0] : new Object[] {inFrame(returned)};
-      super.visitLabel(returning);
       super.visitFrame(F_FULL, locals.length, locals, stack.length, stack);
+    }
+
+    /** Outside the handler's range, so that a hook which throws is not called again. */
+    private void exitAndReturn() {
+      super.visitLabel(returning);
+      visitFrameWith(
+          returned.equals(Type.VOID_TYPE) ? new Object[0] : new Object[] {inFrame(returned)});
       super.visitInsn(returned.getSort() >= Type.ARRAY ? DUP : ACONST_NULL);
       callExit();
       super.visitInsn(returned.getOpcode(IRETURN));

@@ -5,28 +5,22 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
-import io.fenceline.guard.internal.linux.Daemons;
 import io.fenceline.guard.sink.SocketSink;
-import io.fenceline.guard.sink.TcpSocket;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Puts an effect's writes to the JDK's TCP sockets through a {@link SocketSink}. */
-final class SocketHooks {
-  /** A sink delays the orderly end of its connection, so an idle one is soon closed. */
-  private static final long IDLE_NANOS = 5_000_000;
-
-  private static final Map<Object, Held> HELD = new ConcurrentHashMap<>();
-
+public final class SocketHooks {
   /** Connections that a client's own threads write to, each for one sender at a time. */
   private static final WeakIdentityMap<Sender> SERVING = new WeakIdentityMap<>();
 
-  /** The write that this thread is making to one of those. */
-  private static final ThreadLocal<Permit.@Nullable Scope> SERVED = new ThreadLocal<>();
+  /** What the entry hook of this thread's read or write leaves for the exit hook. */
+  private static final ThreadLocal<Permit.@Nullable Scope> CALL = new ThreadLocal<>();
 
   private SocketHooks() {}
 
@@ -46,78 +40,53 @@ final class SocketHooks {
     }
   }
 
-  /** A sink that the effects which write to one socket share. */
-  private static final class Held {
-    final Object owner;
-    final SocketSink sink;
-    private int writers;
-    private boolean closed;
-
-    Held(Object owner, SocketSink sink) {
-      this.owner = owner;
-      this.sink = sink;
-    }
-
-    synchronized boolean enter() {
-      writers++;
-      return !closed;
-    }
-
-    synchronized void leave() {
-      writers--;
-    }
-
-    Permit.Scope leavingAfter(Permit.Scope writing) {
-      return () -> {
-        writing.close();
-        leave();
-      };
-    }
-
-    synchronized void closeIfIdle() {
-      if (writers > 0 || !sink.isDrained()) {
-        Daemons.schedule(this::closeIfIdle, IDLE_NANOS);
-        return;
-      }
-      closed = true;
-      HELD.remove(owner, this);
-      try {
-        sink.close();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
-
-  static @Nullable Object writing(@Nullable Object socket, @Nullable Object descriptor)
-      throws IOException {
-    if (socket == null || !(descriptor instanceof Integer number)) {
-      return null;
+  static void writing(@Nullable Object socket) throws IOException {
+    if (socket == null) {
+      return;
     }
     Sender sender = SERVING.get(socket);
     if (sender != null) {
-      SERVED.set(actFor(sender.permit(), socket, number));
-      return null;
+      CALL.set(actFor(sender.permit(), socket));
+      return;
     }
     EffectIo io = EffectIo.current();
-    if (io != null) {
-      try (Permit.Scope own = Permit.outside()) {
-        Held held = hold(socket, number);
-        if (held != null) {
-          cover(io, held, number);
-        }
-      }
+    List<Buffers> passengers = holders(socket);
+    Permit.Scope writing;
+    try {
+      writing = io == null && passengers.isEmpty() ? null : cover(socket, io, passengers);
+    } catch (IOException failure) {
+      FailedWrites.inSocket(socket, failure);
+      throw failure;
     }
-    return null;
+    if (writing != null) {
+      // The guard's interrupt would close a channel that others share. A reset ends this write.
+      OpenEffect.deferInterrupts(true);
+      CALL.set(() -> {
+        OpenEffect.deferInterrupts(false);
+        writing.close();
+      });
+    }
+  }
+
+  /** Those who have bytes in the buffers above the socket, which any write may take along. */
+  private static List<Buffers> holders(Object socket) {
+    FileDescriptor descriptor = SharedOutput.anyExists() ? Descriptors.beneath(socket) : null;
+    SharedOutput output = descriptor == null ? null : SharedOutput.find(descriptor);
+    return output == null ? List.of() : output.holders();
+  }
+
+  /** Whether the hooks hold writes to the socket for this thread's effect, even in a sink. */
+  public static boolean followsBuffersOf(Socket socket) {
+    EffectIo io = EffectIo.existing();
+    return io != null && holders(socket).contains(io.buffers);
   }
 
   /** A direct effect's request is held here. The gate decides on any other's. */
-  private static Permit.Scope actFor(@Nullable Permit sender, Object socket, int descriptor)
-      throws IOException {
+  private static Permit.Scope actFor(@Nullable Permit sender, Object socket) throws IOException {
     Permit.Scope held = null;
     if (sender instanceof OpenEffect effect && effect.isDirect()) {
       try (Permit.Scope own = Permit.outside()) {
-        held = holdQueue(socket, descriptor, effect.guard(), effect.tickets());
+        held = holdQueue(socket, effect.guard(), effect.tickets());
       } catch (Refused | IllegalStateException noPermit) {
         throw new IOException(noPermit.getMessage(), noPermit);
       }
@@ -134,110 +103,101 @@ final class SocketHooks {
   }
 
   /** Keeps a permit open until the peer has what is written in the scope. Null unless it is TCP. */
-  static Permit.@Nullable Scope holdQueue(
-      Object socket, int descriptor, Guard guard, List<Ticket> tickets)
+  static Permit.@Nullable Scope holdQueue(Object socket, Guard guard, List<Ticket> tickets)
       throws Refused, IOException {
-    Held held = hold(socket, descriptor);
-    Permit.Scope writing = null;
+    HeldSocket held = HeldSocket.enter(socket);
+    if (held == null) {
+      return null;
+    }
+    List<Permit.Scope> writings = new ArrayList<>(1);
+    Permit.Scope all = held.leavingAfter(writings);
     try {
-      writing = held == null ? null : held.leavingAfter(held.sink.writing(guard, tickets));
-      return writing;
+      writings.add(held.sink.writing(guard, tickets));
+      return all;
+    } catch (Refused refused) {
+      held.sink.requireUnreset(tickets);
+      throw refused;
     } finally {
-      if (held != null && writing == null) {
-        held.leave();
+      if (writings.isEmpty()) {
+        all.close();
       }
     }
   }
 
-  /** Null for a socket with no send queue of its own, or one that is closed. */
-  private static @Nullable Held hold(Object socket, int descriptor) throws IOException {
-    Held held = HELD.get(socket);
-    while (held == null || !held.enter()) {
-      if (!TcpSocket.isTcp(descriptor)) {
-        return null;
-      }
-      Held made = new Held(socket, new SocketSink(TcpSocket.of(descriptor)));
-      Held raced = HELD.putIfAbsent(socket, made);
-      held = raced == null ? made : raced;
-      Daemons.schedule(made::closeIfIdle, IDLE_NANOS);
+  private static Permit.@Nullable Scope cover(
+      Object socket, @Nullable EffectIo io, List<Buffers> passengers) throws IOException {
+    HeldSocket held = HeldSocket.enter(socket);
+    if (held == null) {
+      return null;
     }
-    return held;
+    List<Permit.Scope> writings = new ArrayList<>(1);
+    Permit.Scope all = held.leavingAfter(writings);
+    try (Permit.Scope own = Permit.outside()) {
+      if (io != null) {
+        stopIfIgnoring(io, socket, held);
+        writings.add(io.cover(held.sink));
+      }
+      for (Buffers passenger : passengers) {
+        if (!passenger.owner.equals(io)) {
+          writings.add(passenger.owner.cover(held.sink));
+        }
+      }
+      return all;
+    } catch (IOException | RuntimeException e) {
+      all.close();
+      throw e;
+    }
   }
 
-  private static void cover(EffectIo io, Held held, int descriptor) throws IOException {
-    OpenEffect effect = io.effect;
-    Permit.Scope writing = null;
-    try {
-      if (EffectIo.ignoresAbort(effect, effect.graceNanos())
-          && !io.isEnding()
-          && !Outputs.isFree(held.owner)) {
-        // A buffer above the socket would keep these bytes, and send them later.
-        reset(descriptor);
-        throw io.refusal();
-      }
-      try {
-        writing = held.sink.writing(effect.guard(), effect.tickets());
-      } catch (Refused | IllegalStateException noNewPermit) {
-        // The effect's own is still open, and an aborted effect may have a ROLLBACK to send.
-        writing = held.sink.writingUnder(effect);
-        io.borrowers.add(held.sink);
-      }
-      io.socketCall = held.leavingAfter(writing);
-    } finally {
-      if (writing == null) {
-        held.leave();
-      }
+  private static void stopIfIgnoring(EffectIo io, Object socket, HeldSocket held)
+      throws IOException {
+    if (EffectIo.ignoresAbort(io.effect, io.effect.graceNanos()) && !Outputs.isFree(socket)) {
+      // A buffer above the socket would keep these bytes, and send them later.
+      held.sink.reset(io.effect);
+      throw io.refusal();
     }
   }
 
   static void returned(@Nullable Object result) {
-    Permit.Scope served = SERVED.get();
-    if (served != null) {
-      SERVED.remove();
-      served.close();
-      return;
-    }
-    EffectIo io = EffectIo.existing();
-    if (io != null && io.socketCall != null) {
-      Permit.Scope call = io.socketCall;
-      io.socketCall = null;
+    Permit.Scope call = CALL.get();
+    if (call != null) {
+      CALL.set(null);
       call.close();
     }
   }
 
   /** No interrupt ends a read. Just before the kill, the connection is given up instead. */
-  static @Nullable Object reading(@Nullable Object socket, @Nullable Object descriptor) {
+  static void reading(@Nullable Object socket) {
     EffectIo io = EffectIo.current();
-    if (io != null && descriptor instanceof Integer number) {
-      BlockedRead read = new BlockedRead(io.effect, number);
+    if (io != null && socket != null) {
+      BlockedRead read = new BlockedRead(io.effect, socket);
       io.effect.setLastResort(read);
-      io.socketCall = read;
-    }
-    return null;
-  }
-
-  private static void reset(int descriptor) throws IOException {
-    try (TcpSocket socket = TcpSocket.of(descriptor)) {
-      socket.reset();
+      CALL.set(read);
     }
   }
 
   private static final class BlockedRead implements Runnable, Permit.Scope {
     private final OpenEffect effect;
-    private int descriptor;
+    private @Nullable Object socket;
 
-    BlockedRead(OpenEffect effect, int descriptor) {
+    BlockedRead(OpenEffect effect, Object socket) {
       this.effect = effect;
-      this.descriptor = descriptor;
+      this.socket = socket;
     }
 
     @Override
     public synchronized void run() {
+      if (socket == null) {
+        return;
+      }
+      // The peer may still act on the request that it has not answered.
+      effect.outcomeUnknown();
       try {
-        if (descriptor >= 0) {
-          // The peer may still act on the request that it has not answered.
-          effect.outcomeUnknown();
-          reset(descriptor);
+        HeldSocket held = HeldSocket.enter(socket);
+        if (held != null) {
+          try (Permit.Scope entered = held::leave) {
+            held.sink.reset(effect);
+          }
         }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
@@ -246,7 +206,7 @@ final class SocketHooks {
 
     @Override
     public synchronized void close() {
-      descriptor = -1;
+      socket = null;
       effect.setLastResort(null);
     }
   }

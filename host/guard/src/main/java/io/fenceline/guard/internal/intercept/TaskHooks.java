@@ -117,6 +117,6 @@ final class TaskHooks {
   }
 
   private static boolean isPlumbing(Class<?> type) {
-    return Callers.isJdk(type) || type.getName().startsWith("io.fenceline.guard.");
+    return Callers.isJdk(type) || ApplicationCode.isFencelines(type);
   }
 }

@@ -20,10 +20,21 @@ public final class DeathSignal {
 
   /** Throws unless this process may kill that one. */
   public DeathSignal(long pid) throws IOException {
+    this(pid, pid);
+  }
+
+  /**
+   * The same for each process that is in the group by then. Its leader need not have made it yet.
+   */
+  public static DeathSignal ofGroup(long member, long group) throws IOException {
+    return new DeathSignal(member, -group);
+  }
+
+  private DeathSignal(long pid, long owner) throws IOException {
     ends = Arrays.stream(SystemCalls.pipe()).mapToObj(Descriptor::new).toList();
     if (pid <= 1
-        || Linux.KILL.call(pid, 0, 0, 0) != 0
-        || !set(F_SETOWN, pid)
+        || !SystemCalls.canSignal(pid)
+        || !set(F_SETOWN, owner)
         || !set(F_SETSIG, SIGKILL)
         || !set(F_SETFL, O_ASYNC)) {
       release();

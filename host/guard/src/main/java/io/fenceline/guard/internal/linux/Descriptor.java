@@ -14,6 +14,7 @@ public final class Descriptor implements AutoCloseable {
   public enum Access {
     READ(0),
     WRITE(2),
+    WRITE_ONLY(1),
     /** It keeps the file alive, and gives no right that the file's mode does not. */
     NONE(0x200000);
 

@@ -4,6 +4,7 @@ import io.fenceline.base.Libc;
 
 /** The system calls that Java does not offer. */
 public enum Linux {
+  WRITE(1, 64),
   CLOSE(3, 57),
   LSEEK(8, 62),
   MMAP(9, 222),
@@ -24,6 +25,7 @@ public enum Linux {
   FCNTL(72, 25),
   FLOCK(73, 32),
   FTRUNCATE(77, 46),
+  GETPGID(121, 155),
   GETSID(124, 156),
   SETPRIORITY(141, 140),
   FUTEX(202, 98),

@@ -46,6 +46,31 @@ public final class SystemCalls {
     }
   }
 
+  /** Writes an empty line to a pipe that has room for it. */
+  public static void writeLine(int pipe) {
+    NativeBuffer line = SOCKET_BUFFER.get();
+    line.bytes.put(0, (byte) '\n');
+    Linux.WRITE.call(pipe, line.address(), 1, 0);
+  }
+
+  /** Whether any process has the read end of the pipe whose write end this is. */
+  public static boolean hasReader(int pipe) {
+    // A pollfd that asks for nothing, as errors are always given, and then a timeout of zero.
+    NativeBuffer poll = SOCKET_BUFFER.get();
+    poll.bytes.putInt(0, pipe).putInt(4, 0).putLong(8, 0).putLong(16, 0);
+    return Linux.PPOLL.call(poll.address(), 1, poll.address() + 8, 0) <= 0;
+  }
+
+  /** The group that a process is in, or -1 if there is no such process. */
+  public static long groupOf(long pid) {
+    return Linux.GETPGID.call(pid, 0, 0, 0);
+  }
+
+  /** Whether there is such a process, or group if it is negative, that this one may signal. */
+  public static boolean canSignal(long pid) {
+    return Linux.KILL.call(pid, 0, 0, 0) == 0;
+  }
+
   /** Sends SIGKILL to a process, or to the group of that number if it is negative. */
   public static void kill(long pid) {
     Linux.KILL.call(pid, SIGKILL, 0, 0);

@@ -31,6 +31,8 @@ public final class WatchedSocket implements AutoCloseable {
   private final LongSupplier leftNanos;
   private final TimerFd timer;
   private boolean ended;
+  private long dueNanos = Long.MAX_VALUE;
+  private boolean ranOut;
 
   /** The connection that the watchdog got it on. Its link's lock guards this. */
   long registeredOn = -1;
@@ -80,8 +82,16 @@ public final class WatchedSocket implements AutoCloseable {
     if (!ended) {
       // In this order, so that a pause between the two makes the timer early.
       long now = Clock.system().bootNanos();
-      timer.setTo(now + Math.min(leftNanos.getAsLong() - LEAD_NANOS, IDLE_NANOS));
+      long nextNanos = now + Math.min(leftNanos.getAsLong() - LEAD_NANOS, IDLE_NANOS);
+      timer.setTo(nextNanos);
+      ranOut = hasRunOut();
+      dueNanos = nextNanos;
     }
+  }
+
+  /** Whether the timer may ever have run out, so that the watchdog has reset the socket. */
+  public synchronized boolean hasRunOut() {
+    return ranOut || Clock.system().bootNanos() >= dueNanos;
   }
 
   synchronized boolean isClosed() {

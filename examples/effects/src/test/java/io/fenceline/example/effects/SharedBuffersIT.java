@@ -1,0 +1,311 @@
+package io.fenceline.example.effects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
+import java.io.BufferedOutputStream;
+import java.io.BufferedWriter;
+import java.io.FileOutputStream;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.nio.channels.AsynchronousSocketChannel;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.GZIPOutputStream;
+import java.util.zip.InflaterInputStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A job that returns has its bytes in the output, and one that fails leaves none for later. */
+@Tag("java17")
+class SharedBuffersIT extends OnCluster {
+  private static final byte[] SECRET = "secret".getBytes(UTF_8);
+
+  @Test
+  void interruptedJobLeavesASharedChannelOpen() throws Exception {
+    try (Peer peer = new Peer();
+        var out =
+            new BufferedWriter(Channels.newWriter(SocketChannel.open(peer.address()), UTF_8))) {
+      guard.run(othersTicket, permit -> out.write("bob "));
+      CountDownLatch written = new CountDownLatch(1);
+      Future<?> job =
+          begin(permit -> {
+            out.write("ann ");
+            written.countDown();
+            try {
+              Thread.sleep(30_000);
+            } catch (InterruptedException e) {
+              Thread.currentThread().interrupt();
+              throw e;
+            }
+          });
+      written.await();
+      revoke();
+      assertRevoked(job);
+      guard.run(othersTicket, permit -> out.write("bob"));
+      assertThat(peer.in().readNBytes(11)).asString(UTF_8).isEqualTo("bob ann bob");
+    }
+  }
+
+  @Test
+  void cancelledJobLeavesASharedFileOpenAndKeepsItsInterrupt() throws Exception {
+    Path path = directory.resolve("shared");
+    try (var out = Channels.newWriter(FileChannel.open(path, CREATE, APPEND), UTF_8)) {
+      guard.run(
+          ticket,
+          permit -> {
+            out.write("ann ");
+            Thread.currentThread().interrupt();
+          });
+      assertThat(Thread.interrupted()).isTrue();
+      guard.run(othersTicket, permit -> out.write("bob"));
+    }
+    assertThat(path).hasContent("ann bob");
+  }
+
+  @Test
+  void everyJobFailsOnceTheChannelBeneathItsWriterIsClosed() throws Exception {
+    FileChannel channel = FileChannel.open(directory.resolve("shared"), CREATE, APPEND);
+    Writer out = new BufferedWriter(Channels.newWriter(channel, UTF_8));
+    channel.close();
+    for (int i = 0; i < 3; i++) {
+      assertRepeatable(catchThrowable(() -> guard.run(ticket, permit -> out.write("lost"))));
+    }
+  }
+
+  @Test
+  void writerThatAnotherThreadClosesHasItsBytesWritten() throws Exception {
+    Path path = directory.resolve("shared");
+    Writer out = Files.newBufferedWriter(path);
+    guard.<Exception>run(
+        ticket,
+        permit -> {
+          out.write("ann");
+          inBackground(
+                  () -> {
+                    out.close();
+                    return true;
+                  })
+              .get();
+        });
+    assertThat(path).hasContent("ann");
+  }
+
+  @Test
+  void begunPermitWhoseFlushFailsThrowsWhenItIsClosed() throws Exception {
+    Path path = directory.resolve("records");
+    Disk disk = new Disk(path);
+    try (Writer out = new BufferedWriter(new OutputStreamWriter(disk, UTF_8))) {
+      disk.full = true;
+      Permit permit = guard.begin(ticket, EffectOptions.DEFAULT);
+      out.write("lost");
+      assertRepeatable(catchThrowable(permit::close));
+      assertThat(permit.remaining()).as("the permit is closed").isZero();
+      disk.full = false;
+      guard.run(othersTicket, next -> out.write("a later record"));
+    }
+    assertThat(path).hasContent("a later record");
+  }
+
+  @Test
+  void bytesOfAFailedFlushDoNotLeaveAfterTheReceipt() throws Exception {
+    Path path = directory.resolve("records");
+    Disk disk = new Disk(path);
+    try (OutputStream out = new BufferedOutputStream(disk)) {
+      disk.full = true;
+      assertRepeatable(catchThrowable(() -> guard.run(ticket, permit -> out.write(SECRET))));
+      guard.run(
+          ticket,
+          permit -> {
+            out.write(SECRET);
+            assertThatIOException().isThrownBy(out::flush);
+          });
+      revoke();
+      disk.full = false;
+      guard.run(othersTicket, permit -> out.write('b'));
+    }
+    assertThat(path).hasContent("b");
+  }
+
+  @Test
+  void jobMayRepeatItsOwnFlush() throws Exception {
+    Path path = directory.resolve("records");
+    Disk disk = new Disk(path);
+    try (OutputStream out = new BufferedOutputStream(disk)) {
+      guard.run(
+          ticket,
+          permit -> {
+            out.write('a');
+            disk.full = true;
+            assertThatIOException().isThrownBy(out::flush);
+            disk.full = false;
+            out.flush();
+          });
+    }
+    assertThat(path).hasContent("a");
+  }
+
+  @Test
+  void jobFailsIfAnothersFlushLostItsBytes() throws Exception {
+    Disk disk = new Disk(directory.resolve("records"));
+    try (Writer out = new OutputStreamWriter(disk, UTF_8)) {
+      Guard.Effect<Exception> job =
+          permit -> {
+            out.write("ann");
+            disk.full = true;
+            Callable<Throwable> other =
+                () -> catchThrowable(() -> guard.run(othersTicket, next -> out.write("bob")));
+            assertRepeatable(inBackground(other).get());
+            disk.full = false;
+          };
+      assertRepeatable(catchThrowable(() -> guard.run(ticket, job)));
+    }
+  }
+
+  @Test
+  void jobFailsIfAPrinterSwallowedItsFailure() throws Exception {
+    try (var stream = new PrintStream(new FileOutputStream("/dev/full"), true, UTF_8);
+        var writer = new PrintWriter(new FileOutputStream("/dev/full"), true, UTF_8)) {
+      assertRepeatable(catchThrowable(() -> guard.run(ticket, permit -> stream.println("lost"))));
+      assertRepeatable(catchThrowable(() -> guard.run(ticket, permit -> writer.println("lost"))));
+    }
+  }
+
+  @Test
+  void compressedStreamWithAGapTakesNoMoreJobs() throws Exception {
+    try (Disk disk = new Disk(directory.resolve("records.gz"))) {
+      OutputStream out =
+          guard.call(List.of(ticket), EffectOptions.DEFAULT, permit -> new GZIPOutputStream(disk));
+      disk.full = true;
+      assertRepeatable(catchThrowable(() -> guard.run(ticket, permit -> out.write(SECRET))));
+      disk.full = false;
+      assertRepeatable(catchThrowable(() -> guard.run(othersTicket, permit -> out.write('b'))));
+    }
+  }
+
+  @Test
+  void pooledDeflaterIsNotEmptiedIntoAStreamThatHasFinished() throws Exception {
+    Path first = directory.resolve("first");
+    Path second = directory.resolve("second");
+    Deflater pooled = new Deflater();
+    try (OutputStream one = Files.newOutputStream(first);
+        var two = new DeflaterOutputStream(Files.newOutputStream(second), pooled)) {
+      guard.run(
+          ticket,
+          permit -> {
+            var own = new DeflaterOutputStream(one, pooled);
+            own.write(SECRET);
+            own.finish();
+            pooled.reset();
+            pooled.setInput(SECRET);
+            assertThat(pooled.deflate(new byte[100])).isLessThan(SECRET.length);
+          });
+      assertThat(Files.size(first)).isEqualTo(14);
+      pooled.reset();
+      guard.run(othersTicket, permit -> two.write('b'));
+    }
+    assertThat(new InflaterInputStream(Files.newInputStream(second))).hasContent("b");
+  }
+
+  @Test
+  void permitBegunInsideAnEffectFlushesItsOwnBytes() throws Exception {
+    Path path = directory.resolve("records");
+    try (Writer out = Files.newBufferedWriter(path)) {
+      guard.run(
+          othersTicket,
+          app -> {
+            try (Permit row = guard.begin(ticket, EffectOptions.DEFAULT)) {
+              assertThat(Permit.current().tickets()).containsExactly(ticket, othersTicket);
+              out.write("ann");
+            }
+            assertThat(path).hasContent("ann");
+            assertThat(Permit.current()).isSameAs(app);
+          });
+    }
+  }
+
+  @Test
+  void permitThatOutlastsTheEffectThatBeganItLeavesThatOnesTickets() throws Exception {
+    try (Permit later =
+        guard.call(
+            List.of(ticket),
+            EffectOptions.DEFAULT,
+            permit -> guard.begin(othersTicket, EffectOptions.DEFAULT))) {
+      assertThat(Permit.current()).isSameAs(later);
+      assertThat(later.tickets()).containsExactly(othersTicket);
+    }
+  }
+
+  @Test
+  void permitThatIsClosedEarlyOrByAnotherThreadFlushesFirst() throws Exception {
+    Path path = directory.resolve("records");
+    try (Writer out = Files.newBufferedWriter(path)) {
+      Permit begun = guard.begin(ticket, EffectOptions.DEFAULT);
+      out.write("begun");
+      inBackground(Executors.callable(begun::close)).get();
+      assertThat(path).hasContent("begun");
+      assertThat(Permit.current()).isNull();
+      guard.run(
+          ticket,
+          permit -> {
+            out.write(" early");
+            permit.close();
+            assertThat(path).hasContent("begun early");
+          });
+    }
+  }
+
+  @Test
+  void unitHearsOfARefusalThatItsPrinterSwallowed() throws Exception {
+    Path path = directory.toRealPath().resolve("lines");
+    List<Gate.Report> reports = new CopyOnWriteArrayList<>();
+    Gate.reportTo(reports::add);
+    UnitOfWork unit = new UnitOfWork(guard);
+    unit.add(List.of(ticket));
+    try (var out = new PrintWriter(path.toFile(), UTF_8)) {
+      inOutage(() -> {
+        try (Permit.Scope scope = unit.makeCurrent()) {
+          return out.append("lost");
+        }
+      });
+    }
+    assertThat(reports).map(Gate.Report::destination).containsExactly("file:" + path);
+    assertThat(unit.abortedBy()).isNotNull();
+  }
+
+  @Test
+  void bufferOverAnAsynchronousChannelTakesNothingWithoutAPermit() throws Exception {
+    try (Peer peer = new Peer();
+        var channel = AsynchronousSocketChannel.open()) {
+      channel.connect(peer.address()).get();
+      OutputStream out = new BufferedOutputStream(Channels.newOutputStream(channel));
+      assertThatIOException()
+          .isThrownBy(() -> out.write(SECRET))
+          .withMessageContaining("no permit");
+      assertThat(peer.in().read()).isNegative();
+    }
+  }
+}

@@ -1,0 +1,255 @@
+package io.fenceline.example.effects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.sink.GuardedSocketStream;
+import io.fenceline.guard.sink.SocketSink;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.Wait;
+import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Bytes that wait in a socket after their job has returned. */
+@Tag("java17")
+class SocketQueuesIT extends OnCluster {
+  private static final byte[] RECORDS = new byte[Peer.BYTES];
+
+  private static void assertWaits(Future<?> closing) throws InterruptedException {
+    Thread.sleep(1_500);
+    assertThat(closing).as("it waits for the peer").isNotDone();
+  }
+
+  @Test
+  void closingASocketWaitsForItsPeer() throws Exception {
+    try (Peer peer = new Peer()) {
+      Socket socket = peer.connect();
+      guard.run(ticket, permit -> socket.getOutputStream().write(RECORDS));
+      Future<?> closing = Peer.startClosing(socket);
+      assertWaits(closing);
+      assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
+      closing.get();
+    }
+  }
+
+  @Test
+  void closingGivesUpAtTheSocketsOwnTimeoutAndTheBytesStillArrive() throws Exception {
+    try (Peer peer = new Peer()) {
+      Socket socket = peer.connect();
+      socket.setSoTimeout(100);
+      guard.run(ticket, permit -> socket.getOutputStream().write(RECORDS));
+      assertThatIOException().isThrownBy(socket::close).withMessageContaining("gave up");
+      assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
+    }
+  }
+
+  @Test
+  void bytesThatAnOutageDropsFailTheCloseAndAreCounted() throws Exception {
+    try (Peer first = new Peer();
+        Peer second = new Peer()) {
+      Socket closedBefore = first.connect();
+      Socket closedAfter = second.connect();
+      for (Socket socket : List.of(closedBefore, closedAfter)) {
+        guard.run(ticket, permit -> socket.getOutputStream().write(RECORDS));
+      }
+      Future<?> closing = Peer.startClosing(closedBefore);
+      inOutage(() -> assertThatThrownBy(closing::get).hasMessageContaining("dropped bytes"));
+      assertThatIOException().isThrownBy(closedAfter::close).withMessageContaining("dropped bytes");
+      assertThat(SocketSink.drops()).isGreaterThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  void closingTheGuardWaitsForThePeerAndAbortsTheRest() throws Exception {
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect()) {
+      Guard own = host.guard("closing");
+      own.run(ticket, permit -> socket.getOutputStream().write(RECORDS));
+      Permit open = own.begin(ticket, EffectOptions.DEFAULT.withAbort(() -> {}));
+      Future<?> closing = inBackground(Executors.callable(own::close));
+      Wait.until("the abort", PATIENCE, () -> open.abortedBy() != null);
+      open.close();
+      assertWaits(closing);
+      assertThat(peer.in().readNBytes(Peer.BYTES)).hasSize(Peer.BYTES);
+      closing.get();
+    }
+  }
+
+  @Test
+  void exitingWaitsForThePeer() throws Exception {
+    try (Peer peer = new Peer();
+        Child sender = startSender(peer)) {
+      sender.awaitOutput("returned");
+      assertWaits(sender.process().onExit());
+      assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
+      sender.finish();
+    }
+  }
+
+  @Test
+  void streamWhoseConnectionIsResetWhileItClosesFails() throws Exception {
+    Peer peer = new Peer();
+    OutputStream out = new GuardedSocketStream(peer.connect());
+    guard.run(ticket, permit -> out.write(RECORDS));
+    Future<?> closing = Peer.startClosing(out);
+    assertThat(peer.in().read()).isZero();
+    peer.close();
+    assertThatThrownBy(closing::get).hasMessageContaining("before its peer had all the bytes");
+  }
+
+  @Test
+  void revokeOfAnEarlierWriterIsNotCalledALaterJobsOwn() throws Exception {
+    for (boolean sink : List.of(false, true)) {
+      grant();
+      try (Peer peer = new Peer()) {
+        Socket socket = peer.connect();
+        OutputStream out = sink ? new GuardedSocketStream(socket) : socket.getOutputStream();
+        guard.run(ticket, permit -> out.write(RECORDS));
+        guard.run(othersTicket, permit -> out.write(1));
+        revoke();
+        assertRepeatable(catchThrowable(() -> guard.run(othersTicket, permit -> out.write(2))));
+        var unused = catchThrowable(out::close);
+      }
+    }
+  }
+
+  @Test
+  void writeToAClosedSocketLeavesTheNextOwnerOfItsNumberAlone() throws Exception {
+    try (Peer anns = new Peer();
+        Peer bobs = new Peer()) {
+      Socket closed = anns.connect();
+      OutputStream stale = closed.getOutputStream();
+      closed.close();
+      try (Socket socket = bobs.connect()) {
+        guard.run(othersTicket, permit -> socket.getOutputStream().write(RECORDS));
+        assertThatIOException().isThrownBy(() -> guard.run(ticket, permit -> stale.write(1)));
+        assertThatIOException().isThrownBy(() -> stale.write(1));
+        revoke();
+        guard.run(othersTicket, permit -> socket.getOutputStream().write(1));
+        assertThat(bobs.in().readNBytes(Peer.BYTES + 1)).hasSize(Peer.BYTES + 1);
+      }
+    }
+  }
+
+  @Test
+  void bytesThatTheNextPermitFindsInABufferStayUnderTheirOwnTicket() throws Exception {
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect()) {
+      var out = new BufferedOutputStream(socket.getOutputStream(), 2 * Peer.BYTES);
+      Permit first = guard.begin(ticket, EffectOptions.DEFAULT);
+      out.write(RECORDS);
+      try (Permit second = guard.begin(othersTicket, EffectOptions.DEFAULT)) {
+        first.close();
+      }
+      revoke();
+      peer.assertNothingMoreArrives();
+    }
+  }
+
+  @Test
+  void bytesThatAnotherThreadFlushesStayUnderTheirOwnTicket() throws Exception {
+    for (boolean sink : List.of(false, true)) {
+      grant();
+      try (Peer peer = new Peer()) {
+        Socket socket = peer.connect();
+        OutputStream raw = sink ? new GuardedSocketStream(socket) : socket.getOutputStream();
+        var out = new BufferedOutputStream(raw, 2 * Peer.BYTES);
+        guard.<Exception>run(
+            ticket,
+            permit -> {
+              out.write(RECORDS);
+              inBackground(() ->
+                      guard.call(
+                          List.of(othersTicket),
+                          EffectOptions.DEFAULT,
+                          other -> {
+                            out.write(1);
+                            return true;
+                          }))
+                  .get();
+            });
+        revoke();
+        peer.assertNothingMoreArrives();
+        assertThatIOException().as("the other job's byte was dropped too").isThrownBy(out::close);
+      }
+    }
+  }
+
+  @Test
+  void chunkedUploadKeepsNothingOfAJobThatHasEnded() throws Exception {
+    try (Peer peer = new Peer()) {
+      URI uri = URI.create("http://127.0.0.1:" + peer.address().getPort());
+      var upload = (HttpURLConnection) uri.toURL().openConnection();
+      upload.setDoOutput(true);
+      upload.setChunkedStreamingMode(0);
+      guard.run(ticket, permit -> upload.getOutputStream().write("ann".getBytes(UTF_8)));
+      revoke();
+      assertThat(peer.in().readNBytes(peer.in().available())).asString(UTF_8).contains("3\r\nann");
+      upload.disconnect();
+    }
+  }
+
+  @Test
+  void handshakeOfAWebSocketAsksForTheUpgrade() throws Exception {
+    try (Peer peer = new Peer()) {
+      String address = "127.0.0.1:" + peer.address().getPort();
+      Gate.declare("address:" + address);
+      var builder = HttpClient.newHttpClient().newWebSocketBuilder();
+      Future<?> opening =
+          guard.call(
+              List.of(ticket),
+              EffectOptions.DEFAULT,
+              permit ->
+                  builder.buildAsync(URI.create("ws://" + address), new WebSocket.Listener() {}));
+      var request = new BufferedReader(new InputStreamReader(peer.in(), UTF_8));
+      assertThat(request.lines().takeWhile(line -> !line.isEmpty())).contains("Upgrade: websocket");
+      opening.cancel(true);
+    }
+  }
+
+  private Child startSender(Peer peer) throws IOException {
+    return Child.java(
+        directory.resolve("log"),
+        Sender.class.getName(),
+        host.directory(),
+        ticket,
+        peer.address().getPort());
+  }
+
+  /** Leaves bytes in a socket, and exits. */
+  static final class Sender {
+    private Sender() {}
+
+    public static void main(String[] args) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(args[0]), "sender", "test", "tests"));
+      own.awaitLease(PATIENCE);
+      Socket socket = Peer.connect(Integer.parseInt(args[2]));
+      own.run(
+          Ticket.parse(args[1]), permit -> socket.getOutputStream().write(new byte[Peer.BYTES]));
+      System.out.println("returned");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** What a guarded file is made of. */
+package io.fenceline.guard.internal.file;

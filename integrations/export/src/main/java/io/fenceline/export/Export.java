@@ -9,17 +9,29 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 
 /**
  * A stream of bytes that leave in guarded chunks. One thread writes to it. A write inside {@code
  * guard.run} needs that permit's tickets as well as the data's.
+ *
+ * <p>A call that throws leaves no part of its data to pass for the whole, or to come twice if the
+ * call is repeated. A file takes the part out, and a response is cut off.
  */
 public abstract sealed class Export permits FileExport, HttpExport {
   static final int CHUNK_BYTES = 256 * 1024;
 
+  /** A quiet stream keeps its buffer for as long as it lasts, so that grows only as it fills. */
+  private static final int FIRST_BUFFER_BYTES = 8 * 1024;
+
   final Guard guard;
   long leftOut;
+
+  /** Streams of which a failed transfer has used up the start. */
+  private final Set<InputStream> spent = Collections.newSetFromMap(new WeakHashMap<>());
 
   Export(Guard guard) {
     this.guard = guard;
@@ -46,6 +58,16 @@ public abstract sealed class Export permits FileExport, HttpExport {
    * @return the indexes of the records that were left out
    */
   public final BitSet writeAll(List<Ticketed<byte[]>> records) throws Refused, IOException {
+    Runnable undo = mark();
+    try {
+      return writeInGroups(records);
+    } catch (Refused | IOException | RuntimeException | Error failure) {
+      undo.run();
+      throw failure;
+    }
+  }
+
+  private BitSet writeInGroups(List<Ticketed<byte[]>> records) throws Refused, IOException {
     BitSet skipped = Batches.findRevoked(guard, records);
     int[] indexes = new int[records.size() - skipped.cardinality()];
     for (int i = 0, at = skipped.nextClearBit(0); i < indexes.length; i++) {
@@ -63,21 +85,45 @@ public abstract sealed class Export permits FileExport, HttpExport {
     return skipped;
   }
 
-  /** Copies a stream of any length to its end. */
+  /**
+   * Copies a stream of any length to its end. To repeat a call that failed, open the stream again.
+   */
   public final void transfer(Ticketed<? extends InputStream> source) throws Refused, IOException {
     beforeTransfer();
-    byte[] buffer = new byte[CHUNK_BYTES];
-    int length = 0;
-    do {
+    Runnable undo = mark();
+    try {
+      copy(source);
+    } catch (Refused | IOException | RuntimeException | Error failure) {
+      undo.run();
+      leftOut += failure instanceof Refused why && why.reason() == Refused.Reason.REVOKED ? 1 : 0;
+      throw failure;
+    }
+  }
+
+  private void copy(Ticketed<? extends InputStream> source) throws Refused, IOException {
+    byte[] buffer = new byte[FIRST_BUFFER_BYTES];
+    writeChunk(source.tickets(), ByteBuffer.wrap(buffer, 0, 0));
+    InputStream in = source.uncheckedValue();
+    if (!spent.add(in)) {
+      throw new IllegalArgumentException(
+          "a transfer that failed has read part of this stream; open it again");
+    }
+    for (int length = readAvailable(in, buffer); length >= 0; length = readAvailable(in, buffer)) {
       writeChunk(source.tickets(), ByteBuffer.wrap(buffer, 0, length));
-      length = readAvailable(source.uncheckedValue(), buffer);
-    } while (length >= 0);
+      if (length == buffer.length && length < CHUNK_BYTES) {
+        buffer = new byte[CHUNK_BYTES];
+      }
+    }
+    spent.remove(in);
   }
 
   /** How many records have been left out because they were revoked. */
   public final long leftOut() {
     return leftOut;
   }
+
+  /** Returns what to run if the call that starts now fails. */
+  abstract Runnable mark();
 
   /** The index of the first of these records that the destination does not have already. */
   int wanted(List<Ticketed<byte[]>> records) throws Refused {

@@ -16,7 +16,11 @@ import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An export to a new file on a local disk. The file has no name until {@link #finish}, which first
@@ -32,11 +36,15 @@ public final class FileExport extends Export implements AutoCloseable {
   private static final class Span {
     long bytes;
     long records;
+
+    /** The tickets of the permit that they were written in. Its spans share the one object. */
+    @Nullable Ticketed<?> permit;
   }
 
   private final Path path;
   private final PendingFile pending;
   private List<Ticketed<Span>> spans = new ArrayList<>();
+  private @Nullable Ticketed<?> lastPermit;
   private long length;
   private boolean usable = true;
   private boolean startsStream;
@@ -69,7 +77,8 @@ public final class FileExport extends Export implements AutoCloseable {
     requireUsable();
     // Most of the rewriting and of the wait for the disk come before anything is held open.
     guard.requireLease();
-    remove(Batches.findRevoked(guard, spans));
+    List<Ticketed<?>> parts = parts();
+    remove(spansOf(Batches.findRevoked(guard, parts), parts));
     pending.sync();
     for (int round = 0; round < MAX_ROUNDS; round++) {
       if (tryToFinish()) {
@@ -91,6 +100,21 @@ public final class FileExport extends Export implements AutoCloseable {
   }
 
   @Override
+  Runnable mark() {
+    int count = spans.size();
+    long lengthBefore = length;
+    Span last = count == 0 ? new Span() : spans.get(count - 1).uncheckedValue();
+    long bytes = last.bytes;
+    long records = last.records;
+    return () -> {
+      spans.subList(count, spans.size()).clear();
+      length = lengthBefore;
+      last.bytes = bytes;
+      last.records = records;
+    };
+  }
+
+  @Override
   void beforeTransfer() {
     startsStream = true;
   }
@@ -98,14 +122,15 @@ public final class FileExport extends Export implements AutoCloseable {
   @Override
   void writeChunk(List<Ticket> tickets, ByteBuffer chunk) throws Refused, IOException {
     append(tickets, chunk);
-    note(tickets, chunk.remaining(), startsStream ? 1 : 0);
+    note(tickets, currentPermit(), chunk.remaining(), startsStream ? 1 : 0);
     startsStream = false;
   }
 
   @Override
   void writeRecords(List<Ticketed<byte[]>> records) throws Refused, IOException {
     append(Tickets.of(records), joined(records));
-    records.forEach(record -> note(record.tickets(), record.uncheckedValue().length, 1));
+    Ticketed<?> permit = currentPermit();
+    records.forEach(record -> note(record.tickets(), permit, record.uncheckedValue().length, 1));
   }
 
   /** Bytes past {@link #length}, from a write that failed, are overwritten or cut off later. */
@@ -122,11 +147,52 @@ public final class FileExport extends Export implements AutoCloseable {
     } while (done < bytes.remaining());
   }
 
-  private void note(List<Ticket> tickets, int bytes, int records) {
-    if (spans.isEmpty() || !spans.get(spans.size() - 1).tickets().equals(tickets)) {
-      spans.add(Ticketed.of(tickets, new Span()));
+  private @Nullable Ticketed<?> currentPermit() {
+    List<Ticket> tickets = Tickets.withCurrent(List.of());
+    if (tickets.isEmpty()) {
+      return null;
     }
-    Span span = spans.get(spans.size() - 1).uncheckedValue();
+    if (lastPermit == null || !lastPermit.tickets().equals(tickets)) {
+      lastPermit = Ticketed.of(tickets, path);
+    }
+    return lastPermit;
+  }
+
+  /** The spans, and then their permits. The file needs the tickets of them all. */
+  private List<Ticketed<?>> parts() {
+    List<Ticketed<?>> parts = new ArrayList<>(spans);
+    for (Ticketed<Span> span : spans) {
+      Ticketed<?> permit = span.uncheckedValue().permit;
+      if (permit != null && !permit.equals(parts.get(parts.size() - 1))) {
+        parts.add(permit);
+      }
+    }
+    return parts;
+  }
+
+  /** The spans that go when those parts are revoked. */
+  private BitSet spansOf(BitSet revoked, List<Ticketed<?>> parts) {
+    Set<Ticketed<?>> permits = new HashSet<>();
+    revoked.stream().filter(i -> i >= spans.size()).forEach(i -> permits.add(parts.get(i)));
+    BitSet gone = revoked.get(0, spans.size());
+    for (int i = 0; !permits.isEmpty() && i < spans.size(); i++) {
+      if (permits.contains(spans.get(i).uncheckedValue().permit)) {
+        gone.set(i);
+      }
+    }
+    return gone;
+  }
+
+  private void note(List<Ticket> tickets, @Nullable Ticketed<?> permit, int bytes, int records) {
+    Ticketed<Span> last = spans.isEmpty() ? null : spans.get(spans.size() - 1);
+    if (last == null
+        || !last.tickets().equals(tickets)
+        || !Objects.equals(last.uncheckedValue().permit, permit)) {
+      last = Ticketed.of(tickets, new Span());
+      spans.add(last);
+    }
+    Span span = last.uncheckedValue();
+    span.permit = permit;
     span.bytes += bytes;
     span.records += records;
     length += bytes;
@@ -135,7 +201,8 @@ public final class FileExport extends Export implements AutoCloseable {
   private boolean tryToFinish() throws Refused, IOException {
     PendingFile.Naming naming = pending.naming();
     try (var check = new FinalPermit(guard, naming)) {
-      remove(check.begin(spans));
+      List<Ticketed<?>> parts = parts();
+      remove(spansOf(check.begin(parts), parts));
       naming.prepare();
       return check.link();
     }

@@ -7,6 +7,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.sink.TcpSocket;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -117,6 +118,12 @@ final class GuardedSocket {
   void drain() throws Refused, IOException {
     awaitLastWrite();
     sink.drain();
+  }
+
+  Permit.Scope onEnd(Runnable step) {
+    ChannelFutureListener listener = closed -> step.run();
+    channel.closeFuture().addListener(listener);
+    return () -> channel.closeFuture().removeListener(listener);
   }
 
   boolean isOpen() {

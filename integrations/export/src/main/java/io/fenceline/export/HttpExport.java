@@ -12,6 +12,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -59,6 +60,8 @@ public final class HttpExport extends Export {
   private boolean started;
   private boolean ended;
   private boolean last;
+  private boolean lostPlace;
+  private long sentBytes;
 
   /** HTTP/1.0, which nginx speaks by default, has no chunks. */
   HttpExport(Guard guard, GuardedSocket socket, Request request, boolean chunked) {
@@ -123,6 +126,26 @@ public final class HttpExport extends Export {
     status(status).sendUnguarded(new Problem(status, type, detail).toJson().getBytes(UTF_8));
   }
 
+  /**
+   * Runs the step if the connection ends before the scope is closed. Use it to close a source that
+   * may stay quiet for ever. It runs on the server's event loop, so it must not wait.
+   */
+  public Permit.Scope onDisconnect(Runnable step) {
+    return socket.onEnd(step);
+  }
+
+  @Override
+  Runnable mark() {
+    long sentBefore = sentBytes;
+    boolean wasSeeking = resumption.isSeeking();
+    return () -> {
+      if (sentBytes != sentBefore) {
+        socket.reset();
+      }
+      lostPlace |= wasSeeking && !resumption.isSeeking();
+    };
+  }
+
   @Override
   int wanted(List<Ticketed<byte[]>> records) throws Refused {
     if (!resumption.isSeeking()) {
@@ -170,6 +193,9 @@ public final class HttpExport extends Export {
     if (ended) {
       throw new IllegalStateException("the response has ended");
     }
+    if (lostPlace) {
+      throw new IOException("a failed write has used up this response's place to resume from");
+    }
     if (!started && !chunked) {
       socket.resetUnlessClosed();
     }
@@ -186,6 +212,7 @@ public final class HttpExport extends Export {
       begin();
       messages.add(head);
     }
+    sentBytes += chunk.remaining();
     var copy = ByteBufAllocator.DEFAULT.directBuffer(chunk.remaining()).writeBytes(chunk);
     messages.add(new DefaultHttpContent(copy));
     return messages;

@@ -2,6 +2,8 @@ package io.fenceline.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
@@ -9,6 +11,7 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Refused;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.receipt.Receipt;
@@ -16,6 +19,8 @@ import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -186,6 +191,28 @@ class ExportIT {
     var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
     try (var reader = Gate.exempt()) {
       return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofByteArray());
+    }
+  }
+
+  @Test
+  void aTransferThatIsRevokedHalfWayCutsTheResponseOffWhateverItsHandlerDoes() throws Exception {
+    InputStream rest =
+        new ByteArrayInputStream(new byte[10]) {
+          @Override
+          public synchronized int read(byte[] bytes, int offset, int length) {
+            cluster.revoke("half", "labs");
+            return super.read(bytes, offset, length);
+          }
+        };
+    var document =
+        Ticketed.of(
+            cluster.grant("half", "labs"),
+            new SequenceInputStream(new ByteArrayInputStream(new byte[10]), rest));
+    ExportServer.Handler goesOn =
+        (unused, response) ->
+            assertThatThrownBy(() -> response.transfer(document)).isInstanceOf(Refused.class);
+    try (var own = ExportServer.onLoopback(guard, 0, goesOn)) {
+      assertThatIOException().isThrownBy(() -> get(own.port(), "/"));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
@@ -13,14 +14,19 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.Threads;
+import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -191,5 +197,63 @@ class FileExportIT {
         System.in.read();
       }
     }
+  }
+
+  @Test
+  void whatWasWrittenInAPermitGoesWithThatPermitsTicket() throws Exception {
+    var row = Ticketed.of(cluster.grant("source", "labs"), "row ".getBytes(UTF_8));
+    Path path = directory.resolve("export");
+    try (var export = new FileExport(guard, path)) {
+      export.write(row);
+      guard.run(
+          cluster.grant("reader", "labs"),
+          permit -> {
+            export.writeAll(List.of(row, row));
+            export.transfer(row.map(ByteArrayInputStream::new));
+          });
+      export.write(row);
+      cluster.revoke("reader", "labs");
+      export.finish();
+      assertThat(path).hasContent("row row ");
+      assertThat(export.leftOut()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void callsThatFailHalfWayCanBeRepeated() throws Exception {
+    Ticket ticket = cluster.grant("repeat", "labs");
+    var row = Ticketed.of(ticket, "r".getBytes(UTF_8));
+    var foreign = Ticketed.of(new Ticket(1, 0, 0, 0), new byte[1]);
+    List<Ticketed<byte[]>> rows = new ArrayList<>(Collections.nCopies(600, row));
+    rows.add(foreign);
+    InputStream rest =
+        new ByteArrayInputStream("st".getBytes(UTF_8)) {
+          @Override
+          public synchronized int read(byte[] bytes, int offset, int length) {
+            host.cutOff();
+            assertThatCode(
+                    () -> Wait.until("no lease", Duration.ofSeconds(20), () -> !guard.hasLease()))
+                .doesNotThrowAnyException();
+            return super.read(bytes, offset, length);
+          }
+        };
+    var stream =
+        Ticketed.of(
+            ticket, new SequenceInputStream(new ByteArrayInputStream("fir".getBytes(UTF_8)), rest));
+    Path path = directory.resolve("export");
+    try (var export = new FileExport(guard, path)) {
+      export.write(row);
+      assertThatThrownBy(() -> export.writeAll(rows)).hasMessageContaining("cluster");
+      try {
+        assertThatThrownBy(() -> export.transfer(stream)).hasMessageStartingWith("lease expired");
+      } finally {
+        host.heal();
+      }
+      assertThat(guard.awaitLease(Duration.ofSeconds(20))).isTrue();
+      assertThatThrownBy(() -> export.transfer(stream)).hasMessageContaining("open it again");
+      export.transfer(Ticketed.of(ticket, new ByteArrayInputStream("first".getBytes(UTF_8))));
+      export.finish();
+    }
+    assertThat(path).hasContent("rfirst");
   }
 }

@@ -1,7 +1,7 @@
 """Effects that stop when a grant is revoked. `fenceline sidecar` makes every check."""
 
-from ._api import Error, LeaseExpired, Refused, Revoked
+from ._api import Error, LeaseExpired, PartlyWritten, Refused, Revoked
 from ._export import FileExport
 from ._sidecar import Sidecar
 
-__all__ = ["Error", "FileExport", "LeaseExpired", "Refused", "Revoked", "Sidecar"]
+__all__ = ["Error", "FileExport", "LeaseExpired", "PartlyWritten", "Refused", "Revoked", "Sidecar"]

@@ -1,7 +1,9 @@
 """Calls to the sidecar's local API."""
 
+import fcntl
 import json
 import os
+import signal
 import socket
 import threading
 import time
@@ -39,6 +41,17 @@ class LeaseExpired(Refused):
     """The grant cannot be confirmed now: keep the work, and try again."""
 
 
+class PartlyWritten(Error):
+    """A large write was refused after its first `written` bytes, which are in the file."""
+
+    def __init__(self, written: int) -> None:
+        super().__init__(written)
+        self.written = written
+
+    def __str__(self) -> str:
+        return f"refused after {self.written} bytes, which are in the file"
+
+
 _ERRORS: dict[int, type[Exception]] = {
     400: ValueError,
     401: PermissionError,
@@ -64,12 +77,27 @@ class Marker:
     Closing `file` is one call into C, so no signal handler or greenlet can interrupt it.
     """
 
-    def __init__(self) -> None:
-        reading, writing = os.pipe()
+    def __init__(self, tie: bool = False) -> None:
+        reading, writing = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
         os.close(writing)
         self.file = open(reading, "rb", buffering=0)
-        marker = {"fd": reading, "inode": os.fstat(reading).st_ino}
+        # A child that was forked just now has the write end, and would hold the signal back.
+        tie = tie and self.file.read(1) is not None
+        marker = {"fd": reading, "inode": os.fstat(reading).st_ino, "tie": tie}
         self.fields: dict[str, Any] = {"pid": os.getpid(), "marker": marker}
+
+    def arm(self) -> None:
+        """Has the kernel kill this process if the sidecar lets go of the pipe while it is open."""
+        fcntl.fcntl(self.file, fcntl.F_SETOWN, os.getpid())
+        fcntl.fcntl(self.file, fcntl.F_SETSIG, signal.SIGKILL)
+        fcntl.fcntl(self.file, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
+        # An empty pipe gives None, and one that has no writer its end.
+        if self.file.read(1) is not None:
+            raise LeaseExpired("the permit ended before the write began")
+
+    def disarm(self) -> None:
+        """Closing does that too, unless a forked child has the descriptor."""
+        fcntl.fcntl(self.file, fcntl.F_SETFL, 0)
 
 
 class _Connection(HTTPConnection):

@@ -43,11 +43,12 @@ class FileExport:
     def write(self, data: bytes, tickets: Iterable[str]) -> None:
         """Adds a record. One of over 512 KiB counts once for each piece of that size."""
         own = listed(tickets)
+        whole = memoryview(data).cast("B")
         self._require_intact()
         # If this call is cut short, the file may hold half a record.
         self._intact = False
-        for start in range(0, len(data), _PIECE_BYTES):
-            text = base64.b64encode(data[start:start + _PIECE_BYTES]).decode()
+        for start in range(0, len(whole), _PIECE_BYTES):
+            text = base64.b64encode(whole[start:start + _PIECE_BYTES]).decode()
             size = len(text) + _OVERHEAD_BYTES * (len(own) + 2)
             if self._bytes + size > MAX_REQUEST_BYTES:
                 self._send()

@@ -7,7 +7,7 @@ import time
 from collections.abc import Iterable
 from typing import IO, Any
 
-from ._api import READY, Api, LeaseExpired, Marker, listed
+from ._api import READY, Api, LeaseExpired, Marker, PartlyWritten, Refused, listed
 from ._export import FileExport
 
 _TICKETS_A_CALL = 10_000
@@ -17,7 +17,7 @@ _FIRST_ANSWER_SECONDS = 1.0
 _LONGEST_CALL_SECONDS = 5.0
 
 # Short enough to be over long before the sidecar would have to kill this process.
-_BYTES_A_PERMIT = 4 << 20
+_BYTES_A_PERMIT = 64 << 20
 
 
 class Sidecar:
@@ -53,7 +53,7 @@ class Sidecar:
         """Writes to an open local file, past its buffer.
 
         If this process freezes in the call and a ticket is revoked, it is killed. Data of over
-        4 MiB goes in pieces, and a refusal leaves the earlier ones in the file.
+        64 MiB goes in pieces, and a refusal after the first raises `PartlyWritten`.
         """
         own = listed(tickets)
         buffer = file.buffer if isinstance(file, io.TextIOWrapper) else file
@@ -64,14 +64,28 @@ class Sidecar:
         if not stat.S_ISREG(os.fstat(descriptor).st_mode):
             raise ValueError("not a regular file: a pipe or socket would pass the data on later")
         file.flush()
-        rest = memoryview(data)
-        while rest:
-            marker = Marker()
+        whole = memoryview(data).cast("B")
+        for start in range(0, len(whole), _BYTES_A_PERMIT):
+            rest = whole[start:start + _BYTES_A_PERMIT]
+            marker = Marker(tie=True)
             with marker.file:
-                request = {"tickets": own, **marker.fields}
-                permit = self._api.call("POST", "/v1/permits", request)["permit"]
-                rest = rest[os.write(descriptor, rest[:_BYTES_A_PERMIT]):]
+                permit = self._permit(own, marker, start)
+                while rest:
+                    rest = rest[os.write(descriptor, rest):]
+                marker.disarm()
             self._api.give_back(permit)
+
+    def _permit(self, tickets: list[str], marker: Marker, written: int) -> str:
+        try:
+            answer = self._api.call("POST", "/v1/permits", {"tickets": tickets, **marker.fields})
+            # A sidecar that does not tie the marker sends the signal itself.
+            if answer.get("tied"):
+                marker.arm()
+        except Refused as refusal:
+            if written:
+                raise PartlyWritten(written) from refusal
+            raise
+        return str(answer["permit"])
 
     def export(self, name: str) -> FileExport:
         """Starts a new file in the sidecar's `--export-dir`. Use it in a `with` statement."""

@@ -1,11 +1,13 @@
 """The package's calls against a running sidecar and database, which PythonIT provides."""
 
+import array
 import gzip
 import os
 import re
 import unittest
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import psycopg
 
@@ -27,6 +29,32 @@ class Files(unittest.TestCase):
             self.assertEqual(path.read_bytes(), b"head " + bytes(9_000_000))
             self.assertRaises(fenceline.Revoked, sidecar.write, file, b"dead", LIVE + DEAD)
         self.assertEqual(path.stat().st_size, 9_000_005)
+
+    def test_an_array_is_written_whole(self) -> None:
+        samples = array.array("d", range(5_000_000))
+        with (EXPORTS / "array").open("wb") as file:
+            sidecar.write(file, memoryview(samples), LIVE)
+        self.assertTrue((EXPORTS / "array").read_bytes() == samples.tobytes())
+
+    def test_a_write_that_says_that_it_was_refused_has_written_nothing(self) -> None:
+        def write(size: int) -> None:
+            """Gets one permit, and then finds no lease."""
+            calls = iter([sidecar._api.call])
+
+            def call(*arguments: Any) -> Any:
+                for real in calls:
+                    return real(*arguments)
+                raise fenceline.LeaseExpired
+
+            with path.open("wb") as file, mock.patch.object(sidecar._api, "call", call):
+                sidecar.write(file, bytes(size), LIVE)
+
+        path = EXPORTS / "large"
+        write(20 << 20)
+        self.assertEqual(path.stat().st_size, 20 << 20)
+        with self.assertRaises(fenceline.PartlyWritten) as raised:
+            write(65 << 20)
+        self.assertEqual(path.stat().st_size, raised.exception.written)
 
     def test_an_export_leaves_revoked_records_out(self) -> None:
         large = os.urandom(3_000_000)

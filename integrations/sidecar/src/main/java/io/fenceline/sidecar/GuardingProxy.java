@@ -10,8 +10,10 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
@@ -23,6 +25,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -60,6 +63,14 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           "www-authenticate|dpop-nonce|retry-after|allow|vary|access-control-.*",
           Pattern.CASE_INSENSITIVE);
 
+  private static final int PARTIAL_CONTENT = 206;
+  private static final Pattern RANGES =
+      Pattern.compile("(if-)?range|accept-ranges", Pattern.CASE_INSENSITIVE);
+
+  static {
+    System.setProperty("jdk.httpclient.allowRestrictedHeaders", "host");
+  }
+
   private final Guard guard;
   private final String origin;
   private final Pattern searches;
@@ -95,7 +106,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
             Map.of("allow", List.of(String.join(", ", READS.stream().sorted().toList()))));
         return;
       }
-      answer = client.send(forward(request), HttpResponse.BodyHandlers.ofInputStream());
+      answer = fetch(request);
     } catch (IllegalArgumentException e) {
       response.fail(400, "invalid", "the request's path or headers cannot be passed on");
       return;
@@ -103,10 +114,37 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
       response.fail(502, "service", "no answer from the service at " + origin);
       return;
     }
-    try (InputStream body = answer.body()) {
+    try (InputStream body = answer.body();
+        Permit.Scope watching = response.onDisconnect(() -> abandon(body))) {
       relay(answer, body, response);
     } catch (IllegalArgumentException e) {
       response.fail(502, "service", "withheld: in the service's response, " + e.getMessage());
+    }
+  }
+
+  /** A range of lines could start after a line's revoked ticket, so the reader gets them all. */
+  private HttpResponse<InputStream> fetch(Request request)
+      throws IOException, InterruptedException {
+    HttpRequest asked = forward(request);
+    var answer = client.send(asked, HttpResponse.BodyHandlers.ofInputStream());
+    if (answer.statusCode() != PARTIAL_CONTENT || !isPerLine(answer.headers())) {
+      return answer;
+    }
+    answer.body().close();
+    var whole = HttpRequest.newBuilder(asked, (name, value) -> !RANGES.matcher(name).matches());
+    return client.send(whole.build(), HttpResponse.BodyHandlers.ofInputStream());
+  }
+
+  private static boolean isPerLine(HttpHeaders headers) {
+    return headers.firstValue(Tickets.HEADER).orElse("").split(",", 2)[0].strip().equals(PER_LINE);
+  }
+
+  /** Ends the read of a service that has nothing to say, which would otherwise wait for ever. */
+  private static void abandon(InputStream body) {
+    try {
+      body.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -128,6 +166,9 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
         HttpRequest.newBuilder(URI.create(origin + request.target()))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.bodyBytes()))
             .timeout(RESPONSE_TIMEOUT);
+    // Links that the service builds from its own address would lead the reader past the sidecar.
+    builder.header(
+        "host", request.headers().get("host", "localhost:" + request.localAddress().getPort()));
     for (var header : request.headers()) {
       if (isPassedOn(header.getKey())) {
         builder.header(header.getKey(), header.getValue());
@@ -145,14 +186,20 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
       return;
     }
     String[] words = named.split(",", 2);
-    boolean perLine = words[0].strip().equals(PER_LINE);
+    boolean perLine = isPerLine(headers);
+    if (perLine && answer.statusCode() == PARTIAL_CONTENT) {
+      throw new IllegalArgumentException(
+          "lines cannot come as a range, which may cut off their tickets");
+    }
     boolean headOnly = answer.request().method().equals("HEAD");
     response.status(answer.statusCode());
     headers
         .map()
         .forEach((name, values) -> {
           boolean describesBody = name.equalsIgnoreCase("content-length") && headOnly && !perLine;
-          boolean undone = name.equalsIgnoreCase("content-encoding") && perLine;
+          boolean undone =
+              perLine
+                  && (name.equalsIgnoreCase("content-encoding") || RANGES.matcher(name).matches());
           if (describesBody || (isPassedOn(name) && !undone)) {
             values.forEach(value -> response.header(name, value));
           }
@@ -160,7 +207,8 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     if (perLine) {
       var whole = new UnitOfWork(guard);
       whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
-      relayLines(whole, headOnly ? body : decoded(headers, body), response);
+      var lines = new TicketedLines(headOnly ? body : decoded(headers, body), marksItsEnd(headers));
+      relayLines(whole, lines, response);
     } else if (named.equals(NO_TICKETS)) {
       relayUnguarded(body, response);
     } else {
@@ -184,17 +232,50 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     String coding = headers.firstValue("content-encoding").orElse("identity");
     return switch (coding.toLowerCase(Locale.ROOT)) {
       case "identity" -> body;
-      case "gzip" -> new GZIPInputStream(body);
+      case "gzip" -> new GZIPInputStream(new Unmissable(body));
       default -> throw new IllegalArgumentException("lines must be plain or gzip, not " + coding);
     };
   }
 
+  /** Otherwise the body ends with its connection, as it would if the service crashed. */
+  private static boolean marksItsEnd(HttpHeaders headers) {
+    return Stream.of("content-length", "transfer-encoding", "content-encoding")
+        .anyMatch(name -> !headers.firstValue(name).orElse("identity").equals("identity"));
+  }
+
+  /** Between two members, the JDK's gzip stream takes any {@code IOException} for the end. */
+  private static final class Unmissable extends FilterInputStream {
+    Unmissable(InputStream body) {
+      super(body);
+    }
+
+    @Override
+    public int read() {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) {
+      try {
+        return in.read(bytes, offset, length);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    /** Some JDKs look for another member only if bytes are at hand. */
+    @Override
+    public int available() {
+      return 1;
+    }
+  }
+
   /** The unit's tickets, such as the reader's own, cover every line. */
-  private static void relayLines(UnitOfWork whole, InputStream body, HttpExport response)
+  private static void relayLines(UnitOfWork whole, TicketedLines lines, HttpExport response)
       throws Refused, IOException {
     whole.check();
     try (Permit.Scope scope = whole.makeCurrent()) {
-      var lines = new TicketedLines(body);
       for (var records = lines.next(); !records.isEmpty(); records = lines.next()) {
         response.writeAll(records);
       }

@@ -110,7 +110,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       List<Ticket> tickets = Json.tickets(JSON.readTree(request.body()));
       reply(response, Map.of("revoked", guard.findRevoked(tickets).stream().toArray()));
     } else if (call.equals("POST " + PERMITS)) {
-      reply(response.status(201), Map.of("permit", issue(request, caller)));
+      reply(response.status(201), issue(request, caller));
     } else if (call.startsWith(check)) {
       if (permits.check(call.substring(check.length()))) {
         response.status(204);
@@ -165,7 +165,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     }
   }
 
-  private String issue(Request request, Caller caller) throws Refused, IOException {
+  private Map<String, Object> issue(Request request, Caller caller) throws Refused, IOException {
     JsonNode body = JSON.readTree(request.body());
     List<Ticket> tickets = Json.tickets(body);
     if (body.has("pid")) {
@@ -173,13 +173,16 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
         throw new IllegalArgumentException(
             "'pid' must be a number, and goes without '" + LIMIT + "'");
       }
-      return permits.issue(
-          tickets, new Worker(body.path("pid").intValue(), caller, Json.marker(body)));
+      boolean tied = body.path("marker").path("tie").asBoolean();
+      var worker = new Worker(body.path("pid").intValue(), caller, Json.marker(body), tied);
+      String id = permits.issue(tickets, worker);
+      return tied ? Map.of("permit", id, "tied", true) : Map.of("permit", id);
     }
     if (!allowsSelfReported) {
-      throw new IllegalArgumentException("give 'pid': this sidecar runs with --pid-permits-only");
+      throw new IllegalArgumentException(
+          "give 'pid', or start the sidecar with --self-reported-permits to have it take a caller's word");
     }
-    return permits.issue(tickets, limit(body));
+    return Map.of("permit", permits.issue(tickets, limit(body)));
   }
 
   private static Duration limit(JsonNode body) {

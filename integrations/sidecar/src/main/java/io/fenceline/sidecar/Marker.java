@@ -39,11 +39,18 @@ record Marker(long pid, int descriptor, long inode) {
 
   private boolean isInPlace() throws IOException {
     try {
-      Path link = descriptors().resolve(Integer.toString(descriptor));
-      return (long) Files.getAttribute(link, "unix:ino") == inode;
+      return isAt(path());
     } catch (NoSuchFileException closed) {
       return false;
     }
+  }
+
+  boolean isAt(Path link) throws IOException {
+    return (long) Files.getAttribute(link, "unix:ino") == inode;
+  }
+
+  Path path() {
+    return descriptors().resolve(Integer.toString(descriptor));
   }
 
   private Path descriptors() {

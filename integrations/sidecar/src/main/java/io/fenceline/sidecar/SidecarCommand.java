@@ -81,15 +81,18 @@ public final class SidecarCommand implements Callable<Integer> {
   List<Long> otherUsers = new ArrayList<>();
 
   /**
-   * Gives receipts the stronger claim. It is off because it refuses the permits of a caller that
-   * writes to a receiver with a time limit of its own. Turn it on if the service has no such
-   * writes. See journal/python.md.
+   * Serves a caller that writes to a receiver with a time limit of its own. It is off because
+   * nothing then holds that deadline but the caller's word. Turn it on only for such writes. See
+   * journal/python.md.
    */
   @Option(
-      names = "--pid-permits-only",
+      names = "--self-reported-permits",
       description =
-          "Lend no permit on the caller's word alone. Receipts then say kernel-timer, and not"
-              + " self-reported.")
+          "Also lend permits on the caller's word that a receiver has a time limit. Receipts then"
+              + " say self-reported, and not kernel-timer.")
+  boolean selfReportedPermits;
+
+  @Option(names = "--pid-permits-only", hidden = true, description = "The default.")
   boolean pidPermitsOnly;
 
   @Option(
@@ -156,8 +159,12 @@ public final class SidecarCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "give --service-port and --port for the proxy, or --api-port");
     }
+    if (selfReportedPermits && pidPermitsOnly) {
+      throw new ParameterException(
+          spec.commandLine(), "--self-reported-permits and --pid-permits-only exclude each other");
+    }
     // The sidecar cannot see whether a caller's receiver really has a time limit.
-    boolean allowsSelfReported = apiPort != null && !pidPermitsOnly;
+    boolean allowsSelfReported = apiPort != null && selfReportedPermits;
     Enforcement enforcement =
         allowsSelfReported ? Enforcement.SELF_REPORTED : Enforcement.KERNEL_TIMER;
     var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement);

@@ -16,11 +16,17 @@ final class TicketedLines {
   private static final int MAX_LINE_BYTES = 16 << 20;
 
   private final InputStream body;
+  private final boolean marksItsEnd;
   private final byte[] buffer = new byte[64 * 1024];
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
   private long number;
 
-  TicketedLines(InputStream body) {
+  /**
+   * @param marksItsEnd whether reading fails if the body is cut short, so that its last line needs
+   *     no line break
+   */
+  TicketedLines(InputStream body, boolean marksItsEnd) {
+    this.marksItsEnd = marksItsEnd;
     this.body = body;
   }
 
@@ -34,6 +40,10 @@ final class TicketedLines {
     while (records.isEmpty()) {
       int length = body.read(buffer);
       if (length < 0) {
+        if (!marksItsEnd && line.size() > 0) {
+          throw new IllegalArgumentException(
+              "line " + (number + 1) + " has no line break, and may have been cut short");
+        }
         line.write('\n');
         endLine(records);
         break;

@@ -18,14 +18,17 @@ final class Worker {
 
   private final Path proc;
   private final String startTime;
-  private final DeathSignal deathSignal;
+  private final Runnable kill;
+  private final Runnable release;
   private final @Nullable Marker marker;
 
   /**
    * Ties the process to this one. It must have made the request itself, or anybody could have the
    * sidecar kill anything, and a number from another PID namespace would name the wrong process.
+   *
+   * @param tied whether the process will have its marker deliver the signal
    */
-  Worker(long pid, Caller caller, @Nullable Marker marker) {
+  Worker(long pid, Caller caller, @Nullable Marker marker, boolean tied) {
     this.marker = marker;
     proc = Path.of("/proc", Long.toString(pid));
     try {
@@ -33,7 +36,15 @@ final class Worker {
       if (pid == ProcessHandle.current().pid() || !holds(caller.socket())) {
         throw new IOException("it does not hold this connection");
       }
-      deathSignal = new DeathSignal(pid);
+      if (tied && marker != null) {
+        var lifeline = new Lifeline(marker);
+        kill = lifeline::cut;
+        release = lifeline::release;
+      } else {
+        var signal = new DeathSignal(pid);
+        kill = signal::kill;
+        release = signal::release;
+      }
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "'pid' must be the calling process, in the sidecar's PID namespace and of its user: "
@@ -57,11 +68,11 @@ final class Worker {
   }
 
   void kill() {
-    deathSignal.kill();
+    kill.run();
   }
 
   void release() {
-    deathSignal.release();
+    release.run();
   }
 
   private String[] stat() throws IOException {

@@ -2,16 +2,22 @@ package io.fenceline.sidecar;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.Grant;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.Wait;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,10 +30,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,12 +61,15 @@ class ProxyIT {
   private static volatile String label = "";
   private static volatile byte[] body = {};
 
+  private static volatile HttpHandler script = HttpExchange::close;
+
   @BeforeAll
   static void start() throws Exception {
     cluster = new TestCluster(directory, 1);
     service = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     service.setExecutor(Executors.newCachedThreadPool());
     service.createContext("/", ProxyIT::answer);
+    service.createContext("/script", exchange -> script.handle(exchange));
     service.start();
     port = FreePorts.one();
     sidecar =
@@ -167,6 +180,113 @@ class ProxyIT {
       Thread.sleep(5_000);
       assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
     }
+  }
+
+  @Test
+  void aServiceThatDiesBetweenTwoGzipMembersBreaksTheDownloadOff() throws Exception {
+    var member = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(member)) {
+      gzip.write((cluster.grant("gzip", "labs") + "\trow\n").getBytes(UTF_8));
+    }
+    CountDownLatch read = new CountDownLatch(1);
+    script =
+        exchange -> {
+          exchange.getResponseHeaders().set("content-encoding", "gzip");
+          begin(exchange, 200, "per-line", member.toByteArray());
+          assertThatCode(read::await).doesNotThrowAnyException();
+          throw new IOException("the server drops the connection");
+        };
+    try (InputStream rows = open("/script")) {
+      assertThat(rows.readNBytes(4)).asString(UTF_8).isEqualTo("row\n");
+      read.countDown();
+      assertThatIOException().isThrownBy(rows::readAllBytes);
+    }
+  }
+
+  @Test
+  void aRangeOfLinesCannotLeaveARevokedTicketBehind() throws Exception {
+    String first = cluster.grant("first", "range") + ",";
+    String rest = cluster.grant("second", "range") + "\tsecret\n";
+    cluster.revoke("first", "range");
+    script =
+        exchange -> {
+          try (exchange) {
+            boolean part = exchange.getRequestHeaders().containsKey("range");
+            exchange.getResponseHeaders().set("accept-ranges", "bytes");
+            begin(
+                exchange,
+                part ? 206 : 200,
+                "per-line",
+                (part ? rest : first + rest).getBytes(UTF_8));
+          }
+        };
+    var ranged =
+        HttpRequest.newBuilder(request(port, "GET", "/script", ""), (name, value) -> true)
+            .header("range", "bytes=" + first.length() + "-");
+    var response = HTTP.send(ranged.build(), HttpResponse.BodyHandlers.ofString());
+    assertThat(response.body()).isEmpty();
+    assertThat(response.statusCode()).isEqualTo(200);
+    assertThat(response.headers().map())
+        .containsKey("fenceline-left-out")
+        .doesNotContainKey("accept-ranges");
+  }
+
+  @Test
+  void aLastLineThatMayHaveBeenCutIsNotPassedOn() {
+    var cut = new ByteArrayInputStream((cluster.grant("cut", "labs") + "\t12").getBytes(UTF_8));
+    assertThatThrownBy(new TicketedLines(cut, false)::next).hasMessageContaining("cut short");
+  }
+
+  @Test
+  void theServiceLearnsTheAddressThatTheReaderUsed() throws Exception {
+    script =
+        exchange -> {
+          try (exchange) {
+            begin(
+                exchange,
+                200,
+                "none",
+                exchange.getRequestHeaders().getFirst("host").getBytes(UTF_8));
+          }
+        };
+    assertThat(send(port, "GET", "/script", "").body()).isEqualTo("127.0.0.1:" + port);
+  }
+
+  @Test
+  void aQuietStreamIsLetGoWhenItsReaderLeaves() throws Exception {
+    String ticket = cluster.grant("quiet", "labs").toString();
+    CompletableFuture<Integer> connection = new CompletableFuture<>();
+    script =
+        exchange -> {
+          begin(exchange, 200, ticket, new byte[1]);
+          connection.complete(exchange.getRemoteAddress().getPort());
+        };
+    try (InputStream events = open("/script")) {
+      assertThat(events.read()).isZero();
+      assertThat(isEstablished(connection.get())).isTrue();
+    }
+    Wait.until(
+        "the connection's end", Duration.ofSeconds(20), () -> !isEstablished(connection.get()));
+  }
+
+  /** Whether the sidecar's connection from that port to the service stands. */
+  private static boolean isEstablished(int from) throws IOException {
+    String row = "(?s).*:%04X \\w+:%04X 01 .*".formatted(from, service.getAddress().getPort());
+    return Files.readString(Path.of("/proc/net/tcp")).matches(row)
+        || Files.readString(Path.of("/proc/net/tcp6")).matches(row);
+  }
+
+  private static void begin(HttpExchange exchange, int status, String tickets, byte[] start)
+      throws IOException {
+    exchange.getResponseHeaders().set("fenceline-tickets", tickets);
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(start);
+    exchange.getResponseBody().flush();
+  }
+
+  private static InputStream open(String path) throws Exception {
+    return HTTP.send(request(port, "GET", path, ""), HttpResponse.BodyHandlers.ofInputStream())
+        .body();
   }
 
   private static final class Counter extends OutputStream {

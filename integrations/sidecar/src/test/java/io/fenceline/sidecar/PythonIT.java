@@ -236,6 +236,24 @@ class PythonIT {
     }
   }
 
+  @Test
+  void aWorkerThatHasLeftItsWriteOutlivesAPausedSidecar(@TempDir Path files) throws Exception {
+    int port = FreePorts.one();
+    try (Child own = startSidecar("paused", port);
+        Child worker =
+            python(
+                List.of(),
+                "idle.py",
+                port,
+                files.resolve("log"),
+                cluster.grant("paused", "idle"),
+                own.process().pid())) {
+      worker.await("the sidecar's kill timer", () -> !own.process().isAlive());
+      worker.endInput();
+      worker.finish();
+    }
+  }
+
   private interface Fault {
     void apply() throws Exception;
   }
@@ -290,8 +308,7 @@ class PythonIT {
   private static Child startSidecar(String name, int port, String... options) throws Exception {
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of("--host-dir=" + host.directory(), "--name=" + name, "--owner=tests"));
-    arguments.addAll(
-        List.of("--api-port=" + port, "--pid-permits-only", "--export-dir=" + exports));
+    arguments.addAll(List.of("--api-port=" + port, "--export-dir=" + exports));
     Path log = directory.resolve(name + ".log");
     Child child = Child.java(log, SidecarCommand.class.getName(), arguments.toArray());
     child.awaitOutput("holds a lease");

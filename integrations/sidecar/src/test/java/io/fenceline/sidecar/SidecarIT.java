@@ -65,7 +65,12 @@ class SidecarIT {
             directory.resolve("node.log"),
             List.of("node", script, "" + servicePort, "" + directory));
     service.awaitOutput("listening");
-    sidecar = startSidecar("node-records", "--port=" + proxyPort, "--api-port=" + apiPort);
+    sidecar =
+        startSidecar(
+            "node-records",
+            "--port=" + proxyPort,
+            "--api-port=" + apiPort,
+            "--self-reported-permits");
   }
 
   @AfterAll

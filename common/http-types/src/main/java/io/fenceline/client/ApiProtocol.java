@@ -57,6 +57,8 @@ public final class ApiProtocol {
   public static final String IDEMPOTENCY_KEY_RULE =
       "an idempotency key is 1 to 128 visible ASCII characters";
 
+  private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59.999999Z");
+
   private static final ObjectMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -80,10 +82,18 @@ public final class ApiProtocol {
       if (time.getYear() < 1971 || time.getYear() > 9999) {
         throw new IllegalArgumentException(rule);
       }
-      return time.toEpochSecond() * 1_000_000 + time.getNano() / 1_000;
+      Instant end = inUtcYears(time);
+      return end.getEpochSecond() * 1_000_000 + end.getNano() / 1_000;
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(rule, e);
     }
+  }
+
+  /**
+   * The last day of 9999 often stands for "never", and west of Greenwich ends in the year 10000.
+   */
+  public static Instant inUtcYears(OffsetDateTime time) {
+    return time.toInstant().isAfter(LAST_TIME) ? LAST_TIME : time.toInstant();
   }
 
   /** The time that {@link #endMicros} stands for, or null for 0. */

@@ -2,7 +2,10 @@ package io.fenceline.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.Multiset;
+import com.google.common.collect.TreeMultiset;
 import io.fenceline.base.Addresses;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.ApiProtocol;
@@ -12,6 +15,7 @@ import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.DurableFiles;
 import io.fenceline.protocol.Identity;
+import io.fenceline.receipt.Signer;
 import io.fenceline.receipt.SigningKey;
 import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;
@@ -21,7 +25,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +54,7 @@ public record ClusterFiles(Path directory) {
   private static final String HOSTS = "hosts";
   private static final String FEEDERS = "feeders";
   private static final String ISSUED = "issued";
+  private static final String SIGNING_KEYS_FILE = "signing-keys";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
 
   /** A log node's name and its three addresses as {@code host:port}, on which it also listens. */
@@ -208,8 +216,7 @@ public record ClusterFiles(Path directory) {
     others.forEach(other -> members.putAll(other.members()));
     members.put(node.name(), node.peer());
     ServerConfig config = configOf(node, members, true, others.getFirst().lease());
-    // An even number of nodes is most often a replacement that is under way, so it rounds down.
-    writeNode(config, majorityOf(others));
+    writeNode(config, presentQuorum(others));
     writeProfile(Stream.concat(profile().nodes().stream(), Stream.of(node.api())).toList());
     return config;
   }
@@ -240,6 +247,44 @@ public record ClusterFiles(Path directory) {
     return keys;
   }
 
+  /**
+   * How many must sign, by most nodes' keys. The directories that are here say nothing of it while
+   * nodes are being replaced, and a key with another number would lower or raise it for all.
+   */
+  private static int presentQuorum(List<ServerConfig> nodes) throws IOException {
+    Multiset<Integer> quorums = TreeMultiset.create(Comparator.reverseOrder());
+    for (ServerConfig node : nodes) {
+      Signer signer = signerOf(node);
+      quorums.add(signer.isFromBeforeQuorums() ? majorityOf(nodes) : signer.quorum());
+    }
+    return Collections.max(quorums.elementSet(), Comparator.comparingInt(quorums::count));
+  }
+
+  private static Signer signerOf(ServerConfig node) throws IOException {
+    return NodeKeys.parse(node.keys().resolve(NodeKeys.SIGNER_FILE), Signer::parse);
+  }
+
+  /** Every signing key that is on record here and that no node here has now, oldest first. */
+  public List<String> formerSigningKeys() throws IOException {
+    Set<String> former = recordedSigningKeys();
+    signingKeys().values().forEach(key -> former.remove(key.toString()));
+    return List.copyOf(former);
+  }
+
+  private Set<String> recordedSigningKeys() throws IOException {
+    Path file = directory.resolve(SIGNING_KEYS_FILE);
+    return new LinkedHashSet<>(Files.notExists(file) ? List.of() : Files.readAllLines(file));
+  }
+
+  /** A key stays good for auditors after its node has been removed, or its disk lost. */
+  private void recordSigningKey(Signer signer) throws IOException {
+    Set<String> keys = recordedSigningKeys();
+    if (keys.add(signer.publicKey().toString())) {
+      DurableFiles.replace(
+          directory.resolve(SIGNING_KEYS_FILE), (String.join("\n", keys) + "\n").getBytes(UTF_8));
+    }
+  }
+
   private static int majorityOf(List<ServerConfig> nodes) {
     return nodes.size() / 2 + 1;
   }
@@ -265,8 +310,12 @@ public record ClusterFiles(Path directory) {
     writeAccessKeys();
     Map<String, String> members = new LinkedHashMap<>();
     configs.forEach(config -> members.put(config.name(), config.peerAddress()));
+    // Before any node has keys that would let it found an empty cluster.
     for (ServerConfig config : configs) {
-      writeNode(config.asFounder(members), majorityOf(configs));
+      config.asRestored(members).write(configFile(config.name()));
+    }
+    for (ServerConfig config : configs) {
+      writeNode(config.asRestored(members), majorityOf(configs));
     }
     writeAdminToken();
     return replaced;
@@ -341,8 +390,12 @@ public record ClusterFiles(Path directory) {
   private void writeReceiptKeys(ServerConfig config, int quorum) throws IOException {
     Path keys = config.keys();
     SigningKey key = NodeKeys.parse(secret("receipt.key"), SigningKey::parse);
-    writeSecret(
-        keys.resolve(NodeKeys.SIGNER_FILE), key.newSigner(config.name(), quorum).secretText());
+    if (Files.exists(keys.resolve(NodeKeys.SIGNER_FILE))) {
+      recordSigningKey(signerOf(config));
+    }
+    Signer signer = key.newSigner(config.name(), quorum);
+    recordSigningKey(signer);
+    writeSecret(keys.resolve(NodeKeys.SIGNER_FILE), signer.secretText());
     writeSecret(keys.resolve(NodeKeys.PUBLIC_KEY_FILE), Files.readString(publicKeyFile()));
   }
 

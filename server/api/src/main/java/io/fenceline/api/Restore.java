@@ -11,7 +11,6 @@ import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,6 +52,7 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
       }
     }
     Backups.check(backup);
+    Backups.checkOwner(backup, Files.readString(files.publicKeyFile()));
     Backups.checkTables(backup);
     Path replaced = files.refound();
     List<ServerConfig> founders = files.configs();
@@ -71,9 +71,12 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
   static void checkKeys(ServerConfig config) throws IOException {
     Path mark = config.data().resolve(KEYS_FILE);
     Path authority = config.data().resolve(AUTHORITY_FILE);
-    byte[] own = Files.readAllBytes(config.keys().resolve(Credential.AUTHORITY_FILE));
+    byte[] certificate = Files.readAllBytes(config.keys().resolve(Credential.AUTHORITY_FILE));
+    String own = Hashing.sha256().hashBytes(certificate) + "\n";
     if (Files.notExists(mark)) {
-      if (Files.exists(authority) && !Arrays.equals(Files.readAllBytes(authority), own)) {
+      String kept = Files.exists(authority) ? Files.readString(authority, ISO_8859_1) : "";
+      // It says the same twice, so that damage to it does not pass for other keys.
+      if (kept.matches("([0-9a-f]{64}\n)\\1") && !kept.startsWith(own)) {
         throw otherKeys(config);
       }
       return;
@@ -86,7 +89,7 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
     if (!saved.group(1).equals(fingerprint(config))) {
       throw otherKeys(config);
     }
-    DurableFiles.replace(authority, own);
+    DurableFiles.replace(authority, own.repeat(2).getBytes(ISO_8859_1));
     Files.delete(mark);
   }
 

@@ -68,6 +68,7 @@ public final class Server implements AutoCloseable {
                 config.agentListen(),
                 config.lease(),
                 keys.signer(),
+                keys.publicKey(),
                 meters,
                 stopped::completeExceptionally));
     try {

@@ -136,9 +136,13 @@ public record ServerConfig(
     return Objects.requireNonNull(members.get(name));
   }
 
-  ServerConfig asFounder(Map<String, String> founders) {
+  /**
+   * As a member of a restored cluster. Its members come with the restored data, so it founds no log
+   * by itself: without that data it would give out the lost cluster's ids and epochs again.
+   */
+  ServerConfig asRestored(Map<String, String> founders) {
     return new ServerConfig(
-        name, data, keys, peerListen, agentListen, apiListen, founders, routes, false, lease);
+        name, data, keys, peerListen, agentListen, apiListen, founders, routes, true, lease);
   }
 
   private static void checkAddress(String key, String address) {

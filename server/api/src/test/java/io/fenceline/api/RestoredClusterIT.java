@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FreePorts;
+import io.fenceline.log.Service;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,12 +66,56 @@ class RestoredClusterIT extends OnOwnNodes {
   }
 
   @Test
-  void itsTokenKeyCanBeReplaced() throws Exception {
+  void nodesThatLackTheRestoredDataFoundNoEmptyCluster() throws Exception {
+    restore(backUp("n1"));
+    for (String node : NODES) {
+      Disks.wipe(config(node).data());
+    }
+
+    cluster.log.startAll();
+
+    Service first = cluster.servers.get("n1").service();
+    Awaitility.await()
+        .atMost(Cluster.START)
+        .until(() -> first.inTouch() || first.status().join().toString().contains("restored data"));
+    assertThat(first.inTouch()).as("an empty cluster serves").isFalse();
+  }
+
+  @Test
+  void anAddressCanBeCorrectedUntilItHasHadAnElection() throws Exception {
+    restore(backUp("n1"));
+    start("n1");
+    start("n2");
+    cluster.log.stopAll();
+    String old = config("n3").peerAddress();
+    String corrected = "127.0.0.1:" + FreePorts.one();
+    for (String node : NODES) {
+      Path file = cluster.files.configFile(node);
+      Files.writeString(file, Files.readString(file).replace(old, corrected));
+    }
+
+    cluster.log.startAll();
+
+    awaitReady(NODES);
+  }
+
+  @Test
+  void anotherClustersBackupIsRefused() throws Exception {
+    Path backup = backUp("n1");
+    try (Cluster other = new Cluster(directory.resolve("other"), 3)) {
+      assertThatThrownBy(() -> Restore.run(other.files, backup))
+          .hasMessageContaining("another cluster's backup");
+    }
+  }
+
+  @Test
+  void itsTokenKeyCanBeReplacedAndTheMarkOfItsRestoreMayRot() throws Exception {
     restore(backUp("n1"));
     cluster.log.startAll();
     awaitReady(NODES);
     cluster.log.stop("n1");
 
+    Disks.flip(config("n1").data().resolve("restored-authority"), 0.3);
     Files.writeString(config("n1").keys().resolve(NodeKeys.TOKEN_KEY_FILE), Tokens.newKey());
     start("n1");
 

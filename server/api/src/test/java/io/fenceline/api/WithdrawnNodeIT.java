@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.primitives.Bytes;
+import io.fenceline.client.Enrolment;
 import io.fenceline.client.Grant;
+import io.fenceline.protocol.HostCertificates;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -44,6 +46,23 @@ class WithdrawnNodeIT extends OnOwnNodes {
             assertThat(holds(withdrawn, "patient-after"))
                 .as("the withdrawn node has a later entry")
                 .isFalse());
+  }
+
+  @Test
+  void aHostCanEnrolWhileItIsStillAMember() throws Exception {
+    String withdrawn = othersThan(leader()).getFirst();
+    assertThat(enrol("before").logs()).hasSize(3);
+    client.withdraw(NodeKeys.read(config(withdrawn).keys()).credential().id()).join();
+
+    assertThat(enrol("after").logs()).hasSize(2).doesNotContain(config(withdrawn).agentListen());
+  }
+
+  private Enrolment enrol(String host) throws IOException {
+    String token = client.inviteHost(host, Duration.ofHours(1)).join().token();
+    return cluster
+        .client(cluster.files.profile().withToken(token))
+        .enrol(HostCertificates.newKeys().getPublic())
+        .join();
   }
 
   private boolean holds(String node, String text) throws IOException {

@@ -38,16 +38,20 @@ final class Archiver {
   private final List<Path> directories;
   private final String node;
 
-  /** Throws unless the directories exist, and are enough. */
+  /** While a directory is absent, the others are repaired, and nothing is archived. */
+  private final List<String> absent = new ArrayList<>();
+
+  /** Throws unless the directories are enough. */
   Archiver(HistoryStore store, List<Path> directories, String node) throws IOException {
     Set<Path> distinct = new LinkedHashSet<>();
     for (Path directory : directories) {
-      if (!directory.isAbsolute() || !Files.isDirectory(directory)) {
-        throw new IOException(directory + " is not the absolute path of a directory");
+      if (directory.isAbsolute() && Files.isDirectory(directory)) {
+        distinct.add(directory.toRealPath());
+      } else {
+        absent.add(directory + " is not the absolute path of a directory");
       }
-      distinct.add(directory.toRealPath());
     }
-    if (distinct.size() < MIN_COPIES) {
+    if (distinct.size() < MIN_COPIES && absent.isEmpty()) {
       throw new IOException("the archive needs at least " + MIN_COPIES + " different directories");
     }
     this.store = store;
@@ -64,7 +68,7 @@ final class Archiver {
   List<String> round(long scrub, List<String> earlierTrouble, Dropper dropper) {
     List<Era> eras = store.head().eras();
     List<Era> old = eras.subList(0, Math.max(0, eras.size() - HOT_ERAS));
-    List<String> trouble = new ArrayList<>();
+    List<String> trouble = new ArrayList<>(absent);
     for (Era era : old) {
       if (store.head().lost().meets(KeyRanges.era(era.number()))) {
         // Its segment would lack records, and displace the sound ones of other nodes.
@@ -72,7 +76,9 @@ final class Archiver {
       }
       try {
         if (!era.archived()) {
-          archive(era, dropper);
+          if (absent.isEmpty()) {
+            archive(era, dropper);
+          }
         } else if ((scrub >= 0 && scrub % old.size() == era.number() - 1)
             || earlierTrouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()))
             || !copies(era).stream().allMatch(TableFiles::opens)) {
@@ -116,14 +122,23 @@ final class Archiver {
     if (intact.isEmpty()) {
       throw new IOException("no archive directory has a sound copy; restore one from a backup");
     }
+    // One directory that cannot be written must not keep the others from their copies.
+    List<String> failures = new ArrayList<>();
     for (Path copy : copies(era)) {
-      if (!intact.contains(copy)) {
-        LOG.warn("{} is missing or damaged; copying it from {}", copy, intact.getFirst());
-        try (Cursor source = Segment.open(intact.getFirst(), era)) {
-          Segment.write(source, era, era.archivedDigest(), copy, node);
+      try {
+        if (!intact.contains(copy)) {
+          LOG.warn("{} is missing or damaged; copying it from {}", copy, intact.getFirst());
+          try (Cursor source = Segment.open(intact.getFirst(), era)) {
+            Segment.write(source, era, era.archivedDigest(), copy, node);
+          }
         }
+        Files.write(voucher(copy, node), new byte[0]);
+      } catch (IOException | RocksDBException e) {
+        failures.add("cannot write in " + copy.getParent() + ": " + e.getMessage());
       }
-      Files.write(voucher(copy, node), new byte[0]);
+    }
+    if (!failures.isEmpty()) {
+      throw new IOException(String.join("; ", failures));
     }
   }
 

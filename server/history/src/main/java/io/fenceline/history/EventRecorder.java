@@ -118,12 +118,12 @@ final class EventRecorder {
         next.getNumber() == event + 1, "event %s came after event %s", next.getNumber(), event);
     checkArgument(next.hasFounded() || !eras.isEmpty(), "the first event must found the cluster");
     if (!next.hasFounded() && tree.size() - era().firstLeaf() >= eraLeaves) {
-      startEra(era().founding(), sink);
+      startEra(era().founding(), next, sink);
     }
     switch (next.getKindCase()) {
       case FOUNDED -> {
         calledThrough = zone.last();
-        startEra(ClusterIdentity.of(next.getFounded()), sink);
+        startEra(ClusterIdentity.of(next.getFounded()), next, sink);
       }
       case REVOKED -> revoked(next.getRevoked(), sink);
       case SEALED -> next.getSealed().getSealsList().forEach(seal -> sealed(seal, next, sink));
@@ -172,7 +172,7 @@ final class EventRecorder {
   }
 
   /** No chain reaches back across the start of an era, so each can be read without the others. */
-  private void startEra(ClusterIdentity founding, Sink sink) {
+  private void startEra(ClusterIdentity founding, Event first, Sink sink) {
     if (!eras.isEmpty()) {
       closeZone(sink);
       closePostings(sink);
@@ -190,7 +190,9 @@ final class EventRecorder {
             ByteString.EMPTY,
             ByteString.EMPTY);
     eras = Stream.concat(eras.stream(), Stream.of(next)).toList();
-    if (tree.size() == 0) {
+    // A leaf of its own lets the era's receipts be proved without any earlier era.
+    if (tree.size() == 0 || first.getEntryVersion() >= 4) {
+      registry = new RegistryVersion(registry.version(), tree.size(), registry.roster());
       addRegistryLeaf(sink);
     }
     putRegistry(registry.whole(), sink);

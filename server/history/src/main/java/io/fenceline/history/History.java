@@ -63,6 +63,7 @@ public final class History implements AutoCloseable {
           Thread.ofPlatform().name("history-archiver").daemon().factory());
   private final Archives archives = new Archives();
   private final Mending mending;
+  private final RoundWatch watch = new RoundWatch();
   private volatile List<String> archiveTrouble = List.of();
 
   History(Path directory, String node, Consumer<Throwable> fatal, long eraLeaves)
@@ -192,7 +193,8 @@ public final class History implements AutoCloseable {
 
   /** The directories that are silent, and what kept the last round of archiving from its work. */
   public List<String> archiveTrouble() {
-    List<String> silent = archives.trouble();
+    List<String> silent =
+        Stream.concat(archives.trouble().stream(), watch.trouble().stream()).toList();
     return silent.isEmpty()
         ? archiveTrouble
         : Stream.concat(silent.stream(), archiveTrouble.stream()).toList();
@@ -365,6 +367,10 @@ public final class History implements AutoCloseable {
 
   /** See {@link Archiver#round}. */
   void archiveRound(long scrub) {
+    watch.run(() -> archiveAndNoteTrouble(scrub));
+  }
+
+  private void archiveAndNoteTrouble(long scrub) {
     List<String> trouble;
     try {
       boolean unused =

@@ -155,6 +155,8 @@ final class HistoryView implements AutoCloseable {
         .versions
         .ceiling(version)
         .filter(found -> found.version() == version)
-        .or(() -> Optional.ofNullable(recent.reread.getIfPresent(version)));
+        .or(() -> Optional.ofNullable(recent.reread.getIfPresent(version)))
+        // An era that began after this view may have given the version a new leaf.
+        .filter(found -> found.leaf() < Math.max(1, head.tree().size()));
   }
 }

@@ -37,6 +37,8 @@ final class PageSearch {
     /** The last position of the term's next chunk, or else how far there is known to be none. */
     long next(Era era) {
       if (known <= done) {
+        // A term's first read is free, or thousands of terms would leave the page no step.
+        steps -= place == 0 ? 1 : 0;
         known = done;
         chunks.clear();
         // A term's records lie side by side, so reading several in a row decompresses a block once.

@@ -1,17 +1,25 @@
 package io.fenceline.history;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.EpochRecord;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -74,6 +82,108 @@ class ArchiveTest extends Nodes {
     assertThat(covering).hasSizeGreaterThan(5);
     assertThat(fresh.endings("p3", listing.build(), restore).grants())
         .containsExactly(new Endings.OfGrant(covering, List.of(), 1));
+  }
+
+  @Test
+  void aReadMovesOnFromADirectoryThatHasStoppedAnswering() throws Exception {
+    archiveBoth();
+    Path silent = files(archives.getFirst(), ".seg").getFirst();
+    Files.delete(silent);
+    // Opening a pipe blocks until its other end is opened.
+    assertThat(new ProcessBuilder("mkfifo", silent.toString()).start().waitFor()).isZero();
+    History fresh = restoredFrom(first);
+    fresh.archiveTo(archives);
+    try {
+      assertThat(CompletableFuture.supplyAsync(() -> fresh.compact(1)).get(30, SECONDS))
+          .isPresent();
+      assertThat(fresh.archiveTrouble()).singleElement().asString().contains("stopped answering");
+
+      fresh.archiveSoon();
+      Awaitility.await()
+          .atMost(Duration.ofSeconds(60))
+          .until(() -> fresh.archiveTrouble().toString().contains("archiving is stuck"));
+    } finally {
+      try (RandomAccessFile _ = new RandomAccessFile(silent.toFile(), "rw")) {
+        Files.delete(silent);
+      }
+    }
+  }
+
+  @Test
+  void copiesThatAreCutShortAreFoundInTheNextRound() throws Exception {
+    archiveBoth();
+    for (Path archive : archives) {
+      Path segment = files(archive, ".seg").getFirst();
+      Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), 1_000));
+    }
+
+    first.archiveRound(NO_SCRUB);
+
+    assertThat(first.archiveTrouble())
+        .singleElement()
+        .asString()
+        .contains("no archive directory has a sound copy");
+  }
+
+  @Test
+  void aDirectoryThatIsAbsentOrCannotBeWrittenDoesNotStopTheOthersRepair() throws Exception {
+    archiveBoth();
+    Path lost = files(archives.getLast(), ".seg").getFirst();
+    Files.delete(lost);
+    Path marker = archives.getFirst().resolve(lost.getFileName() + ".read-by-n1");
+    Files.delete(marker);
+    Files.createDirectory(marker);
+    first.archiveTo(List.of(temp.resolve("unmounted"), archives.getFirst(), archives.getLast()));
+
+    first.archiveRound(NO_SCRUB);
+
+    assertThat(lost).exists();
+    assertThat(first.archiveTrouble()).hasSize(2);
+  }
+
+  @Test
+  void segmentsAreFoundWhateverLocaleWroteOrReadsThem() throws Exception {
+    archiveBoth();
+    History fresh = restoredFrom(first);
+    fresh.archiveTo(archives);
+    Locale usual = Locale.getDefault();
+    Locale.setDefault(Locale.of("fa", "IR"));
+    try {
+      assertThat(fresh.compact(1)).isPresent();
+      for (Path archive : archives) {
+        Path segment = files(archive, ".seg").getFirst();
+        Files.move(
+            segment,
+            archive.resolve(
+                segment.getFileName().toString().replace("era-000001", "era-%06d".formatted(1))));
+      }
+    } finally {
+      Locale.setDefault(usual);
+    }
+
+    History later = restoredFrom(first);
+    later.archiveTo(archives);
+    assertThat(later.compact(1)).isPresent();
+  }
+
+  @Test
+  void aNewReceiptNeedsNoEarlierEra() throws Exception {
+    Script quiet = new Script();
+    for (int i = 0; i < 2 * ERA_LEAVES; i++) {
+      long id = quiet.revoke(List.of(Script.grant("p" + i, "app")));
+      quiet.seal(Script.range(id, id));
+    }
+    quiet.events.replaceAll(event -> event.toBuilder().setEntryVersion(4).build());
+    first = open("n3", quiet);
+    second = open("n4", quiet);
+    archiveBoth();
+    History fresh = restoredFrom(first);
+
+    Receipt newest = fresh.full(quiet.position, Script.SIGNER).orElseThrow();
+
+    assertThat(Script.VERIFIER.verify(ReceiptJson.write(newest))).isEqualTo(newest);
+    fresh.archiveTo(archives);
+    quiet.assertHeldBy(fresh, 97);
   }
 
   @Test

@@ -93,9 +93,20 @@ class SnapshotTest extends Nodes {
   }
 
   @Test
+  void aSnapshotKeepsAnEarlierReleasesFormatUntilALaterEntryComes() {
+    EventRecorder recorder = new EventRecorder(ERA_LEAVES);
+    for (int version = 2; version <= Key.FORMAT; version++) {
+      recorder.record(
+          script.events.get(version - 2).toBuilder().setEntryVersion(version).build(),
+          (_, _) -> {});
+      assertThat(new Unpacker(recorder.save()).number()).isEqualTo(version);
+    }
+  }
+
+  @Test
   void anotherFormatIsRefusedByName() {
-    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(4).finish()))
-        .hasMessageContaining("history format 4");
+    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(5).finish()))
+        .hasMessageContaining("history format 5");
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 public final class Backups {
   static final String TAKEN = "backups";
   static final String RESTORED = "restored";
+  static final String PUBLIC_KEY = "receipt.pub";
   private static final String SUMS = "SHA256SUMS";
 
   private Backups() {}
@@ -29,6 +30,26 @@ public final class Backups {
       throw new IOException(backup + " is not a finished backup: it has no " + SUMS);
     }
     checkSums(backup, Files.readAllLines(backup.resolve(SUMS)));
+  }
+
+  /** Refuses another cluster's backup. One from a release up to 0.3.0 does not say whose it is. */
+  public static void checkOwner(Path backup, String publicKey) throws IOException {
+    Path file = backup.resolve(PUBLIC_KEY);
+    if (Files.exists(file)) {
+      // Either file may list withdrawn keys too.
+      List<String> its =
+          Files.readAllLines(file).stream()
+              .map(String::strip)
+              .filter(line -> !line.isEmpty())
+              .toList();
+      if (publicKey.lines().map(String::strip).noneMatch(its::contains)) {
+        throw new IOException(
+            backup
+                + " is another cluster's backup: its "
+                + PUBLIC_KEY
+                + " differs from this cluster's");
+      }
+    }
   }
 
   /**

@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import io.fenceline.base.Texts;
 import io.fenceline.log.ledger.RequestCosts;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.ConsentRow;
 import io.fenceline.protocol.pb.ConsentRows;
@@ -56,6 +57,11 @@ public final class Limits {
       case GRANT -> {
         List<GrantItem> items = request.getGrant().getItemsList();
         targets(items.stream().map(GrantItem::getTarget).toList(), false);
+        // A list spells a grant in this form, and it must be possible to revoke it so.
+        Request canonical = Requests.canonical(request);
+        if (!canonical.equals(request)) {
+          targets(Requests.targets(canonical), false);
+        }
       }
       case LOOKUP -> targets(request.getLookup().getTargetsList(), false);
       case PREVIEW -> targets(request.getPreview().getTargetsList(), true);

@@ -68,6 +68,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final String name;
 
   private final Clock clock;
+  private final String publicKey;
   private final HostClockSamples hostClocks = new HostClockSamples();
   private final WorkingState state;
   private final CoreHost host;
@@ -110,6 +111,7 @@ public final class LogNode implements Service, AutoCloseable {
     name = raft.name();
     MeterRegistry meters = options.meters();
     clock = raft.clock();
+    publicKey = options.publicKey();
     state = new WorkingState(options.directory(), name, onFatal);
     parts.register(state::close);
     parts.register(
@@ -222,6 +224,11 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
+  public boolean lags() {
+    return barrier.lags() && !leads();
+  }
+
+  @Override
   public boolean leads() {
     return log.leader().filter(name::equals).isPresent();
   }
@@ -236,7 +243,7 @@ public final class LogNode implements Service, AutoCloseable {
     return repair
         .sought()
         .thenCompose(_ -> mark())
-        .thenComposeAsync(_ -> state.backUp(), host.thread());
+        .thenComposeAsync(_ -> state.backUp(publicKey), host.thread());
   }
 
   @Override
@@ -327,6 +334,10 @@ public final class LogNode implements Service, AutoCloseable {
       return;
     }
     lastChoresNanos = System.nanoTime();
+    if (inTouch() && !leads()) {
+      // So that a follower which has stopped applying finds out, even if nobody asks it anything.
+      var _ = catchUp();
+    }
     gauges.update(core.ownStatus(), core.oldestOpenNanos());
     heap.fit(state.ledger().grantCount());
   }

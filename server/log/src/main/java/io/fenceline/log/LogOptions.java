@@ -16,6 +16,7 @@ import java.util.function.Consumer;
  * @param agentAddress where to listen for agents, as {@code host:port}
  * @param terms used only if this node founds the cluster
  * @param signer for the checkpoints that other nodes ask it to sign
+ * @param publicKey the cluster's, by which its backups are told from another's
  * @param onFatal told, once, why the node has stopped. The owner should then close it.
  */
 public record LogOptions(
@@ -24,5 +25,6 @@ public record LogOptions(
     String agentAddress,
     LeaseTerms terms,
     Signer signer,
+    String publicKey,
     MeterRegistry meters,
     Consumer<Throwable> onFatal) {}

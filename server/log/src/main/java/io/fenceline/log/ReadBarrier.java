@@ -41,6 +41,14 @@ final class ReadBarrier {
 
   private final AtomicReference<@Nullable CompletableFuture<Void>> next = new AtomicReference<>();
   private @Nullable Round round;
+  private volatile boolean lags;
+
+  /**
+   * Whether the last round that ran its course waited in vain for an entry. Any thread may call.
+   */
+  boolean lags() {
+    return lags;
+  }
 
   /**
    * Any thread may call.
@@ -59,8 +67,10 @@ final class ReadBarrier {
   /** The core's thread calls this after each step. */
   void step(Core core, Ledger ledger, long nowNanos) {
     if (round != null && ledger.holds(round.readIndex)) {
+      lags = false;
       round.passed.complete(null);
     } else if (round != null && nowNanos - round.beganNanos > TIMEOUT_NANOS) {
+      lags = round.readIndex != Long.MAX_VALUE;
       round.fail("this node lags behind the log");
     }
     if (round == null || round.passed.isDone()) {

@@ -43,6 +43,11 @@ public interface Service {
   /** The node has caught up, and leads or hears from the leader. */
   boolean inTouch();
 
+  /** Whether the node has lately failed to apply, within 2 s, what the leader had. */
+  default boolean lags() {
+    return false;
+  }
+
   boolean leads();
 
   /**

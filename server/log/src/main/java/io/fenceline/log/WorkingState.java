@@ -175,10 +175,11 @@ final class WorkingState implements AutoCloseable {
    * Saves into a new directory that stays, and returns it. A restore replays no log over the parts,
    * so each is taken as of this call. Only the seals of its pending revokes come later.
    */
-  CompletableFuture<Path> backUp() {
+  CompletableFuture<Path> backUp(String publicKey) {
     try {
       String name = "at-" + ledger.position() + "-";
       Path backup = Files.createTempDirectory(Files.createDirectories(backups), name);
+      Files.writeString(backup.resolve(Backups.PUBLIC_KEY), publicKey);
       RocksStore rows = store;
       CompletableFuture<Void> parts =
           CompletableFuture.allOf(

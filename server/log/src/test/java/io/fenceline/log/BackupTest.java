@@ -57,7 +57,7 @@ class BackupTest extends OnOneNode {
       for (int i = 0; i < BEFORE; i++) {
         apply(state, later.getFirst());
       }
-      CompletableFuture<Path> backup = state.backUp();
+      CompletableFuture<Path> backup = state.backUp("");
       later.forEach(entry -> apply(state, entry));
       var seal = Seal.newBuilder().setFirst(1).setLast(BEFORE + 1);
       apply(state, founding().toBuilder().setSeals(Sealed.newBuilder().addSeals(seal)).build());

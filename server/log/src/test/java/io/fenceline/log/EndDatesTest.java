@@ -427,6 +427,22 @@ class EndDatesTest extends OnOneNode {
     node.elect();
   }
 
+  @Test
+  void aSlowCommitDoesNotQueueEntriesOfEndsAheadOfRenewals() throws IOException {
+    grant(item(LABS, 0, 500));
+    passUntil(499);
+    int before = node.entries.size();
+
+    node.commits = false;
+    passUntil(800);
+
+    int expiries = 0;
+    for (Replica.Entry entry : node.entries.subList(before, node.entries.size())) {
+      expiries += LogEntry.parseFrom(entry.data().duplicate()).hasExpiry() ? 1 : 0;
+    }
+    assertThat(expiries).as("entries of up to 5,000 ends in one slow commit").isBetween(1, 4);
+  }
+
   private static GrantItem.Builder item(Target target, int epoch, long endsMillis) {
     return GrantItem.newBuilder()
         .setTarget(target)

@@ -252,7 +252,7 @@ class EndingsTest extends OnOneNode {
         .setLast(state.ledger().position());
     apply(seals.build());
     Path copy = directory.resolve("restored-" + cluster);
-    Backups.restore(state.backUp().join(), copy);
+    Backups.restore(state.backUp("").join(), copy);
     state.close();
     state = open(copy);
     state.loadBackup();

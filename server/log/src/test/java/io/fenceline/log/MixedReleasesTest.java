@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
@@ -10,6 +11,7 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -92,10 +94,11 @@ class MixedReleasesTest {
 
   @Test
   void anOlderLeaderIsSentOnlyWhatItReadsAlike() throws InvalidProtocolBufferException {
+    int older = OLD - 1;
     node.leader = "n2";
-    hear("n2", OLD);
+    hear("n2", older);
     reach("n1", "n2");
-    hear("n3", OLD);
+    hear("n3", older);
     node.pass(1);
     node.connect("h1", 1, 1).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
     var reply = node.offer(OneNode.revoking("", OneNode.target("p", "", "")));
@@ -108,10 +111,25 @@ class MixedReleasesTest {
       messages.add(PeerMessage.parseFrom(bytes));
     }
     assertThat(messages)
-        .allMatch(each -> each.getVersion() == OLD && each.getFromAgentsCount() == 0);
+        .allMatch(each -> each.getVersion() == older && each.getFromAgentsCount() == 0);
     assertThat(messages.stream().filter(PeerMessage::hasCall))
         .singleElement()
-        .matches(each -> each.getCall().getRequest().hasSync() && each.getSenderVersion() == OLD);
+        .matches(each -> each.getCall().getRequest().hasSync() && each.getSenderVersion() == older);
+  }
+
+  @Test
+  void aLeaderOfTheLastReleaseIsPassedCallsWithoutTheirKeys()
+      throws InvalidProtocolBufferException {
+    node.leader = "n2";
+    hear("n2", OLD);
+    Request grant = OneNode.granting(OneNode.target("p", "a", "s"), 0);
+
+    var reply = node.offer(grant.toBuilder().setCallKey(ByteString.copyFromUtf8("key")).build());
+
+    assertThat(reply).isNotDone();
+    PeerMessage passed = PeerMessage.parseFrom(sent.getLast());
+    assertThat(passed.getCall().getRequest()).isEqualTo(grant);
+    assertThat(passed.getSenderVersion()).isEqualTo(OLD);
   }
 
   private void assertThatTheVersionRisesWithin(int millis) {

@@ -13,6 +13,7 @@ import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.ReplyHandler;
 import io.fenceline.raft.transport.pb.Kind;
 import io.fenceline.raft.transport.pb.ProbeReply;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,12 +60,30 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
       Member member =
           found.orElseThrow(() -> new IllegalArgumentException(name + " is not a member"));
       checkArgument(members.size() > 2, NOT_ONE);
-      long reachable =
-          members.stream().filter(m -> !m.equals(member) && probes.view(m).reachable()).count();
+      List<ReplicatedLog.NodeView> left =
+          members.stream()
+              .filter(m -> !m.equals(member))
+              .map(probes::view)
+              .filter(ReplicatedLog.NodeView::reachable)
+              .toList();
+      int minority = (members.size() - 1) / 2;
       checkArgument(
-          reachable > (members.size() - 1) / 2,
+          left.size() > minority,
           "without %s, too few of the members could be reached to make a majority",
           name);
+      // One that answers may still be unable to store the change, which could then never be undone.
+      List<String> troubles =
+          left.stream()
+              .filter(m -> m.trouble() != null)
+              .map(m -> m.name() + ": " + m.trouble())
+              .toList();
+      if (left.size() - troubles.size() <= minority) {
+        throw new JRaftNode.BusyException(
+            "without "
+                + name
+                + ", too few of the members are sound to make a majority "
+                + troubles);
+      }
       checkArgument(wanted.getAsBoolean(), OVERTAKEN, name);
       return JRaftNode.await(
           "remove " + member, done -> jraft.node().removePeer(member.peerId(), done));

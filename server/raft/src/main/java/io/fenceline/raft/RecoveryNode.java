@@ -85,6 +85,11 @@ record RecoveryNode(
   }
 
   @Override
+  public void beginRepair() throws IOException {
+    directory.beginRepair();
+  }
+
+  @Override
   public void repaired() throws IOException {
     directory.repaired();
   }

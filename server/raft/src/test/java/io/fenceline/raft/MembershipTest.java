@@ -130,4 +130,26 @@ class MembershipTest {
       cluster.assertAgree(cluster.nodes, accepted);
     }
   }
+
+  @Test
+  void aRemovalThatWouldLeaveAStalledDiskInTheMajorityIsRefused() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node leader = cluster.leader();
+      Node sick = cluster.others(leader).getFirst();
+      CompletableFuture<Void> disk = new CompletableFuture<>();
+      sick.beforeSync = disk::join;
+      try {
+        cluster.commit(1);
+        await().until(() -> String.valueOf(leader.viewOf(sick).trouble()).contains("stalled"));
+
+        assertRefused(
+            leader.log.removeNode(cluster.others(leader, sick).getFirst().name),
+            "its disk has stalled");
+
+        cluster.commit(1);
+      } finally {
+        disk.complete(null);
+      }
+    }
+  }
 }

@@ -1,8 +1,10 @@
 package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.startup.TrustRequest;
 import java.io.IOException;
@@ -144,6 +146,28 @@ class RestartMarkTest {
 
       cluster.awaitOpen();
       cluster.assertAgree(cluster.running(), accepted);
+    }
+  }
+
+  @Test
+  @KnownBug(name = "reboot-beside-a-loss-stops-the-log", failsWith = "the two sound nodes resume")
+  void aNodeThatDiesDuringAnothersRebootDoesNotStopTheLog() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      cluster.assertAgree(cluster.nodes, cluster.commit(10));
+      Node rebooted = cluster.nodes.getFirst();
+      await()
+          .until(() -> cluster.nodes.stream().allMatch(node -> rebooted.viewOf(node).reachable()));
+      rebooted.stop();
+      rebooted.loseMemory();
+      cluster.nodes.getLast().stop();
+
+      rebooted.start();
+
+      await()
+          .until(() ->
+              rebooted.log.leader().isPresent()
+                  || rebooted.trouble().contains("too few nodes can confirm"));
+      assertThat(rebooted.log.leader()).as("the two sound nodes resume").isPresent();
     }
   }
 }

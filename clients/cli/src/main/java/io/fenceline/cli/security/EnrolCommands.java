@@ -15,6 +15,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.IssuedToken;
 import io.fenceline.client.Profile;
 import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.protocol.HostCertificates;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,8 +23,11 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -41,6 +45,9 @@ final class EnrolCommands {
 
   /** All that a new host needs: where the API is, whom to trust there, and the join token. */
   private record JoinFile(int format, List<String> nodes, String authority, String token) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // It is only written and read.
+  private record PendingKeys(byte[] publicKey, byte[] privateKey) {}
 
   private EnrolCommands() {}
 
@@ -116,7 +123,8 @@ final class EnrolCommands {
       Path authority =
           Files.writeString(
               Files.createDirectories(out).resolve(Credential.AUTHORITY_FILE), join.authority());
-      KeyPair keys = HostCertificates.newKeys();
+      Path pending = out.resolve("joining.key");
+      KeyPair keys = keysKeptIn(pending);
       Enrolment enrolment;
       try (FencelineClient client =
           FencelineClient.open(new Profile(join.nodes(), authority, join.token()))) {
@@ -130,12 +138,33 @@ final class EnrolCommands {
       credential.save(out);
       Path config = out.resolve("agent.json");
       new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, feeders).write(config);
+      Files.delete(pending);
       print(
           Map.of("id", credential.id(), "name", credential.name(), "config", config.toString()),
           () ->
               "Enrolled %s with the credential %s. Now: fenceline agent --config %s"
                   .formatted(credential.name(), credential.id(), config));
       return Exit.DONE;
+    }
+
+    /** The token is good for its first key only, so a second try must show the same one. */
+    private static KeyPair keysKeptIn(Path file) throws IOException {
+      if (Files.notExists(file)) {
+        KeyPair keys = HostCertificates.newKeys();
+        PendingKeys pending =
+            new PendingKeys(keys.getPublic().getEncoded(), keys.getPrivate().getEncoded());
+        DurableFiles.write(file, ApiProtocol.encode(pending), DurableFiles.OWNER_ONLY);
+        return keys;
+      }
+      try {
+        PendingKeys pending = ApiProtocol.decode(Files.readAllBytes(file), PendingKeys.class);
+        return new KeyPair(
+            HostCertificates.readKey(pending.publicKey()),
+            KeyFactory.getInstance("EC")
+                .generatePrivate(new PKCS8EncodedKeySpec(pending.privateKey())));
+      } catch (GeneralSecurityException | UncheckedIOException _) {
+        throw new IOException(file + " is damaged; delete it, and use a new join file");
+      }
     }
 
     private JoinFile read() throws IOException {

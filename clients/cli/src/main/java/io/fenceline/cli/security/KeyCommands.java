@@ -6,7 +6,6 @@ import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TextTable;
-import io.fenceline.receipt.VerifierKey;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -46,10 +45,11 @@ public final class KeyCommands {
     @Override
     protected Exit run() throws IOException {
       ClusterFiles files = directory.open();
-      Map<String, VerifierKey> former = files.signingKeys();
+
       files.rotateSigners();
-      List<String> nodes = List.copyOf(former.keySet());
-      List<String> lines = former.values().stream().map(key -> "withdrawn " + key).toList();
+      List<String> nodes = List.copyOf(files.signingKeys().keySet());
+      List<String> lines =
+          files.formerSigningKeys().stream().map(key -> "withdrawn " + key).toList();
       print(
           Map.of("rotated", nodes, "to_withdraw", lines),
           () ->

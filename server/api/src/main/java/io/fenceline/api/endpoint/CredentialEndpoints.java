@@ -189,13 +189,16 @@ public record CredentialEndpoints(
 
   /** Where agents reach the members. Each records its own address once it has started. */
   private List<String> logs(ClusterStatus status) {
+    List<CredentialRecord> all =
+        records.all().stream().filter(each -> each.kind().equals(CredentialRecord.NODE)).toList();
     List<CredentialRecord> nodes =
-        records.all().stream()
-            .filter(each ->
-                each.kind().equals(CredentialRecord.NODE) && !records.isWithdrawn(each.id()))
-            .toList();
+        all.stream().filter(each -> !records.isWithdrawn(each.id())).toList();
     return status.getNodesList().stream()
         .map(NodeStatus::getName)
+        // A member that has been withdrawn, and not yet removed, is left out.
+        .filter(name ->
+            nodes.stream().anyMatch(node -> node.name().equals(name))
+                || all.stream().noneMatch(node -> node.name().equals(name)))
         .map(name ->
             nodes.stream()
                 .filter(node -> node.name().equals(name))

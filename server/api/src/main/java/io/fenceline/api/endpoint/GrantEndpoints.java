@@ -5,11 +5,13 @@ import static io.fenceline.api.endpoint.RequestReader.Shape.GRANT_WITH_EPOCH;
 import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
 import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
 import static io.fenceline.client.Problem.Kind.INVALID;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
 import io.fenceline.api.Role;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Endpoint;
+import io.fenceline.api.http.Problems;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestKind;
 import io.fenceline.base.Texts;
@@ -29,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Granting, looking grants up and listing them. */
 public record GrantEndpoints(LogClient log, Executor workers) {
+  private static final int END_PAUSE_MILLIS = 10;
+  private static final int END_TRIES = 200;
+
   public List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.GRANT);
     Set<Role> readers = Set.of(Role.GRANT, Role.LOOKUP);
@@ -58,7 +64,47 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
         .compose(item ->
             log.submit(call, once.apply(grants(List.of(item))))
+                .compose(answer -> onceEnded(call, List.of(item), answer))
                 .map(answer -> issued(item, state(answer, 0))));
+  }
+
+  /**
+   * An end that has passed ends a live grant, but with the log's next entry of ends. The answer
+   * waits for that, so that no lookup after it finds the grant live.
+   */
+  private Future<Answer> onceEnded(ApiCall call, List<GrantItem> items, Answer answer) {
+    List<GrantItem> over =
+        IntStream.range(0, items.size())
+            .filter(i ->
+                items.get(i).getEndsMicros() != 0
+                    && answer.getGrants(i).getTicket().isEmpty()
+                    && answer.getGrants(i).getEpoch() == items.get(i).getEpoch())
+            .mapToObj(items::get)
+            .toList();
+    return awaitEnded(call, over, answer, END_TRIES);
+  }
+
+  private Future<Answer> awaitEnded(ApiCall call, List<GrantItem> over, Answer answer, int tries) {
+    if (over.isEmpty()) {
+      return Future.succeededFuture(answer);
+    }
+    if (tries == 0) {
+      throw Problems.unavailable("a grant's end has passed, and its revoke is still being made");
+    }
+    return call.await(
+            CompletableFuture.runAsync(
+                () -> {}, CompletableFuture.delayedExecutor(END_PAUSE_MILLIS, MILLISECONDS)))
+        .compose(_ -> log.submit(call, workers, () -> lookups(over)))
+        .compose(now -> {
+          List<GrantItem> live =
+              IntStream.range(0, over.size())
+                  .filter(i ->
+                      !now.getGrants(i).getTicket().isEmpty()
+                          && now.getGrants(i).getEpoch() == over.get(i).getEpoch())
+                  .mapToObj(over::get)
+                  .toList();
+          return awaitEnded(call, live, answer, tries - 1);
+        });
   }
 
   private static Reply issued(GrantItem item, GrantState state) {
@@ -79,10 +125,10 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     boolean tickets = call.parameters().choice("tickets", "true", "false").equals("true");
     return call.body()
         .compose(body ->
-            log.submit(
-                call,
-                workers,
-                () -> once.apply(grants(RequestReader.batch(body, "grants", GRANT_WITH_EPOCH)))))
+            call.offload(workers, () -> RequestReader.batch(body, "grants", GRANT_WITH_EPOCH)))
+        .compose(items ->
+            log.submit(call, workers, () -> once.apply(grants(items)))
+                .compose(answer -> onceEnded(call, items, answer)))
         .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
   }
 

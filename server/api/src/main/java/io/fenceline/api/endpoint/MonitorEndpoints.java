@@ -34,7 +34,7 @@ public record MonitorEndpoints(
   }
 
   private Future<Reply> health(int statusIfCannotConfirm) {
-    boolean healthy = service.inTouch();
+    boolean healthy = service.inTouch() && !service.lags();
     String state = healthy ? Readiness.HEALTHY : Readiness.CANNOT_CONFIRM;
     Reply reply =
         Reply.json(

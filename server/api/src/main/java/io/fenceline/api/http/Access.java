@@ -24,8 +24,10 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
   /** How long after a withdrawal a call that was already open may still be answered. */
   private static final long CONFIRMED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Returns the caller's token, or null if the endpoint needs none. Throws a refusal. */
-  @Nullable Token check(Endpoint endpoint, @Nullable String authorization) {
+  /**
+   * Returns the caller's token, or null if the endpoint needs none. Throws unless it is genuine.
+   */
+  @Nullable Token identify(Endpoint endpoint, @Nullable String authorization) {
     if (endpoint.roles().isEmpty()) {
       return null;
     }
@@ -33,14 +35,17 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
         || !authorization.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw UNAUTHENTICATED.because("send a token in the header 'Authorization: Bearer TOKEN'");
     }
-    Token token = tokens.check(authorization.substring(BEARER.length()));
+    return tokens.check(authorization.substring(BEARER.length()));
+  }
+
+  /** As {@link #allow}, and notes that the token is in use. */
+  void check(Endpoint endpoint, Token token) {
     allow(endpoint, token);
     service.agreedTime().ifPresent(now -> report.sawInUse(token, now));
     // Nothing else tells the log of a token from 0.2.0, or of its renewals under that release.
     if (!tokens.ids().includes(token.id())) {
       report.records().keepTokenEnd(token.id(), token.ends());
     }
-    return token;
   }
 
   /** Throws a refusal unless a genuine token may use the endpoint now. */

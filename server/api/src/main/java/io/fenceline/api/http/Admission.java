@@ -1,11 +1,10 @@
 package io.fenceline.api.http;
 
 import static io.fenceline.client.Problem.Kind.OVERLOADED;
-import static java.util.Objects.requireNonNull;
 
-import java.util.EnumMap;
+import com.google.common.collect.MapMaker;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * Counts each kind's open requests and each token's bytes over all event loops, and turns the
@@ -18,7 +17,19 @@ public final class Admission {
    */
   private static final int QUEUING_REVOKES = 1_500;
 
-  private final Map<RequestKind, Semaphore> permits = new EnumMap<>(RequestKind.class);
+  private final Permits all = new Permits();
+  private final Map<String, Permits> byCaller = new MapMaker().weakValues().makeMap();
+
+  /** How many permits of each kind someone holds. */
+  static final class Permits {
+    private final AtomicIntegerArray held = new AtomicIntegerArray(RequestKind.values().length);
+
+    @SuppressWarnings("EnumOrdinal") // It is never stored.
+    private int add(RequestKind kind, int count) {
+      return held.addAndGet(kind.ordinal(), count);
+    }
+  }
+
   final ByteBudget calls;
 
   /** Apart from the rest, so that a flood of batches leaves room for single revokes. */
@@ -27,17 +38,18 @@ public final class Admission {
   public Admission(ApiLimits limits) {
     calls = new ByteBudget(limits.callBytes());
     batches = new ByteBudget(limits.batchBytes());
-    for (RequestKind kind : RequestKind.values()) {
-      permits.put(kind, new Semaphore(kind.maxOpen));
-    }
+  }
+
+  Permits of(String caller) {
+    return byCaller.computeIfAbsent(caller, _ -> new Permits());
   }
 
   /** Takes so many permits, or throws a refusal with a retry hint. */
-  void enter(RequestKind kind, int count) {
+  void enter(Permits caller, RequestKind kind, int count) {
     if (kind.yieldsToRevokes && revokesAreQueuing()) {
       throw OVERLOADED.retryAfter(kind.retryMillis, "revokes are queuing, and they go first");
     }
-    if (!tryEnter(kind, count)) {
+    if (!tryEnter(caller, kind, count)) {
       throw OVERLOADED.retryAfter(
           kind.retryMillis,
           "this node has %d %s requests open, which is its limit"
@@ -45,24 +57,31 @@ public final class Admission {
     }
   }
 
-  boolean tryEnter(RequestKind kind, int count) {
-    return permitsOf(kind).tryAcquire(count);
+  /**
+   * Beyond a kind's limit there is a quarter as much again, for tokens that hold at most a
+   * sixteenth of it. So no one token can use the kind up.
+   */
+  boolean tryEnter(Permits caller, RequestKind kind, int count) {
+    long open = all.add(kind, count);
+    boolean modest = caller.add(kind, count) <= Math.ceilDiv(kind.maxOpen, 16);
+    if (count > 0 && open > kind.maxOpen + (modest ? Math.ceilDiv(kind.maxOpen, 4L) : 0)) {
+      leave(caller, kind, count);
+      return false;
+    }
+    return true;
   }
 
-  void leave(RequestKind kind, int count) {
-    permitsOf(kind).release(count);
+  void leave(Permits caller, RequestKind kind, int count) {
+    all.add(kind, -count);
+    caller.add(kind, -count);
   }
 
   int open(RequestKind kind) {
-    return kind.maxOpen - permitsOf(kind).availablePermits();
+    return all.add(kind, 0);
   }
 
   private boolean revokesAreQueuing() {
     return open(RequestKind.REVOKE) > QUEUING_REVOKES
         || open(RequestKind.REVOKE_BATCH) > RequestKind.REVOKE_BATCH.maxOpen / 2;
-  }
-
-  private Semaphore permitsOf(RequestKind kind) {
-    return requireNonNull(permits.get(kind));
   }
 }

@@ -26,6 +26,7 @@ public final class ApiCall {
   private final @Nullable Token token;
   private final RequestFields parameters;
   private final Admission admission;
+  private final Admission.Permits ownPermits;
   private final ByteBudget.Account account;
   private final ByteBudget.Account bodyAccount;
   private final boolean keepsConnection;
@@ -50,11 +51,12 @@ public final class ApiCall {
     this.admission = admission;
     this.kind = kind;
     String caller = token == null ? "" : token.id();
+    ownPermits = admission.of(caller);
     account = admission.calls.of(caller);
     bodyAccount = kind.isBatch() ? admission.batches.of(caller) : account;
-    admission.enter(kind, permits);
+    admission.enter(ownPermits, kind, permits);
     if (token != null && !tryToHold(transport.overheadBytes())) {
-      admission.leave(kind, permits);
+      admission.leave(ownPermits, kind, permits);
       throw noMemory();
     }
     // A stream is as busy as the calls on it.
@@ -171,22 +173,22 @@ public final class ApiCall {
 
   /** Takes a permit for each revoke of a group, or throws if there are none. */
   public void countAs(int calls) {
-    admission.enter(kind, calls - permits);
+    admission.enter(ownPermits, kind, calls - permits);
     permits = calls;
   }
 
   /** Gives up this request's permit for one among {@code other}, or throws if there is none. */
   public void become(RequestKind other) {
-    admission.enter(other, permits);
-    admission.leave(kind, permits);
+    admission.enter(ownPermits, other, permits);
+    admission.leave(ownPermits, kind, permits);
     kind = other;
   }
 
   /** Gives up this request's permit for one among those that wait, if there is one. */
   public boolean tryToWait() {
-    boolean taken = admission.tryEnter(RequestKind.WAIT, permits);
+    boolean taken = admission.tryEnter(ownPermits, RequestKind.WAIT, permits);
     if (taken) {
-      admission.leave(kind, permits);
+      admission.leave(ownPermits, kind, permits);
       kind = RequestKind.WAIT;
     }
     return taken;
@@ -198,6 +200,6 @@ public final class ApiCall {
     if (keepsConnection) {
       transport.connection().callEnded();
     }
-    admission.leave(kind, permits);
+    admission.leave(ownPermits, kind, permits);
   }
 }

@@ -8,6 +8,8 @@ import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Throwables;
+import io.fenceline.api.Role;
 import io.fenceline.api.Token;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineException;
@@ -17,10 +19,15 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes a request through routing, access and admission to its endpoint, and sends the reply. */
 public record Dispatcher(
     List<Endpoint> endpoints, Access access, Admission admission, ApiMeters meters) {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
   private static final String NO_ENDPOINT = "none";
   public static final long SEND_MILLIS = 10_000;
   private static final long DRAIN_MILLIS = 1_000;
@@ -41,11 +48,38 @@ public record Dispatcher(
     try {
       Endpoint endpoint = route(request);
       label = endpoint.label();
-      Token token = access.check(endpoint, request.getHeader("authorization"));
-      RequestFields parameters = parameters(request, endpoint);
-      run(endpoint, new ApiCall(http, token, parameters, admission, endpoint.kind()), http);
+      Token token = access.identify(endpoint, request.getHeader("authorization"));
+      run(endpoint, admit(http, endpoint, token), http);
     } catch (RuntimeException e) {
       var _ = sendUncharged(http, label, refusal(request, label, e));
+    }
+  }
+
+  private ApiCall admit(HttpTransport http, Endpoint endpoint, @Nullable Token token) {
+    try {
+      if (token != null) {
+        access.check(endpoint, token);
+      }
+      return new ApiCall(
+          http, token, parameters(http.request(), endpoint), admission, endpoint.kind());
+    } catch (RuntimeException e) {
+      noteRefusal(endpoint, token, e);
+      throw e;
+    }
+  }
+
+  /** Administration that succeeds is logged where it is done. */
+  private static void noteRefusal(Endpoint endpoint, @Nullable Token token, Throwable cause) {
+    if (token != null && endpoint.roles().equals(Set.of(Role.ADMIN))) {
+      String why =
+          Throwables.getRootCause(cause) instanceof FencelineException refusal
+              ? refusal.problem().detail()
+              : "the node failed";
+      LOG.atWarn()
+          .addKeyValue("by", token)
+          .addKeyValue("refused", endpoint.label())
+          .addKeyValue("why", why)
+          .log("Administration");
     }
   }
 
@@ -64,6 +98,7 @@ public record Dispatcher(
     String label = endpoint.label();
     access
         .serve(endpoint, call)
+        .onFailure(cause -> noteRefusal(endpoint, call.hasToken() ? call.token() : null, cause))
         .map(reply -> chargedToToken(call, reply))
         .otherwise(cause -> refusal(http.request(), label, cause))
         .compose(

@@ -79,10 +79,10 @@ public record RequestFields(Map<String, String> values, String noun) {
   public Optional<Instant> time(String name) {
     try {
       Optional<OffsetDateTime> time = text(name).map(OffsetDateTime::parse);
-      if (time.isPresent() && (time.get().getYear() < 1970 || time.get().getYear() > 9999)) {
+      if (time.isPresent() && (time.get().toEpochSecond() < 0 || time.get().getYear() > 9999)) {
         throw invalid(name, "must be in the years 1970 to 9999");
       }
-      return time.map(OffsetDateTime::toInstant);
+      return time.map(ApiProtocol::inUtcYears);
     } catch (DateTimeParseException _) {
       throw invalid(name, "must be an RFC 3339 time, such as 2027-01-31T09:00:00Z");
     }

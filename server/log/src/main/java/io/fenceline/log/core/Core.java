@@ -221,13 +221,31 @@ public final class Core {
   /** Has the leader serve a call whose request has passed {@code Limits.check}. Replies once. */
   public void call(Call call, Consumer<Reply> reply) {
     noticeLeader(clock.bootNanos());
-    if (versions.isOlder(knownLeader)) {
+    if (versions.lacksOnlyKeysAndGaps(knownLeader)) {
+      callAnyRelease(withoutKey(call), answer -> reply.accept(withGaps(call, answer)));
+    } else if (versions.isOlder(knownLeader)) {
       reply.accept(
           Calls.unavailable(
               "this node is newer than its leader, " + knownLeader + ", so ask that"));
     } else {
       callAnyRelease(call, reply);
     }
+  }
+
+  /** An older leader would put the key into an entry, and only newer nodes would then heed it. */
+  private static Call withoutKey(Call call) {
+    return call.hasRequest()
+        ? call.toBuilder().setRequest(call.getRequest().toBuilder().clearCallKey()).build()
+        : call;
+  }
+
+  /** They change only when a cluster is founded, so this node's own are current. */
+  private Reply withGaps(Call call, Reply reply) {
+    return reply.hasAnswer() && (call.getRequest().hasSync() || call.getRequest().hasList())
+        ? reply.toBuilder()
+            .setAnswer(reply.getAnswer().toBuilder().clearGaps().addAllGaps(ledger.gaps()))
+            .build()
+        : reply;
   }
 
   /** The same for a call that every release reads alike. */

@@ -128,8 +128,10 @@ final class Leader {
         new Expirer(
             ledger.endDates(),
             endTime,
-            expiry ->
-                propose(LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())), _ -> {}));
+            (expiry, settled) ->
+                propose(
+                    LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())),
+                    _ -> settled.run()));
     this.stages = stages;
     this.reads = reads;
     this.pacer = new RequestPacer(nowNanos);
@@ -239,7 +241,7 @@ final class Leader {
       lastRenewalsNanos = nowNanos;
       dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS + 2 * commitNanos, nowNanos);
       if (ledger.founded()) {
-        expirer.step().ifPresent(this::proposeRenewals);
+        expirer.step(nowNanos).ifPresent(this::proposeRenewals);
       }
     }
     if (nowNanos - lastEvictionNanos >= EVICTION_SPACING_NANOS) {

@@ -42,6 +42,11 @@ final class PeerVersions {
     return message.setVersion(version).setSenderVersion(sender).build();
   }
 
+  /** Release 0.3.0 reads every call alike, but for call keys, and its answers name no gaps. */
+  boolean lacksOnlyKeysAndGaps(String node) {
+    return versions.getOrDefault(node, Ledger.FORMAT_VERSION) == 3;
+  }
+
   boolean isOlder(String node) {
     return versions.getOrDefault(node, Ledger.FORMAT_VERSION) < Ledger.FORMAT_VERSION;
   }

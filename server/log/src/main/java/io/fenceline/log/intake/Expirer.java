@@ -5,36 +5,63 @@ import io.fenceline.log.time.EndTime;
 import io.fenceline.protocol.pb.Expiry;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
 /**
  * Has grants revoked as their ends come. An end has come once the cluster's time is surely past it:
  * a revoke cannot be taken back, so one wrong clock must not bring it early.
  *
- * <p>Its entries name only a time, and one that finds nothing to do is harmless. So it proposes one
- * at each step until the ends are gone, and waits for no commit. A renewal follows such an entry,
- * and is void unless every overdue end is in the feed by then. verification/models/ends.pml checks
- * this.
+ * <p>Its entries name only a time, and one that finds nothing to do is harmless. A renewal follows
+ * such an entry, and is void unless every overdue end is in the feed by then, so it cannot always
+ * wait for a commit. But each entry may make thousands of revokes, which renewals queue behind. So
+ * while one is in flight it spaces the next, and sends one at a time once hosts know of all that is
+ * due. verification/models/ends.pml checks the rule for renewals.
  */
-public record Expirer(EndDates ends, Supplier<EndTime> time, Consumer<Expiry.Builder> propose) {
+public final class Expirer {
   /** Ends can come without a gap, so only those that are older than this stop a renewal. */
   private static final long OVERDUE_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+
+  private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final EndDates ends;
+  private final Supplier<EndTime> time;
+  private final BiConsumer<Expiry.Builder, Runnable> propose;
+  private int inFlight;
+  private long proposedNanos;
+  private long proposedThroughMicros;
+
+  /** Takes what proposes an entry, and then runs the task once it is applied or abandoned. */
+  public Expirer(
+      EndDates ends, Supplier<EndTime> time, BiConsumer<Expiry.Builder, Runnable> propose) {
+    this.ends = ends;
+    this.time = time;
+    this.propose = propose;
+  }
 
   /**
    * Proposes what is due, and returns the time before which no end may be left for a renewal. It is
    * empty while an end is overdue and yet not sure to have come, since any renewal would be void.
    */
-  public OptionalLong step() {
+  public OptionalLong step(long nowNanos) {
     if (ends.nextMicros() == Long.MAX_VALUE) {
       return OptionalLong.of(0);
     }
     EndTime now = time.get();
-    if (ends.hasDue(now.passedMicros())) {
-      propose.accept(Expiry.newBuilder().setPassedMicros(now.passedMicros()));
-    }
     long overdueMicros = now.likelyMicros() - OVERDUE_MICROS;
-    if (ends.fedBeforeMicros() >= overdueMicros) {
+    boolean overdue = ends.fedBeforeMicros() < overdueMicros;
+    boolean unfed = ends.fedBeforeMicros() <= now.passedMicros();
+    boolean needed =
+        inFlight == 0
+            || (unfed && nowNanos - proposedNanos >= SPACING_NANOS)
+            || (unfed && overdue && proposedThroughMicros < overdueMicros);
+    if (needed && ends.hasDue(now.passedMicros())) {
+      inFlight++;
+      proposedNanos = nowNanos;
+      proposedThroughMicros = now.passedMicros();
+      propose.accept(Expiry.newBuilder().setPassedMicros(now.passedMicros()), () -> inFlight--);
+    }
+    if (!overdue) {
       return OptionalLong.of(0);
     }
     return overdueMicros <= now.passedMicros()

@@ -9,6 +9,7 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.Gap;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.LogEntry;
@@ -249,6 +250,10 @@ public final class Ledger {
   /** Whether this is a revoke whose key has been used, and so has its answer whatever it costs. */
   public boolean isRepeatedRevoke(Request request) {
     return request.hasRevoke() && revokeRequests.isRepeat(request.getRevoke());
+  }
+
+  public List<Gap> gaps() {
+    return gaps.all();
   }
 
   public boolean founded() {

@@ -50,9 +50,9 @@ public final class JRaftNode {
       DefaultFixedThreadsExecutorGroupFactory.INSTANCE.newExecutorGroup(
           1, "raft-heartbeat-answers", Utils.MAX_APPEND_ENTRIES_TASKS_PER_THREAD);
 
-  /** The library is still at an earlier operation of the same kind. */
+  /** Something that may soon pass is in the way, such as an earlier operation of the same kind. */
   public static final class BusyException extends IllegalStateException {
-    BusyException(String message) {
+    public BusyException(String message) {
       super(message);
     }
   }

@@ -13,7 +13,7 @@ import java.util.Set;
  * @param incarnation differs with each start
  * @param learned it has itself learned, since it started, the term that it must respect
  * @param leading it leads in {@code term}
- * @param repairing it found its data damaged and set it aside
+ * @param repairing it set its data aside or had none, and has not caught up
  * @param trusted the incarnations that an operator has told to start without the absent members
  */
 public record PeerState(

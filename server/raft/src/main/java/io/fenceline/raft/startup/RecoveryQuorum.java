@@ -88,8 +88,9 @@ public final class RecoveryQuorum {
   private static boolean hasItsData(@Nullable PeerState answer) {
     return answer != null
         && !answer.repairing()
-        && !answer.last().equals(LogEnd.EMPTY)
-        && answer.proof().disk() != MarkProof.Disk.OLD;
+        && !isBlank(answer)
+        // While a node catches up, its mark is ahead of any disk.
+        && (answer.learned() || answer.proof().disk() != MarkProof.Disk.OLD);
   }
 
   /**
@@ -164,8 +165,8 @@ public final class RecoveryQuorum {
     if (!members.isQuorum(running) || longest(answers).last().equals(LogEnd.EMPTY)) {
       return new Waiting(waiting);
     }
-    if (own.repairing() || own.last().equals(LogEnd.EMPTY)) {
-      String how = own.repairing() ? "it found damage and set it aside" : "its disk is empty";
+    if (own.repairing() || isBlank(own)) {
+      String how = own.repairing() ? "it found damage, or had an empty disk" : "its disk is empty";
       return new Waiting("it has lost its data (%s), so it is %s".formatted(how, waiting));
     }
     String why =
@@ -194,6 +195,11 @@ public final class RecoveryQuorum {
               .formatted(String.join(", ", names(members, lost))));
     }
     return new Floor(term(answers), longest.last());
+  }
+
+  /** One that has a term and no entry has only never been sent any, unless it is repairing. */
+  static boolean isBlank(PeerState answer) {
+    return answer.term() == 0 && answer.last().equals(LogEnd.EMPTY);
   }
 
   private static long term(Map<Member, PeerState> answers) {

@@ -64,6 +64,9 @@ public final class StartupRecovery {
 
     void raiseTerm(long term);
 
+    /** Has {@link #isRepairing} hold, over restarts too, until {@link #repaired}. */
+    void beginRepair() throws IOException;
+
     void repaired() throws IOException;
 
     /** Whether an operator has asked to start without the absent members. It must be answered. */
@@ -186,7 +189,7 @@ public final class StartupRecovery {
     switch (outcome) {
       case RecoveryQuorum.Floor next when floor != null -> lower(floor, next);
       case RecoveryQuorum.Floor next when self.isUnaddedJoiner(next.last()) ->
-          gate.stayShut("waiting for a cluster to join");
+          gate.stayShut("waiting for a cluster to join, or for a node that has the restored data");
       case RecoveryQuorum.Floor next -> learn(next);
       case RecoveryQuorum.Waiting waiting when floor == null -> gate.stayShut(waiting.reason());
       case RecoveryQuorum.Waiting _ -> {}
@@ -210,7 +213,11 @@ public final class StartupRecovery {
     return outcome;
   }
 
-  private void learn(RecoveryQuorum.Floor first) {
+  private void learn(RecoveryQuorum.Floor first) throws IOException {
+    // Once it has a term and some entries, nothing else would show that its disk had been emptied.
+    if (RecoveryQuorum.isBlank(state()) && first.last().index() > first.last().term()) {
+      node.beginRepair();
+    }
     node.raiseTerm(first.term());
     adopt(first);
   }

@@ -22,7 +22,7 @@ import java.util.regex.Pattern;
  * lock
  * run          names this run, for a {@link TrustRequest}
  * stopped      the {@link RestartMark} of an orderly stop, until the node next takes part
- * repairing    there from when damage was found until the node has caught up
+ * repairing    there from when damage or an empty disk was found until the node has caught up
  * damaged-N/   data that was set aside; never read or deleted
  * data/        format, vote, entries/, snapshots/
  * </pre>
@@ -92,8 +92,7 @@ public final class DataDirectory implements AutoCloseable {
 
   /** Moves all data out of the way, and returns where it is now. */
   Path setAside() throws IOException {
-    DurableFiles.replace(repairMarker(), new byte[0]);
-    repairing = true;
+    beginRepair();
     Path aside = Files.move(data(), nextAside(), ATOMIC_MOVE);
     DurableFiles.sync(root);
     return aside;
@@ -114,6 +113,11 @@ public final class DataDirectory implements AutoCloseable {
       number++;
     }
     return root.resolve("damaged-" + number);
+  }
+
+  public void beginRepair() throws IOException {
+    DurableFiles.replace(repairMarker(), new byte[0]);
+    repairing = true;
   }
 
   public boolean isRepairing() {

@@ -125,16 +125,32 @@ public final class Storage extends DefaultJRaftServiceFactory {
    * that becomes the snapshot of entry 1. No node is then ever sent the entries without the state.
    */
   public void begin(Replica replica, Membership founders) throws IOException {
-    if (snapshotIndex > 0 || !replica.begin()) {
-      return;
-    }
-    if (log.getLastLogIndex() == 0 && vote.getTerm() <= 1 && !directory.isRepairing()) {
-      Path next = directory.nextSnapshot();
+    boolean isNew = log.getLastLogIndex() == 0 && vote.getTerm() <= 1 && !directory.isRepairing();
+    Path next = directory.nextSnapshot();
+    Path first = SnapshotFiles.at(directory.snapshots(), 1);
+    SnapshotMeta meta =
+        SnapshotMeta.newBuilder()
+            .setLastIncludedIndex(1)
+            .setLastIncludedTerm(1)
+            .addAllPeers(
+                founders.current().stream()
+                    .map(member -> member.peerId().toString())
+                    .sorted()
+                    .toList())
+            .build();
+    if (snapshotIndex == 0 && replica.begin() && isNew) {
       replica.save(Files.createDirectories(SnapshotFiles.state(next))).join();
-      SnapshotMeta.Builder meta =
-          SnapshotMeta.newBuilder().setLastIncludedIndex(1).setLastIncludedTerm(1);
-      founders.current().forEach(member -> meta.addPeers(member.peerId().toString()));
-      snapshots.finish(next, meta.build());
+      snapshots.finish(next, meta);
+      adoptNextSnapshot();
+    } else if (snapshotIndex == 1
+        && isNew
+        && vote.getVotedFor().isEmpty()
+        && !SnapshotFiles.meta(first).equals(meta)) {
+      // Until there has been an election, an operator may still correct the members.
+      FileUtils.copyDirectory(
+          SnapshotFiles.state(first).toFile(), SnapshotFiles.state(next).toFile());
+      snapshots.finish(next, meta);
+      Files.move(first, directory.snapshots().resolve("temp"), ATOMIC_MOVE);
       adoptNextSnapshot();
     }
   }

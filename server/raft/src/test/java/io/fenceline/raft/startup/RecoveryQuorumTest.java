@@ -95,7 +95,7 @@ class RecoveryQuorumTest {
     answers.put(N.get(1), shut(1, LONG));
     for (PeerState lost :
         List.of(
-            shut(1, LogEnd.EMPTY),
+            new PeerState(1, 0, LogEnd.EMPTY, false, false, false, FIVE, MarkProof.NONE, Set.of()),
             new PeerState(1, 7, SHORT, false, false, true, FIVE, MarkProof.NONE, Set.of()),
             new PeerState(1, 7, SHORT, false, false, false, FIVE, old, Set.of()))) {
       answers.put(N.get(2), lost);

@@ -286,6 +286,11 @@ final class SimulatedGates {
     }
 
     @Override
+    public void beginRepair() {
+      // The simulation keeps its own count of lost disks.
+    }
+
+    @Override
     public int extraMillis() {
       return 0;
     }

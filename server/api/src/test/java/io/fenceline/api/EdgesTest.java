@@ -1,0 +1,127 @@
+package io.fenceline.api;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantHistory;
+import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.LoggerFactory;
+
+/** Answers at the edges of names, times and sizes, and what an operator is told. */
+class EdgesTest extends OnThreeNodes {
+  @Test
+  void aGrantThatCouldNotBeRevokedAsAListSpellsItIsRefused() {
+    for (Grant grant :
+        List.of(
+            Grant.of("grows", "\u095b".repeat(30), "s"),
+            Grant.of("space", "a", "meds\u00a0 labs"))) {
+      assertThatThrownBy(() -> client.grant(grant).join())
+          .hasMessageMatching(".*(over 128 bytes|white space)");
+    }
+  }
+
+  @Test
+  void noLookupFindsAGrantLiveAfterTheRefusalOfItsPassedEnd() {
+    for (int i = 0; i < 50; i++) {
+      Grant grant = Grant.of("ended" + i, "a", "s");
+      Grant over = grant.until(Instant.parse("2020-01-01T00:00:00Z"));
+      client.grant(grant).join();
+      if (i % 2 == 0) {
+        assertThatThrownBy(() -> client.grant(over).join()).hasMessageContaining("has passed");
+      } else {
+        assertThat(client.grantBatch(List.of(over), false).join().granted()).isZero();
+      }
+      assertThat(client.lookUp(grant.target()).join().ticket()).isNull();
+    }
+  }
+
+  @Test
+  void theEndOf9999StaysInThatYearInEveryZone() {
+    String grant =
+        "{'patient': 'west', 'app': 'a', 'scope': 's', 'ends': '9999-12-31T23:59:59-05:00'}";
+    assertThat(http.post("/v1/grants", grant).json().path("ends").asText())
+        .startsWith("9999-12-31T23:59:59");
+  }
+
+  @Test
+  void theHistoryOfAPatientWithTheMostGrantsIsAnswered() throws Exception {
+    List<Grant> grants =
+        IntStream.range(0, 10_000).mapToObj(i -> Grant.of("many", "many" + i, "s")).toList();
+    client.grantBatch(grants, false).join();
+    client
+        .revokeBatch(grants.stream().map(grant -> Targets.app(grant.target().app())).toList())
+        .await();
+
+    GrantHistory history = client.grantHistory(Targets.patient("many")).get(30, SECONDS);
+
+    assertThat(history.grants()).hasSize(10_000).allMatch(grant -> grant.endedBy().size() == 1);
+  }
+
+  @Test
+  void theArchivesTroubleOnEveryNodeIsShown(@TempDir Path directory) {
+    client.setArchive(List.of(directory + "/absent", directory + "/gone")).join();
+
+    await()
+        .atMost(Cluster.START)
+        .untilAsserted(() ->
+            assertThat(client.archive().join().trouble())
+                .filteredOn(cause -> cause.contains("/absent"))
+                .hasSize(3));
+    assertThat(client.status().join().nodes())
+        .allMatch(node -> node.trouble().contains("archive: "));
+    client.setArchive(List.of()).join();
+  }
+
+  @Test
+  void administrationIsLoggedWithItsTokensIdAlsoWhenItIsRefused() throws Exception {
+    Token admin = cluster.files.issueToken("ops", Set.of(Role.ADMIN));
+    Token other = cluster.files.issueToken("portal", Set.of(Role.REVOKE));
+    List<String> lines = new CopyOnWriteArrayList<>();
+    var logger = (ch.qos.logback.classic.Logger) LoggerFactory.getLogger("io.fenceline.api");
+    var recorder =
+        new AppenderBase<ILoggingEvent>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            lines.add(String.valueOf(event.getKeyValuePairs()));
+          }
+        };
+    recorder.start();
+    logger.addAppender(recorder);
+    logger.setLevel(ch.qos.logback.classic.Level.INFO);
+
+    http.as(admin.text()).send("PUT", "/v1/declarations", "{'declared': []}");
+    http.as(admin.text()).send("DELETE", "/v1/nodes/n9", "");
+    http.as(other.text()).send("POST", "/v1/backups", "");
+
+    logger.detachAppender(recorder);
+    assertThat(lines).filteredOn(line -> line.contains(admin.id())).hasSize(2);
+    assertThat(lines).filteredOn(line -> line.contains(other.id())).hasSize(1);
+  }
+
+  @Test
+  @KnownBug(
+      name = "mistyped-withdrawal-passes",
+      failsWith = "the answer for an id that was never issued")
+  void anIdThatWasNeverIssuedIsNotCalledWithdrawn() throws Exception {
+    String slip =
+        NodeKeys.read(cluster.files.config("n1").keys()).tokens().ids().from("0123456789abcdef");
+
+    assertThat(http.send("PUT", "/v1/withdrawals/" + slip, "").status())
+        .as("the answer for an id that was never issued")
+        .isEqualTo(404);
+  }
+}

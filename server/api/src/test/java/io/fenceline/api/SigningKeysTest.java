@@ -1,0 +1,69 @@
+package io.fenceline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The keys that the cluster's directory gives its nodes as they come and go. */
+class SigningKeysTest {
+  @TempDir Path directory;
+
+  @Test
+  void replacingTwoOfFiveDoesNotLowerHowManyMustSign() throws IOException {
+    ClusterFiles files = found(5);
+    moveAway(files, "n1");
+    moveAway(files, "n2");
+
+    assertThat(quorumOf(files.issueJoiningNode(Cluster.node("n6")))).isEqualTo(3);
+  }
+
+  @Test
+  void movingThreeDoesNotRaiseIt() throws IOException {
+    ClusterFiles files = found(3);
+
+    for (String node : List.of("n4", "n5", "n6")) {
+      assertThat(quorumOf(files.issueJoiningNode(Cluster.node(node)))).as(node).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void theKeysOfRemovedNodesAndOfLostDisksCanBeWithdrawn() throws IOException {
+    ClusterFiles files = found(3);
+    List<String> first = files.signingKeys().values().stream().map(String::valueOf).toList();
+    moveAway(files, "n3");
+    files.refound();
+
+    files.rotateSigners();
+
+    assertThat(files.formerSigningKeys()).containsAll(first).hasSize(5);
+  }
+
+  @Test
+  @KnownBug(name = "grown-cluster-keeps-old-quorum", failsWith = "how many of five must sign")
+  void aClusterThatHasGrownNeedsItsNewMajority() throws IOException {
+    ClusterFiles files = found(3);
+    files.issueJoiningNode(Cluster.node("n4"));
+    files.issueJoiningNode(Cluster.node("n5"));
+
+    assertThat(quorumOf(files.config("n1"))).as("how many of five must sign").isEqualTo(3);
+  }
+
+  private ClusterFiles found(int size) throws IOException {
+    return new EmbeddedLog(directory.resolve("cluster"), size, FreePorts::one).files();
+  }
+
+  private void moveAway(ClusterFiles files, String node) throws IOException {
+    Files.move(files.configFile(node).getParent(), directory.resolve(node));
+  }
+
+  private static int quorumOf(ServerConfig node) throws IOException {
+    return NodeKeys.read(node.keys()).signer().quorum();
+  }
+}

@@ -1,0 +1,22 @@
+package io.fenceline.api.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class AdmissionTest {
+  @ParameterizedTest
+  @EnumSource(names = "PUBLIC", mode = EnumSource.Mode.EXCLUDE)
+  void noTokenCanUseUpAKindOfRequest(RequestKind kind) {
+    Admission admission = new Admission(ApiLimits.DEFAULT);
+    Admission.Permits greedy = admission.of("greedy");
+    assertThat(admission.tryEnter(greedy, kind, kind.maxOpen)).isTrue();
+    assertThat(admission.tryEnter(greedy, kind, 1)).isFalse();
+
+    assertThat(admission.tryEnter(admission.of("other"), kind, 1)).isTrue();
+
+    admission.leave(greedy, kind, kind.maxOpen);
+    assertThat(admission.open(kind)).isOne();
+  }
+}

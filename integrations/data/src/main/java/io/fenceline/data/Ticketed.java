@@ -8,9 +8,11 @@ import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.internal.core.OpenGuards;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ticketed<T> {
   private final List<Ticket> tickets;
+
+  /**
+   * Those of the tickets that only let an app read, and say nothing of where the data came from.
+   */
+  private final List<Ticket> readers;
+
   private final @Nullable T value;
 
   /** Null if any open guard of the tickets' cluster will do. */
@@ -38,11 +46,16 @@ public final class Ticketed<T> {
   private final @Nullable Refused emptiedBy;
 
   private Ticketed(
-      List<Ticket> tickets, @Nullable T value, @Nullable Guard guard, @Nullable Refused emptiedBy) {
+      List<Ticket> tickets,
+      List<Ticket> readers,
+      @Nullable T value,
+      @Nullable Guard guard,
+      @Nullable Refused emptiedBy) {
     if (tickets.isEmpty()) {
       throw new IllegalArgumentException("guarded data needs at least one ticket");
     }
     this.tickets = List.copyOf(tickets);
+    this.readers = readers;
     this.value = value;
     this.guard = guard;
     this.emptiedBy = emptiedBy;
@@ -55,7 +68,7 @@ public final class Ticketed<T> {
 
   /** For stored data, with the tickets that were stored with it. */
   public static <T> Ticketed<T> of(List<Ticket> tickets, T value) {
-    return new Ticketed<>(tickets, value, null, null);
+    return new Ticketed<>(tickets, List.of(), value, null, null);
   }
 
   /** Derives one value from several. The function must have no side effect. */
@@ -66,7 +79,7 @@ public final class Ticketed<T> {
       guard = guard == null ? input.guard : guard;
       emptiedBy = emptiedBy == null ? input.emptiedBy : emptiedBy;
     }
-    return new Ticketed<>(Tickets.of(inputs), null, guard, emptiedBy)
+    return new Ticketed<>(Tickets.of(inputs), readersOf(inputs), null, guard, emptiedBy)
         .derive(() -> derive.apply(inputs.stream().map(Ticketed::uncheckedValue).toList()));
   }
 
@@ -100,22 +113,32 @@ public final class Ticketed<T> {
   /** The same value for a reader, such as an app: it now also dies with the reader's own grant. */
   public Ticketed<T> and(Ticket reader) {
     if (tickets.contains(reader)) {
-      return this;
+      return withReaders(readers.stream().filter(other -> !other.equals(reader)).toList());
     }
     List<Ticket> both = new ArrayList<>(tickets.size() + 1);
     both.addAll(tickets);
     both.add(reader);
-    return new Ticketed<>(both, value, guard, emptiedBy);
+    return new Ticketed<>(both, readers, value, guard, emptiedBy);
+  }
+
+  /**
+   * Says which of its tickets only let an app read. The value still stops with them, but a row that
+   * is stored from it outlives them, unless {@link #and} names them.
+   */
+  public Ticketed<T> withReaders(List<Ticket> marked) {
+    List<Ticket> own = marked.stream().filter(tickets::contains).toList();
+    return new Ticketed<>(tickets, own, value, guard, emptiedBy);
   }
 
   /** Stands for a value that could not be had, because of that revoke. */
   public static <T> Ticketed<T> revoked(Refused why) {
-    return new Ticketed<>(List.of(Objects.requireNonNull(why.ticket())), null, null, why);
+    return new Ticketed<>(
+        List.of(Objects.requireNonNull(why.ticket())), List.of(), null, null, why);
   }
 
   /** For a source of data: has this guard check whatever is derived from the value. */
   public Ticketed<T> checkedBy(Guard checker) {
-    return new Ticketed<>(tickets, value, Objects.requireNonNull(checker), emptiedBy);
+    return new Ticketed<>(tickets, readers, value, Objects.requireNonNull(checker), emptiedBy);
   }
 
   /** Hands the value over as a direct effect, which must be over when {@code effect} returns. */
@@ -131,6 +154,16 @@ public final class Ticketed<T> {
 
   public List<Ticket> tickets() {
     return tickets;
+  }
+
+  /** Those of its tickets that {@link #withReaders} has named. */
+  public List<Ticket> readers() {
+    return readers;
+  }
+
+  /** The tickets for a stored row. It gets a reader's only if the value has no other source. */
+  public List<Ticket> ticketsToStore() {
+    return readers.containsAll(tickets) ? tickets : ticketsOfData();
   }
 
   /**
@@ -156,9 +189,26 @@ public final class Ticketed<T> {
     return emptiedBy != null;
   }
 
+  private List<Ticket> ticketsOfData() {
+    return readers.isEmpty()
+        ? tickets
+        : tickets.stream().filter(ticket -> !readers.contains(ticket)).toList();
+  }
+
+  /** A ticket under which any input's data came is no longer just a reader's. */
+  private static <T> List<Ticket> readersOf(List<Ticketed<T>> inputs) {
+    Set<Ticket> marked = new LinkedHashSet<>();
+    inputs.forEach(input -> marked.addAll(input.readers));
+    if (!marked.isEmpty()) {
+      inputs.forEach(input -> input.ticketsOfData().forEach(marked::remove));
+    }
+    return List.copyOf(marked);
+  }
+
   private <R> Ticketed<R> derive(Supplier<R> function) {
     Refused revoked = refusal();
-    return new Ticketed<>(tickets, revoked == null ? function.get() : null, guard, revoked);
+    return new Ticketed<>(
+        tickets, readers, revoked == null ? function.get() : null, guard, revoked);
   }
 
   /** The revoke that forbids a look at the value, or null if one is allowed now. */

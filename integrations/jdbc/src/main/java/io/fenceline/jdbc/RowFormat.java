@@ -58,7 +58,7 @@ final class RowFormat<R extends Record> {
         throw misfit(i);
       }
     }
-    statement.setObject(columns.size(), TicketsColumn.toParameter(row.tickets()));
+    statement.setObject(columns.size(), TicketsColumn.toParameter(row.ticketsToStore()));
   }
 
   /** Text goes without a type, so that the server takes it as the column's, such as jsonb. */

@@ -100,7 +100,8 @@ final class BrokerClock {
     long askedNanos = System.nanoTime();
     var probe = new ProducerRecord<byte[], byte[]>(topic, 0, 0L, null, null);
     var leaders = Map.of(new TopicPartition(topic, 0), broker);
-    var pin = new PinnedProducer.Pin(version, leaders, () -> true);
+    // No other broker can lead this topic, while the data may have a new leader already.
+    var pin = new PinnedProducer.Pin(version, leaders, () -> true, false);
     PinnedProducer.Outcome outcome = producer.send(pin, List.of(probe)).get(0);
     RecordMetadata stored = outcome.stored();
     if (stored == null) {

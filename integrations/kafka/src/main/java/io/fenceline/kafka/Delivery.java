@@ -105,7 +105,12 @@ final class Delivery implements AutoCloseable {
       if (failure == null) {
         return List.of(call.stored);
       }
-      if (!call.mayPass(failure) || System.nanoTime() - startNanos > timeoutNanos) {
+      boolean mayPass = call.mayPass(failure);
+      if (mayPass) {
+        // A request that was given up may still be on its way, and must not land after a later one.
+        TimeUnit.NANOSECONDS.sleep(call.landedByNanos - System.nanoTime());
+      }
+      if (!mayPass || System.nanoTime() - startNanos > timeoutNanos) {
         throw failure instanceof ExecutionException same ? same : new ExecutionException(failure);
       }
       Thread.sleep(pauseMillis);
@@ -142,6 +147,9 @@ final class Delivery implements AutoCloseable {
     private final Map<BrokerClock, Reading> readings = new HashMap<>();
     private List<Integer> unstored;
 
+    /** When the broker has stored all that was sent, or would turn it down as late. */
+    long landedByNanos = System.nanoTime();
+
     Call(List<Encoded> records, List<Ticket> tickets) {
       this.records = records;
       this.tickets = tickets;
@@ -176,14 +184,17 @@ final class Delivery implements AutoCloseable {
         long timestamp = timestamp(route.clock());
         stamped.add(records.get(unstored.get(i)).stamped(route.partition().partition(), timestamp));
       }
-      return note(routes, send(producer, pin(version, routes), stamped));
+      long stampedNanos = System.nanoTime();
+      List<Outcome> outcomes = send(producer, pin(version, routes), stamped);
+      landedByNanos = stampedNanos + OPTIONS.budget().toNanos();
+      return note(routes, outcomes);
     }
 
     private Pin pin(long version, List<Route> routes) {
       Map<TopicPartition, Integer> leaders = new HashMap<>();
       routes.forEach(route -> leaders.put(route.partition(), route.clock().broker));
       var topics = leaders.keySet().stream().map(TopicPartition::topic).distinct().toList();
-      return new Pin(version, leaders, () -> rules.holdFor(topics));
+      return new Pin(version, leaders, () -> rules.holdFor(topics), true);
     }
 
     private List<Route> route(PinnedProducer producer, long version)

@@ -105,7 +105,7 @@ final class Encoder<K, V> implements AutoCloseable {
   }
 
   /** Without tickets, the record is a deletion marker. */
-  Encoded encode(ProducerRecord<K, V> given, List<Ticket> tickets) {
+  Encoded encode(ProducerRecord<K, V> given, List<Ticket> tickets, List<Ticket> readers) {
     // A copy, since the given record's headers may be shared with another job.
     ProducerRecord<K, V> record = copy(given);
     for (ProducerInterceptor<K, V> interceptor : interceptors) {
@@ -118,7 +118,13 @@ final class Encoder<K, V> implements AutoCloseable {
     Headers headers = record.headers();
     byte[] key = keys.serialize(record.topic(), headers, record.key());
     byte[] value = values.serialize(record.topic(), headers, record.value());
-    headers.remove(Tickets.HEADER);
+    // What is left of a job that has no key and no value still says whose it was.
+    if (!tickets.isEmpty() || key != null) {
+      headers.remove(Tickets.HEADER).remove(Jobs.READERS);
+    }
+    if (!readers.isEmpty()) {
+      headers.add(Jobs.READERS, Tickets.format(readers).getBytes(US_ASCII));
+    }
     if (!tickets.isEmpty()) {
       headers.add(Tickets.HEADER, Tickets.format(tickets).getBytes(US_ASCII));
     }

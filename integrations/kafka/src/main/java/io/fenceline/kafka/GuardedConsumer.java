@@ -9,7 +9,9 @@ import io.fenceline.data.Series;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.kafka.Attempts.Next;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +19,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,14 +28,18 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.serialization.Deserializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs queued jobs at least once, each under the tickets in its header. One thread uses it.
  *
- * <p>A revoked job is dropped and reported. When the lease expires, the consumer rewinds to the
- * first job that has not run and pauses. It goes on polling, so it stays in its group, and resumes
- * with the next lease. If a handler throws, it rewinds likewise and passes the exception on.
+ * <p>A job is dropped and reported only if a ticket of its own is revoked. If it is refused for
+ * another ticket it runs again, and fails if that ticket refuses it twice. When the lease expires,
+ * the consumer rewinds to the first job that has not run and pauses. It goes on polling, so it
+ * stays in its group, and resumes with the next lease. If a handler throws, it rewinds likewise and
+ * passes the exception on.
  *
  * @param <K> the key's type
  * @param <V> the value's type
@@ -40,9 +48,12 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   /** How often a paused consumer looks for a lease. */
   private static final Duration PAUSE = Duration.ofMillis(50);
 
+  private static final ThreadLocal<@Nullable Ticketed<?>> RUNNING = new ThreadLocal<>();
+
   private final Guard guard;
   private final Consumer<K, V> consumer;
   private final Skipped<K, V> skipped;
+  private final boolean startsAtEarliest;
   private boolean paused;
 
   /** The records of the poll in progress, and how many of them are finished with. */
@@ -80,6 +91,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
           ENABLE_AUTO_COMMIT_CONFIG + " must be off: offsets are committed once jobs have run");
     }
     settings.putIfAbsent(AUTO_OFFSET_RESET_CONFIG, "earliest");
+    startsAtEarliest = "earliest".equals(settings.get(AUTO_OFFSET_RESET_CONFIG));
     this.guard = guard;
     this.skipped = skipped;
     consumer = new KafkaConsumer<>(settings, keys, values);
@@ -121,6 +133,12 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     }
   }
 
+  /** The job whose handler {@link #poll} is running on this thread, or null. */
+  static @Nullable Ticketed<?> runningJob() {
+    return RUNNING.get();
+  }
+
+  /** Finishes with some records, or throws the refusal that must be waited out. */
   private interface Advance<X extends Exception> {
     void run() throws Refused, X;
   }
@@ -132,27 +150,39 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       partitions.forEach(resumeAt::remove);
     }
 
+    /** Or the next owner would start at a later end, past the jobs that came during a pause. */
     @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      if (startsAtEarliest || partitions.isEmpty()) {
+        return;
+      }
+      var committed = consumer.committed(Set.copyOf(partitions));
+      for (TopicPartition partition : partitions) {
+        if (committed.get(partition) == null) {
+          resumeAt.put(partition, new OffsetAndMetadata(consumer.position(partition)));
+        }
+      }
+      consumer.commitAsync(Map.copyOf(resumeAt), null);
+    }
   }
 
   private <X extends Exception> int step(Duration timeout, Advance<X> advance)
       throws X, InterruptedException {
-    ConsumerRecords<K, V> polled = fetch(timeout);
+    ConsumerRecords<K, V> polled;
+    try {
+      polled = fetch(timeout);
+    } catch (RecordDeserializationException garbled) {
+      passOver(garbled);
+      return 1;
+    }
     polled.forEach(records::add);
     try {
       resumeIfLeased();
       while (finished < records.size()) {
         advance.run();
       }
-    } catch (Refused refused) {
-      pauseFor(refused);
-    } catch (Exception failure) {
-      Refused refused = Refused.find(failure);
-      if (refused == null) {
-        throw failure;
-      }
-      pauseFor(refused);
+    } catch (Refused mustWait) {
+      paused = true;
     } finally {
       noteProgress(polled);
     }
@@ -162,11 +192,29 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     return finished;
   }
 
-  private void pauseFor(Refused refused) {
-    if (refused.reason() == Refused.Reason.REVOKED) {
-      throw new IllegalStateException("a batch handler must leave revoked jobs out", refused);
+  /** Kafka hands out all earlier records first, and then fails each poll at this one. */
+  private void passOver(RecordDeserializationException garbled) {
+    TopicPartition partition = garbled.topicPartition();
+    var record =
+        new ConsumerRecord<K, V>(
+            partition.topic(), partition.partition(), garbled.offset(), null, null);
+    garbled.headers().forEach(record.headers()::add);
+    Refused revoked = null;
+    // Without the cause, whose message may quote the value.
+    var unreadable = new IllegalArgumentException("its key or value cannot be deserialized");
+    try {
+      revoked = new Attempts(guard).ownRevoke(Jobs.ticketsIn(guard, record.headers()));
+    } catch (IllegalArgumentException noTicket) {
+      unreadable.addSuppressed(noTicket);
     }
-    paused = true;
+    if (revoked != null) {
+      skipped.revoked(partition, record.offset(), revoked);
+    } else {
+      skipped.unreadable(record, unreadable);
+    }
+    rewinds.put(partition, record.offset() + 1);
+    resumeAt.put(partition, new OffsetAndMetadata(record.offset() + 1));
+    consumer.commitAsync(Map.copyOf(resumeAt), null);
   }
 
   private ConsumerRecords<K, V> fetch(Duration timeout) {
@@ -206,20 +254,88 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
           reportNoJob(record, noJob);
           continue;
         }
-        try {
-          series.<ConsumerRecord<K, V>, X>use(job, handler);
-        } catch (Refused refused) {
-          if (refused.reason() != Refused.Reason.REVOKED) {
-            throw refused;
-          }
-          skipped.revoked(partitionOf(record), record.offset(), refused);
-        }
+        this.<X>runJob(series, job, handler);
       }
+    } finally {
+      RUNNING.remove();
+    }
+  }
+
+  private <X extends Exception> void runJob(
+      Series series,
+      Ticketed<ConsumerRecord<K, V>> job,
+      Guard.HandOver<ConsumerRecord<K, V>, X> handler)
+      throws Refused, X {
+    RUNNING.set(job);
+    Attempts attempts = null;
+    while (true) {
+      try {
+        series.<ConsumerRecord<K, V>, X>use(
+            job, record -> GuardedConsumer.<ConsumerRecord<K, V>, X>runWhole(handler, record));
+        return;
+      } catch (Exception failure) {
+        Refused refused = Refused.find(failure);
+        if (refused == null) {
+          throw failure;
+        }
+        attempts = attempts == null ? new Attempts(guard) : attempts;
+        Next next = attempts.after(refused, 1);
+        Refused own = attempts.ownRevoke(job.tickets());
+        if (own != null) {
+          ConsumerRecord<K, V> record = job.uncheckedValue();
+          skipped.revoked(partitionOf(record), record.offset(), own);
+          return;
+        }
+        stopUnlessAgain(next, refused);
+      }
+    }
+  }
+
+  /**
+   * A handler may catch the failure that a lost lease caused, and return with its job half done.
+   */
+  private static <T, X extends Exception> void runWhole(Guard.HandOver<T, X> handler, T record)
+      throws X {
+    Permit effect = Objects.requireNonNull(Permit.current());
+    handler.accept(record);
+    Refused abort = effect.abortedBy();
+    if (abort != null && abort.reason() == Refused.Reason.LEASE_EXPIRED) {
+      throw abort.unchecked();
+    }
+  }
+
+  private static void stopUnlessAgain(Next next, Refused why) throws Refused {
+    if (next == Next.WAIT) {
+      throw why;
+    } else if (next == Next.FAIL) {
+      throw why.unchecked();
     }
   }
 
   private <X extends Exception> void runNextBatch(BatchHandler<K, V, X> handler) throws Refused, X {
     List<Ticketed<ConsumerRecord<K, V>>> jobs = nextJobs();
+    Attempts attempts = new Attempts(guard);
+    while (true) {
+      try {
+        this.<X>runBatch(jobs, handler);
+        return;
+      } catch (Exception failure) {
+        Refused refused = Refused.find(failure);
+        Next next = attempts.after(failure, jobs.size());
+        if (next == Next.SPLIT) {
+          jobs = jobs.subList(0, jobs.size() / 2);
+          attempts = new Attempts(guard);
+        } else if (refused == null) {
+          throw failure;
+        } else {
+          stopUnlessAgain(next, refused);
+        }
+      }
+    }
+  }
+
+  private <X extends Exception> void runBatch(
+      List<Ticketed<ConsumerRecord<K, V>>> jobs, BatchHandler<K, V, X> handler) throws Refused, X {
     BitSet stale = Batches.skippingRevoked(guard, jobs, some -> guard.check(Tickets.of(some)));
     List<Ticketed<ConsumerRecord<K, V>>> rest = Batches.without(jobs, stale);
     BitSet leftOut = rest.isEmpty() ? new BitSet() : handler.handle(rest);

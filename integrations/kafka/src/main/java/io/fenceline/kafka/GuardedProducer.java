@@ -8,12 +8,14 @@ import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Encoder.Encoded;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -74,22 +76,32 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
 
   /**
    * Sends a job under the tickets in its header or, if it has none, those of the permit that this
-   * is called in. A record with a key and neither value nor tickets is a deletion marker.
+   * is called in. A header that was copied from the job which {@link GuardedConsumer#poll} is
+   * running gains the permit's. A record with a key and neither value nor tickets is a deletion
+   * marker.
    *
    * @throws IllegalStateException if a job has no tickets
    */
   public RecordMetadata send(ProducerRecord<K, V> record)
       throws Refused, ExecutionException, InterruptedException {
     Header header = record.headers().lastHeader(Tickets.HEADER);
+    Ticketed<?> running = GuardedConsumer.runningJob();
+    if (header != null && header.value() != null) {
+      List<Ticket> stated = Tickets.parse(header.value());
+      if (running == null || !Set.copyOf(stated).equals(Set.copyOf(running.tickets()))) {
+        return send(Jobs.marked(Ticketed.of(stated, record), record.headers()));
+      }
+    }
+    Permit permit = Permit.current();
     List<Ticket> tickets =
-        header == null || header.value() == null
-            ? Tickets.withCurrent(List.of())
-            : Tickets.parse(header.value());
+        Tickets.withCurrent(running == null || header == null ? List.of() : running.tickets());
     if (!tickets.isEmpty()) {
-      return send(Ticketed.of(tickets, record));
+      List<Ticket> readers =
+          running != null ? running.readers() : permit != null ? permit.readers() : List.of();
+      return send(Ticketed.of(tickets, record).withReaders(readers));
     }
     if (record.value() == null && record.key() != null) {
-      return deliver(List.of(encoder.encode(record, tickets)), tickets).get(0);
+      return sendMarker(record);
     }
     throw new IllegalStateException(
         "a job for %s has no ticket: send it inside guard.run, or name its tickets in the %s header"
@@ -117,9 +129,16 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
   /** Stores a deletion marker in a compacted topic. Deleting needs no ticket. */
   public RecordMetadata delete(String topic, K key)
       throws ExecutionException, InterruptedException {
-    Encoded marker = encoder.encode(new ProducerRecord<>(topic, key, null), List.of());
+    return sendMarker(new ProducerRecord<>(topic, key, null));
+  }
+
+  private RecordMetadata sendMarker(ProducerRecord<K, V> record)
+      throws ExecutionException, InterruptedException {
+    if (record.value() != null) {
+      throw new IllegalArgumentException("a record with a value needs tickets");
+    }
     try {
-      return deliver(List.of(marker), List.of()).get(0);
+      return deliver(List.of(encoder.encode(record, List.of(), List.of())), List.of()).get(0);
     } catch (Refused impossible) {
       throw new AssertionError("nothing is checked without tickets", impossible);
     }
@@ -131,7 +150,15 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
    * nothing.
    */
   public Producer<K, V> asProducer() {
-    return new ProducerView<>(this, delivery).asProducer();
+    return new ProducerView<K, V>(this::send, delivery).asProducer();
+  }
+
+  /**
+   * As {@link #asProducer}, for records that have no value, such as deletion markers. They gain no
+   * ticket and need none, but keep their order with this producer's jobs.
+   */
+  public Producer<K, V> asProducerOfMarkers() {
+    return new ProducerView<K, V>(this::sendMarker, delivery).asProducer();
   }
 
   @Override
@@ -155,7 +182,9 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
     guard.check(tickets);
     jobs.forEach(this::requireNoTimestamp);
     return deliver(
-        jobs.stream().map(job -> encoder.encode(job.uncheckedValue(), job.tickets())).toList(),
+        jobs.stream()
+            .map(job -> encoder.encode(job.uncheckedValue(), job.tickets(), job.readers()))
+            .toList(),
         tickets);
   }
 

@@ -11,6 +11,9 @@ import org.apache.kafka.common.header.Headers;
 
 /** Reads the tickets of consumed records, for a consumer other than {@link GuardedConsumer}. */
 public final class Jobs {
+  /** The header that says which of a record's tickets are only its readers'. */
+  public static final String READERS = "fenceline-readers";
+
   private Jobs() {}
 
   /**
@@ -19,7 +22,16 @@ public final class Jobs {
    * @throws IllegalArgumentException if it has none, a damaged one or another cluster's
    */
   public static <K, V> Ticketed<ConsumerRecord<K, V>> of(Guard guard, ConsumerRecord<K, V> record) {
-    return Ticketed.of(ticketsIn(guard, record.headers()), record).checkedBy(guard);
+    return marked(Ticketed.of(ticketsIn(guard, record.headers()), record), record.headers())
+        .checkedBy(guard);
+  }
+
+  /** The job with the readers that its headers name. */
+  static <T> Ticketed<T> marked(Ticketed<T> job, Headers headers) {
+    Header readers = headers.lastHeader(READERS);
+    return readers == null || readers.value() == null
+        ? job
+        : job.withReaders(Tickets.parse(readers.value()));
   }
 
   /** The tickets in a record's headers, or the exception that {@link #of} throws. */

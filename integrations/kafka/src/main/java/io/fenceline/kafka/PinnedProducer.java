@@ -57,8 +57,13 @@ final class PinnedProducer {
    * @param version of the metadata that named the leaders, read before they were
    * @param leaders the broker for each of the records' partitions
    * @param topicsAreFit asked again after each update. It holds all sends up, so it must be quick.
+   * @param awaitsLeader whether a record may wait while its partition has no leader
    */
-  record Pin(long version, Map<TopicPartition, Integer> leaders, BooleanSupplier topicsAreFit) {}
+  record Pin(
+      long version,
+      Map<TopicPartition, Integer> leaders,
+      BooleanSupplier topicsAreFit,
+      boolean awaitsLeader) {}
 
   private final class Unanswered {
     final Pin pin;
@@ -175,7 +180,9 @@ final class PinnedProducer {
   }
 
   private Future<RecordMetadata> start(ProducerRecord<byte[], byte[]> record, Unanswered call) {
-    try {
+    // The caller holds the send's permit. Its effect must not flush a batch that Kafka's thread
+    // owns.
+    try (Permit.Scope outside = Permit.outside()) {
       return producer.send(record, (stored, failure) -> call.answered());
     } catch (RuntimeException failure) {
       call.answered();
@@ -232,12 +239,12 @@ final class PinnedProducer {
       }
     }
 
-    /** A record waits while its partition has no leader, and the next update is judged again. */
+    /** If a record waits for a leader, the next update is judged again. */
     private boolean staysWithLeader(Pin pin, PartitionInfo partition) {
       Integer pinned =
           pin.leaders().get(new TopicPartition(partition.topic(), partition.partition()));
       Node leader = partition.leader();
-      return pinned == null || leader == null || leader.id() == pinned;
+      return pinned == null || (leader == null ? pin.awaitsLeader() : leader.id() == pinned);
     }
   }
 }

@@ -21,10 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class ProducerView<K, V> implements InvocationHandler {
   static final String NO_TRANSACTIONS = "Kafka holds no deadline for a transaction's commit";
 
-  private final GuardedProducer<K, V> producer;
+  private final Sender<K, V> producer;
   private final Delivery delivery;
 
-  ProducerView(GuardedProducer<K, V> producer, Delivery delivery) {
+  interface Sender<K, V> {
+    RecordMetadata send(ProducerRecord<K, V> record)
+        throws Refused, ExecutionException, InterruptedException;
+  }
+
+  ProducerView(Sender<K, V> producer, Delivery delivery) {
     this.producer = producer;
     this.delivery = delivery;
   }

@@ -19,8 +19,9 @@ public interface Skipped<K, V> {
   default void deleted(ConsumerRecord<K, V> marker) {}
 
   /**
-   * A record has no readable tickets. By default the consumer stops before it, and loses nothing.
-   * Return normally to pass over it.
+   * A record has no readable tickets, or a key or value that cannot be deserialized, which is then
+   * null. By default the consumer stops before it, and loses nothing. Return normally to pass over
+   * it.
    */
   default void unreadable(ConsumerRecord<K, V> record, IllegalArgumentException cause) {
     throw new IllegalArgumentException(

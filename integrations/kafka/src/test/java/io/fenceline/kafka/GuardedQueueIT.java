@@ -3,6 +3,7 @@ package io.fenceline.kafka;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
@@ -13,7 +14,9 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.PausableClock;
@@ -43,11 +46,13 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -206,6 +211,143 @@ class GuardedQueueIT {
           .hasMessage("disk full");
     }
     assertThat(committed()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatIsRefusedForAnothersTicketRunsAgainAndIsNeverDropped(boolean always)
+      throws Exception {
+    Ticket other = cluster.grant("other", topic);
+    cluster.revoke("other", topic);
+    producer.send(job(cluster.grant("own", topic), "a"));
+    Guard.HandOver<ConsumerRecord<String, String>, Refused> handler =
+        record -> {
+          events.add("tried");
+          if (always || events.size() == 1) {
+            guard.check(List.of(other));
+          }
+        };
+    try (var consumer = consumer(guard)) {
+      Throwable failure =
+          catchThrowable(
+              () -> await().pollInSameThread().until(() -> consumer.poll(TICK, handler) > 0));
+      assertThat(events).containsExactly("tried", "tried");
+      assertThat(failure instanceof UncheckedRefused).isEqualTo(always);
+    }
+    assertThat(committed()).isEqualTo(always ? 0 : 1);
+  }
+
+  @Test
+  void aValueThatCannotBeDeserializedIsSkippedIfRevokedAndOtherwiseNamed() throws Exception {
+    Ticket live = cluster.grant("live", topic);
+    producer.sendAll(
+        List.of(
+            job(live, "a"),
+            job(cluster.grant("dead", topic), "garbled"),
+            job(live, "garbled"),
+            job(live, "b")));
+    cluster.revoke("dead", topic);
+    Deserializer<String> picky =
+        (unused, bytes) -> {
+          if (bytes.length > 1) {
+            throw new IllegalArgumentException("too long");
+          }
+          return new String(bytes, US_ASCII);
+        };
+    var config = Map.of("bootstrap.servers", kafka.address(), "group.id", topic);
+    try (var consumer =
+        new GuardedConsumer<>(
+            guard, config, new StringDeserializer(), picky, List.of(topic), new Log())) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+          .hasMessageStartingWith("cannot run offset 2 of");
+      passOver = true;
+      pollUntil(consumer, guard, false, () -> events.size() >= 4);
+    }
+    assertThat(events)
+        .containsExactly("a", "1 REVOKED", "2 its key or value cannot be deserialized", "b");
+    assertThat(committed()).isEqualTo(4);
+  }
+
+  @Test
+  void aRecordWithItsJobsHeadersGainsTheTicketsOfTheEffectThatSendsIt() throws Exception {
+    Ticket own = cluster.grant("own", topic);
+    Ticket other = cluster.grant("other", topic);
+    producer.send(job(own, "first"));
+    Guard.HandOver<ConsumerRecord<String, String>, Exception> handler =
+        record -> {
+          if (record.value().equals("first")) {
+            var copy =
+                new ProducerRecord<String, String>(topic, null, null, "second", record.headers());
+            guard.run(other, permit -> producer.send(copy));
+          } else {
+            Jobs.ticketsIn(guard, record.headers())
+                .forEach(ticket -> events.add(ticket.toString()));
+          }
+        };
+    try (var consumer = consumer(guard)) {
+      while (events.isEmpty()) {
+        consumer.poll(TICK, handler);
+      }
+    }
+    assertThat(events).containsExactlyInAnyOrder(own.toString(), other.toString());
+  }
+
+  @Test
+  @KnownBug(
+      name = "ticketless-record-stops-plain-consumer",
+      failsWith = "the job behind the bare record")
+  void aRecordWithoutTicketsHoldsUpNoOtherJob() throws Exception {
+    plain.send(new ProducerRecord<>(topic, "bare")).get();
+    producer.send(job(cluster.grant("behind", topic), "a"));
+    try (var consumer = consumer(guard)) {
+      for (int i = 0; i < 3 && events.isEmpty(); i++) {
+        var unused =
+            catchThrowable(() -> pollUntil(consumer, guard, false, () -> !events.isEmpty()));
+      }
+    }
+    assertThat(events).as("the job behind the bare record").contains("a");
+  }
+
+  @Test
+  @KnownBug(name = "kafka-keeps-revoked-records", failsWith = "what a plain consumer reads")
+  void aRevokedRecordCannotBeReadFromItsTopic() throws Exception {
+    producer.send(job(cluster.grant("kept", topic), "secret"));
+    cluster.revoke("kept", topic);
+    var text = new StringDeserializer();
+    try (var reader =
+        new KafkaConsumer<>(Map.of("bootstrap.servers", kafka.address()), text, text)) {
+      reader.assign(List.of(new TopicPartition(topic, 0)));
+      reader.seekToBeginning(reader.assignment());
+      assertThat(reader.poll(Duration.ofSeconds(60)))
+          .as("what a plain consumer reads")
+          .noneMatch(record -> "secret".equals(record.value()));
+    }
+  }
+
+  @Test
+  void aGroupThatStartsAtTheEndKeepsItsPlaceBeforeAnyJobHasRun() throws Exception {
+    Ticket ticket = cluster.grant("latest", topic);
+    var latest = Map.of("auto.offset.reset", "latest");
+    GuardedConsumer.BatchHandler<String, String, RuntimeException> noLease =
+        unused -> {
+          throw Refused.leaseExpired("an outage").unchecked();
+        };
+    try (var consumer = consumer(guard, latest)) {
+      Wait.until(
+          "the pause",
+          Duration.ofSeconds(60),
+          () -> {
+            producer.send(job(ticket, "a"));
+            consumer.pollBatch(TICK, noLease);
+            return consumer.isPaused();
+          });
+      // Closing would commit too, which a consumer that is killed or loses the partition does not.
+      await()
+          .untilAsserted(() ->
+              assertThat(
+                      admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get())
+                  .containsKey(new TopicPartition(topic, 0)));
+    }
   }
 
   /** With this protocol a seek waits for another thread, so an interrupt makes it fail. */

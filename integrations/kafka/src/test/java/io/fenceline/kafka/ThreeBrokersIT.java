@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
@@ -11,6 +12,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestKafka;
@@ -245,6 +247,114 @@ class ThreeBrokersIT {
     List<String> stored = Topics.values(kafka, topic);
     System.out.printf("%d acknowledged, %d stored%n", acknowledged.size(), stored.size());
     assertThat(Set.copyOf(stored)).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aRequestThatWasGivenUpIsRepeatedOnlyOnceItCannotLand() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, RIGHT);
+    Map<String, Object> config = Map.of("bootstrap.servers", kafka.address());
+    List<Ticket> tickets = List.of(cluster.grant("order", topic));
+    try (var encoder = new Encoder<>(config, TEXT, TEXT);
+        var delivery = new Delivery(pausingAfterTheCheck(), config, encoder)) {
+      var records = List.of(encoder.encode(new ProducerRecord<>(topic, "old"), tickets, List.of()));
+      delivery.store(records, tickets);
+      holdNext.set(true);
+      var sending = threads.submit(() -> delivery.store(records, tickets));
+      checked.get(1, TimeUnit.MINUTES);
+      long checkedMillis = System.currentTimeMillis();
+      PinnedProducer abandoned = delivery.producer();
+      whileFrozen(
+          RIGHT,
+          () -> {
+            await().pollInterval(Duration.ofMillis(1)).until(() -> isSending(abandoned));
+            // As when the leader of another topic moves.
+            abandoned.close();
+          });
+      assertThat(sending.get().get(0).timestamp()).isGreaterThan(checkedMillis + 1_000);
+    }
+  }
+
+  @Test
+  void aSendGoesToTheNewLeaderWhileTheOldOneStaysDown() throws Exception {
+    var replicated = new NewTopic(topic, Map.of(0, List.of(BEHIND, RIGHT)));
+    admin.createTopics(List.of(replicated.configs(GuardedProducer.TOPIC_CONFIG))).all().get();
+    awaitBrokers();
+    try (var producer =
+        producer(Map.of("request.timeout.ms", 2_000, "delivery.timeout.ms", 60_000))) {
+      producer.send(job("first"));
+      var second = job("second");
+      kafka.signal(BEHIND, "STOP");
+      try {
+        Thread.sleep(300);
+        assertThat(producer.send(second).offset()).isPositive();
+      } finally {
+        kafka.signal(BEHIND, "CONT");
+        until("three brokers", () -> admin.describeCluster().nodes().get().size() == 3);
+        awaitBrokers();
+      }
+    }
+  }
+
+  @Test
+  void aLetterWithoutDataIsStampedByItsLeadersClockToo() throws Exception {
+    create(GuardedProducer.TOPIC_CONFIG, AHEAD);
+    var letter = new ProducerRecord<String, String>(topic, null);
+    letter.headers().add(Tickets.HEADER, "damaged".getBytes(US_ASCII));
+    try (var producer = producer(Map.of())) {
+      producer.asProducerOfMarkers().send(letter).get();
+    }
+    assertThat(Topics.records(kafka, topic))
+        .singleElement()
+        .matches(stored -> !Jobs.isDeletion(stored));
+  }
+
+  /** The leader appends the record, and holds its answer back for a frozen follower. */
+  @Test
+  @KnownBug(name = "kafka-send-is-stored-twice", failsWith = "the copies of one send")
+  void aSendWhoseAnswerIsLostIsStoredOnce() throws Exception {
+    var replicated = new NewTopic(topic, Map.of(0, List.of(RIGHT, AHEAD)));
+    admin.createTopics(List.of(replicated.configs(GuardedProducer.TOPIC_CONFIG))).all().get();
+    awaitBrokers();
+    Map<String, Object> config = Map.of("bootstrap.servers", kafka.address());
+    List<Ticket> tickets = List.of(cluster.grant("twice", topic));
+    try (var encoder = new Encoder<>(config, TEXT, TEXT);
+        var delivery = new Delivery(pausingAfterTheCheck(), config, encoder)) {
+      delivery.store(
+          List.of(encoder.encode(new ProducerRecord<>(topic, "first"), tickets, List.of())),
+          tickets);
+      var records =
+          List.of(encoder.encode(new ProducerRecord<>(topic, "once"), tickets, List.of()));
+      long before = bytesOnLeader();
+      holdNext.set(true);
+      var sending = threads.submit(() -> delivery.store(records, tickets));
+      checked.get(1, TimeUnit.MINUTES);
+      whileFrozen(
+          AHEAD,
+          () -> {
+            await().atMost(Duration.ofMinutes(1)).until(() -> bytesOnLeader() > before);
+            delivery.producer().close();
+          });
+      sending.get();
+    }
+    assertThat(Topics.values(kafka, topic)).as("the copies of one send").containsOnlyOnce("once");
+  }
+
+  private long bytesOnLeader() throws Exception {
+    var directories = admin.describeLogDirs(List.of(RIGHT)).descriptions().get(RIGHT).get();
+    return directories
+        .values()
+        .iterator()
+        .next()
+        .replicaInfos()
+        .get(new TopicPartition(topic, 0))
+        .size();
+  }
+
+  private static boolean isSending(PinnedProducer producer) {
+    return producer.metrics().entrySet().stream()
+        .anyMatch(each ->
+            each.getKey().name().equals("requests-in-flight")
+                && (double) each.getValue().metricValue() > 0);
   }
 
   /** Keeps neither timestamp nor headers. */

@@ -5,6 +5,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import java.time.Duration;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class HandOff {
   private final Guard guard;
   private final List<Ticket> tickets;
   private final List<Ticket> readers;
+  private final @Nullable Object owner;
   private final @Nullable OpenEffect origin = OpenEffect.inProgress();
 
   private HandOff() {
@@ -37,6 +39,7 @@ public final class HandOff {
     guard = permit.guard();
     tickets = permit.tickets();
     readers = permit.readers();
+    owner = permit instanceof NestedPermit nested ? nested.owner() : null;
   }
 
   public static Runnable runnable(Runnable task) {
@@ -84,6 +87,7 @@ public final class HandOff {
               started.set(true);
               if (permit instanceof OpenEffect effect) {
                 effect.markReaders(readers);
+                effect.setOwner(owner);
               }
               return task.run();
             });

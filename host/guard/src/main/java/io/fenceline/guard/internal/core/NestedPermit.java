@@ -25,6 +25,7 @@ public abstract class NestedPermit implements Permit {
   private @Nullable Guard guard;
   private volatile @Nullable NestedPermit enclosing;
   private volatile List<Ticket> readers = List.of();
+  private volatile @Nullable Object owner;
 
   public static @Nullable NestedPermit current() {
     NestedPermit current = CURRENT.get();
@@ -106,6 +107,16 @@ public abstract class NestedPermit implements Permit {
   /** Says that these of its tickets are only a reader's. */
   public final synchronized void markReaders(Collection<Ticket> tickets) {
     readers = union(readers, List.copyOf(tickets));
+  }
+
+  /** A framework's own record of the work that this permit, or the nearest around it, is for. */
+  public final @Nullable Object owner() {
+    NestedPermit outer = enclosing;
+    return owner != null || outer == null ? owner : outer.owner();
+  }
+
+  public final void setOwner(@Nullable Object work) {
+    owner = work;
   }
 
   private static List<Ticket> union(List<Ticket> own, List<Ticket> inherited) {

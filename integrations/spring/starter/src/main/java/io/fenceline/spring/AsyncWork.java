@@ -2,6 +2,9 @@ package io.fenceline.spring;
 
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletResponse;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +13,14 @@ import org.springframework.web.context.request.RequestAttributes;
 import org.springframework.web.context.request.async.CallableProcessingInterceptor;
 import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.context.request.async.DeferredResultProcessingInterceptor;
+import org.springframework.web.servlet.HandlerExceptionResolver;
+import org.springframework.web.servlet.ModelAndView;
 
-/** Ties the results that MVC gets from other threads to their request, whichever the executor. */
+/** Ties the results and refusals that MVC gets, on whichever thread, to their request. */
 final class AsyncWork
-    implements CallableProcessingInterceptor, DeferredResultProcessingInterceptor {
+    implements CallableProcessingInterceptor,
+        DeferredResultProcessingInterceptor,
+        HandlerExceptionResolver {
   private static final ThreadLocal<Permit.@Nullable Scope> ENTERED = new ThreadLocal<>();
 
   @Override
@@ -40,10 +47,31 @@ final class AsyncWork
     Exchange exchange = exchange(request);
     Work setter = Work.orNull();
     if (exchange != null) {
+      if (setter != null) {
+        exchange.givenBy(setter);
+      }
       exchange
           .work()
           .mayHaveSeen(Tickets.withCurrent(setter == null ? List.of() : setter.tickets()));
     }
+  }
+
+  /**
+   * It comes before the application's handlers, after which half a body would end as a whole one.
+   */
+  @Override
+  public @Nullable ModelAndView resolveException(
+      HttpServletRequest request,
+      HttpServletResponse response,
+      @Nullable Object handler,
+      Exception failure) {
+    Refused refused = Refused.find(failure);
+    if (refused != null
+        && response.isCommitted()
+        && request.getAttribute(Exchange.ATTRIBUTE) instanceof Exchange exchange) {
+      exchange.refuse(refused);
+    }
+    return null;
   }
 
   private static @Nullable Exchange exchange(NativeWebRequest request) {

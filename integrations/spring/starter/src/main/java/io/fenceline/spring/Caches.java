@@ -1,12 +1,22 @@
 package io.fenceline.spring;
 
+import java.util.Collection;
+import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.BeanWrapperImpl;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.cache.Cache;
 import org.springframework.cache.CacheManager;
+import org.springframework.util.ClassUtils;
 
-/** Makes every cache manager hand out checked caches. */
+/** Makes every cache that is a bean, or comes from a manager that is one, a checked cache. */
 final class Caches implements BeanPostProcessor {
+  static final String MYBATIS = "org.apache.ibatis.session.SqlSessionFactory";
+
+  private final KeyLocks locks = new KeyLocks();
   private final Supplier<Reads> reads;
   private final Supplier<FencelineProperties> properties;
 
@@ -16,18 +26,51 @@ final class Caches implements BeanPostProcessor {
   }
 
   @Override
-  public Object postProcessAfterInitialization(Object bean, String name) {
-    if (!(bean instanceof CacheManager)) {
-      return bean;
+  public @Nullable Object postProcessAfterInitialization(Object bean, String name) {
+    if (!(bean instanceof CacheManager manager)) {
+      return checkedIfCache(bean);
     }
-    return Proxies.around(
-        bean,
-        call -> {
-          Object result = call.proceed();
-          return result instanceof Cache cache && needsChecks(cache)
-              ? new CheckedCache(cache, reads.get())
-              : result;
-        });
+    if (Libraries.isA(bean, "org.springframework.cache.caffeine.CaffeineCacheManager")
+        && new DirectFieldAccessor(bean).getPropertyValue("cacheLoader") != null) {
+      Set<String> unguarded = properties.get().cache().unguarded();
+      if (unguarded.isEmpty() || !unguarded.containsAll(manager.getCacheNames())) {
+        throw loadsByItself("the cache manager '" + name + "'");
+      }
+    }
+    return Proxies.around(bean, call -> checkedIfCache(call.proceed()));
+  }
+
+  static UnsafeWiringException loadsByItself(String what) {
+    return new UnsafeWiringException(
+        what + " has a CacheLoader, whose values come with no tickets",
+        "Remove the loader and let @Cacheable methods fill it, or list its caches in fenceline.cache.unguarded.");
+  }
+
+  /** MyBatis answers from a mapper's cache with no statement, so nothing would check the hit. */
+  static void requireNoMapperCaches(ListableBeanFactory beans, Set<String> unguarded)
+      throws ReflectiveOperationException {
+    Class<?> type = ClassUtils.forName(MYBATIS, Caches.class.getClassLoader());
+    for (Object sessions : beans.getBeansOfType(type).values()) {
+      var settings = new BeanWrapperImpl(type.getMethod("getConfiguration").invoke(sessions));
+      if (Boolean.TRUE.equals(settings.getPropertyValue("cacheEnabled"))
+          && settings.getPropertyValue("caches") instanceof Collection<?> caches) {
+        for (Object cache : caches) {
+          if (Libraries.isA(cache, "org.apache.ibatis.cache.Cache")
+              && new BeanWrapperImpl(cache).getPropertyValue("id") instanceof String id
+              && !unguarded.contains(id)) {
+            throw new UnsafeWiringException(
+                "MyBatis caches the results of " + id + " without their tickets",
+                "Remove that mapper's cache, or list its namespace in fenceline.cache.unguarded.");
+          }
+        }
+      }
+    }
+  }
+
+  private @Nullable Object checkedIfCache(@Nullable Object found) {
+    return found instanceof Cache cache && needsChecks(cache)
+        ? new CheckedCache(cache, reads.get(), locks)
+        : found;
   }
 
   private boolean needsChecks(Cache cache) {

@@ -2,11 +2,17 @@ package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.spring.Sources.Origin;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.springframework.cache.Cache;
 import org.springframework.cache.support.NoOpCache;
@@ -14,17 +20,35 @@ import org.springframework.cache.support.SimpleValueWrapper;
 
 /**
  * A Spring cache whose entries keep the tickets of the work that filled them. Every hit is checked,
- * and a revoked entry is a miss.
+ * and a revoked entry is a miss. So is a value that reached a local cache some other way.
  */
 final class CheckedCache implements Cache {
+  private static final StackWalker STACK = StackWalker.getInstance();
+
   private final Cache cache;
   private final Reads reads;
+  private final KeyLocks locks;
 
-  private record Entry(@Nullable Object value, List<Ticket> tickets) {}
+  /**
+   * A value.
+   *
+   * @param tickets all that it may depend on. Too many only evict it early.
+   * @param origin what a hit passes on. Too many would tie a stored row to another patient's grant.
+   */
+  private record Entry(
+      @Nullable Object value, List<Ticket> tickets, Origin origin, BooleanSupplier hasChanged) {}
 
-  CheckedCache(Cache cache, Reads reads) {
+  CheckedCache(Cache cache, Reads reads, KeyLocks locks) {
     this.cache = cache;
     this.reads = reads;
+    this.locks = locks;
+    if (Libraries.isA(cache.getNativeCache(), "com.github.benmanes.caffeine.cache.LoadingCache")) {
+      throw Caches.loadsByItself("the cache '" + getName() + "'");
+    }
+  }
+
+  Cache unchecked() {
+    return cache;
   }
 
   @Override
@@ -42,7 +66,7 @@ final class CheckedCache implements Cache {
     ValueWrapper found = find(key);
     Work work = Work.orNull();
     if (found == null && work != null) {
-      work.missed(List.of(getName(), key));
+      work.missed(placeOf(key));
     }
     return found;
   }
@@ -59,10 +83,18 @@ final class CheckedCache implements Cache {
   private @Nullable ValueWrapper find(Object key) {
     ValueWrapper found = cache.get(key);
     if (found == null || !(found.get() instanceof Entry entry)) {
-      return found;
+      // A cache outside this process is given only values that have no tickets.
+      return isLocal() ? null : found;
+    }
+    if (entry.hasChanged().getAsBoolean()) {
+      cache.evictIfPresent(key);
+      return null;
     }
     try {
-      reads.found(entry.tickets());
+      if (!entry.tickets().isEmpty()) {
+        reads.check(entry.tickets());
+        reads.found(entry.origin());
+      }
       return new SimpleValueWrapper(entry.value());
     } catch (Refused refused) {
       if (refused.ticket() == null || !entry.tickets().contains(refused.ticket())) {
@@ -81,22 +113,39 @@ final class CheckedCache implements Cache {
     return type == null ? (T) value : type.cast(value);
   }
 
-  /** Callers that miss at the same time each load, since each needs its own reader checked. */
+  /** Callers that miss at the same time wait for the first, and are then checked as hits. */
   @Override
   @SuppressWarnings("unchecked")
   public <T> @Nullable T get(Object key, Callable<T> loader) {
-    ValueWrapper found = get(key);
+    ValueWrapper found = find(key);
     if (found != null) {
       return (T) found.get();
     }
-    T value;
-    try {
-      value = loader.call();
-    } catch (Exception e) {
-      throw new ValueRetrievalException(key, loader, e);
+    try (Permit.Scope alone = locks.lock(placeOf(key))) {
+      found = get(key);
+      if (found != null) {
+        return (T) found.get();
+      }
+      T value;
+      try {
+        value = loader.call();
+      } catch (Exception e) {
+        throw new ValueRetrievalException(key, loader, e);
+      }
+      put(key, value);
+      return value;
     }
-    put(key, value);
-    return value;
+  }
+
+  @Override
+  public @Nullable ValueWrapper putIfAbsent(Object key, @Nullable Object value) {
+    try (Permit.Scope alone = locks.lock(placeOf(key))) {
+      ValueWrapper found = find(key);
+      if (found == null) {
+        put(key, value);
+      }
+      return found;
+    }
   }
 
   @Override
@@ -105,33 +154,86 @@ final class CheckedCache implements Cache {
       cache.evict(key);
       return;
     }
-    Work work = Work.orNull();
-
-    List<Ticket> tickets =
-        work != null && !work.isStandaloneTransaction()
-            ? work.ticketsOfEntry(List.of(getName(), key))
-            : Tickets.withCurrent(List.of());
-    if (tickets.isEmpty()) {
-      cache.put(key, value);
-      return;
+    Entry entry = entryOf(key, value);
+    if (!entry.tickets().isEmpty()) {
+      requireLocal();
+      try {
+        reads.check(entry.tickets());
+      } catch (Refused refused) {
+        throw refused.unchecked();
+      }
     }
-    requireLocal();
-    try {
-      reads.check(tickets);
-      cache.put(key, new Entry(value, tickets));
-    } catch (Refused refused) {
-      throw refused.unchecked();
-    }
+    cache.put(key, isLocal() ? entry : value);
   }
 
+  private Entry entryOf(Object key, @Nullable Object value) {
+    CachedEntities entities = Libraries.HIBERNATE && isLocal() ? new CachedEntities(value) : null;
+    Work work = Work.orNull();
+    List<Ticket> tickets = Tickets.withCurrent(List.of());
+    Origin read = null;
+    if (work != null && !work.isStandaloneTransaction()) {
+      read = work.readSinceMiss(placeOf(key));
+      // One that was not missed is put there by the work's own choice, and may hold what its reader
+      // sent.
+      tickets =
+          read != null ? work.ticketsOfData() : Work.union(work.tickets(), work.ticketsOfData());
+    }
+    Set<Set<Ticket>> exact = new LinkedHashSet<>();
+    Set<Ticket> guessed = new HashSet<>(tickets);
+    if (read != null) {
+      exact.addAll(read.exact());
+      // A cached method's result follows from its key, which a hit's caller has too, and its reads.
+      if (isCalledForMethod()) {
+        guessed.retainAll(read.guessed());
+      }
+    } else {
+      List<Ticket> known = new Inheritance().ofNewRow();
+      if (known != null) {
+        exact.add(Set.copyOf(known));
+        guessed.clear();
+      }
+    }
+    if (entities != null) {
+      entities.tickets().forEach(each -> exact.add(Set.copyOf(each)));
+    }
+    Set<Ticket> all = new LinkedHashSet<>(tickets);
+    for (Set<Ticket> source : exact) {
+      all.addAll(source);
+      guessed.removeAll(source);
+    }
+    Origin origin = new Origin(List.copyOf(exact), Set.copyOf(guessed));
+    return new Entry(
+        value, List.copyOf(all), origin, entities == null ? () -> false : entities::haveChanged);
+  }
+
+  /** Whether Spring calls for {@code @Cacheable}. The application's own put may hold anything. */
+  private static boolean isCalledForMethod() {
+    return STACK.walk(frames ->
+        frames
+            .map(StackWalker.StackFrame::getClassName)
+            .dropWhile(CheckedCache.class.getName()::equals)
+            .findFirst()
+            .filter(caller -> caller.startsWith("org.springframework.cache.interceptor."))
+            .isPresent());
+  }
+
+  private Object placeOf(Object key) {
+    return List.of(getName(), key);
+  }
+
+  /** It waits for a load under way, whose value may be older than the eviction. */
   @Override
   public void evict(Object key) {
-    cache.evict(key);
+    try (Permit.Scope alone = locks.lock(placeOf(key))) {
+      cache.evict(key);
+    }
   }
 
   @Override
   public boolean evictIfPresent(Object key) {
-    return cache.evictIfPresent(key);
+    try (Permit.Scope alone = locks.lock(placeOf(key))) {
+      return cache.evictIfPresent(key);
+    }
   }
 
   @Override
@@ -144,17 +246,19 @@ final class CheckedCache implements Cache {
     return cache.invalidate();
   }
 
-  private void requireLocal() {
+  private boolean isLocal() {
     Object store = cache.getNativeCache();
     String type = store.getClass().getName();
-    boolean local =
-        store instanceof NoOpCache
-            || (store instanceof Map && type.startsWith("java.util."))
-            || type.startsWith("com.github.benmanes.caffeine.cache.");
-    if (!local) {
+    return store instanceof NoOpCache
+        || (store instanceof Map && type.startsWith("java.util."))
+        || type.startsWith("com.github.benmanes.caffeine.cache.");
+  }
+
+  private void requireLocal() {
+    if (!isLocal()) {
       throw new IllegalStateException(
           "the cache '%s' is a %s, which may copy guarded data out of this process after a revoke:"
-                  .formatted(getName(), type)
+                  .formatted(getName(), cache.getNativeCache().getClass().getName())
               + " use Caffeine, or list it in fenceline.cache.unguarded if it holds no patient's data");
     }
   }

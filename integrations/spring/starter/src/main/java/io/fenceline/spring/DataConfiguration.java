@@ -87,4 +87,21 @@ final class DataConfiguration {
               .forEach(factory -> EntityChecks.install(reads, factory));
     }
   }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(name = Caches.MYBATIS)
+  static final class WithMyBatis {
+    @Bean
+    @Lazy(false)
+    SmartInitializingSingleton fencelineMapperCaches(
+        ListableBeanFactory beans, FencelineProperties properties) {
+      return () -> {
+        try {
+          Caches.requireNoMapperCaches(beans, properties.cache().unguarded());
+        } catch (ReflectiveOperationException e) {
+          throw new IllegalStateException("cannot read MyBatis's settings", e);
+        }
+      };
+    }
+  }
 }

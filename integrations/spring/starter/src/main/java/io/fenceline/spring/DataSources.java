@@ -46,8 +46,20 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
     return HIGHEST_PRECEDENCE;
   }
 
+  /** Liquibase migrates as it is initialized, and may connect as a user of its own. */
+  @Override
+  public Object postProcessBeforeInitialization(Object bean, String name) {
+    return Libraries.isA(bean, "liquibase.integration.spring.SpringLiquibase")
+        ? Proxies.around(bean, new OwnConnections("org.postgresql."))
+        : bean;
+  }
+
   @Override
   public Object postProcessAfterInitialization(Object bean, String name) {
+    if (Libraries.isA(bean, "org.springframework.batch.core.repository.JobRepository")) {
+      // It must be able to record the failure of a job whose tickets are revoked.
+      return Proxies.around(bean, Work::proceedOutside);
+    }
     if (bean.getClass().getName().equals("org.flywaydb.core.Flyway")) {
       // It may connect as a user of its own, and rows that it changes stay in their database.
       return Proxies.around(bean, new OwnConnections("org.postgresql."));

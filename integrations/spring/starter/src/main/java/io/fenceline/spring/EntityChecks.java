@@ -2,16 +2,23 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Refused;
 import jakarta.persistence.EntityManagerFactory;
+import java.sql.Types;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import org.hibernate.CacheMode;
 import org.hibernate.Hibernate;
+import org.hibernate.Session;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.event.service.spi.EventListenerRegistry;
 import org.hibernate.event.spi.EventType;
 import org.hibernate.event.spi.LoadEvent;
 import org.hibernate.event.spi.LoadEventListener;
+import org.hibernate.event.spi.MergeContext;
+import org.hibernate.event.spi.MergeEvent;
+import org.hibernate.event.spi.MergeEventListener;
 import org.hibernate.event.spi.PostLoadEvent;
 import org.hibernate.event.spi.PostLoadEventListener;
+import org.hibernate.metamodel.mapping.SelectableMapping;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.AbstractEntityPersister;
 import org.hibernate.persister.entity.EntityPersister;
@@ -19,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the entities that Hibernate finds in its persistence context or its second-level cache,
- * for which it runs no SQL.
+ * for which it runs no SQL, and follows tickets through a merge.
  */
-final class EntityChecks implements LoadEventListener, PostLoadEventListener {
+final class EntityChecks implements LoadEventListener, PostLoadEventListener, MergeEventListener {
   private final Reads reads;
   private final SessionFactoryImplementor factory;
 
@@ -42,6 +49,10 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
     var checks = new EntityChecks(reads, factory);
     var registry = factory.getServiceRegistry().requireService(EventListenerRegistry.class);
     registry.getEventListenerGroup(EventType.LOAD).appendListener(checks);
+    registry
+        .getEventListenerGroup(EventType.LOAD)
+        .prependListener(EntityChecks::avoidCacheIfRefused);
+    registry.getEventListenerGroup(EventType.MERGE).appendListener(checks);
     // First, so that no @PostLoad method sees a revoked entity.
     registry.getEventListenerGroup(EventType.POST_LOAD).prependListener(checks);
   }
@@ -56,7 +67,36 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
 
   @Override
   public void onPostLoad(PostLoadEvent event) {
+    if (event.getEntity() instanceof GuardedEntity entity) {
+      entity.noteLoaded();
+    }
     check(event.getEntity(), event.getId());
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public void onMerge(MergeEvent event) {
+    if (event.getEntity() instanceof GuardedEntity original
+        && Hibernate.unproxy(event.getResult()) instanceof GuardedEntity managed
+        && managed != original) {
+      managed.mergedFrom(original);
+    }
+  }
+
+  @Override
+  public void onMerge(MergeEvent event, MergeContext cascade) {
+    onMerge(event);
+  }
+
+  /**
+   * The cache may hold any number of revoked entities, each of which would refuse the job again.
+   */
+  private static void avoidCacheIfRefused(LoadEvent event, LoadType type) {
+    Work work = Work.orNull();
+    if (work != null && work.isForListenerAgain()) {
+      Session session = event.getSession();
+      session.setCacheMode(CacheMode.REFRESH);
+    }
   }
 
   private void check(@Nullable Object found, Object id) {
@@ -66,6 +106,10 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
       } catch (Refused refused) {
         if (refused.ticket() != null && entity.tickets().contains(refused.ticket())) {
           factory.getCache().evictEntityData(entity.getClass(), id);
+        }
+        Work work = Work.orNull();
+        if (work != null) {
+          work.refused(refused);
         }
         throw refused.unchecked();
       }
@@ -91,6 +135,9 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
               + " has a secondary table or a joined one, whose rows outlive a revoke",
           "Keep all its columns in the table that has its tickets.");
     }
+    if (hasTickets(entity)) {
+      entity.forEachSelectable((index, column) -> requireInRow(entity, column));
+    }
     if (!entity.canWriteToCache() || !hasTickets(entity)) {
       return;
     }
@@ -104,6 +151,16 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener {
       throw new UnsafeWiringException(
           "the second-level cache hands out " + entity.getEntityName() + " without loading it",
           "Set hibernate.cache.use_reference_entries to false.");
+    }
+  }
+
+  private static void requireInRow(EntityPersister entity, SelectableMapping column) {
+    int type = column.getJdbcMapping().getJdbcType().getDefaultSqlTypeCode();
+    if (type == Types.BLOB || type == Types.CLOB || type == Types.NCLOB) {
+      throw new UnsafeWiringException(
+          "%s keeps '%s' in a large object, which has no tickets and outlives a revoke"
+              .formatted(entity.getEntityName(), column.getSelectionExpression()),
+          "Remove @Lob, and use a column of the type text or bytea.");
     }
   }
 

@@ -8,6 +8,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.sink.TcpSocket;
+import io.fenceline.spring.Principal.Kind;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,12 +31,18 @@ import org.jspecify.annotations.Nullable;
  * which ticket, or when they reach the socket. Each ticket therefore covers the socket from before
  * the next write until its work has ended and Tomcat has been flushed.
  */
-final class Exchange {
+final class Exchange implements Work.Response {
   static final String ATTRIBUTE = Exchange.class.getName();
   static final String PROXY_BUFFERING = "X-Accel-Buffering";
 
   /** A quarter of what a guard can have open, so that one response leaves room for others. */
   static final int MAX_TICKETS = 4_096;
+
+  private static final String TOO_MANY =
+      "a response may depend on "
+          + MAX_TICKETS
+          + " tickets at a time; read and write each part of it inside Work.begin(guard), and ask"
+          + " for a Slice in place of a Page, whose total depends on every row";
 
   private static final Log LOG = LogFactory.getLog(Exchange.class);
 
@@ -43,6 +50,14 @@ final class Exchange {
   private final Request request;
   private final Response response;
   private final Work work;
+
+  /** Has the tickets of data that outlasted its part. They are the response's alone. */
+  private final Work leftOver;
+
+  private final TicketBudget budget;
+  private int charged;
+  private boolean mayBuffer;
+  private boolean lacksReader;
   private final Map<Work, Cover> covers = new HashMap<>();
   private @Nullable TcpSocket socket;
   private @Nullable SocketSink sink;
@@ -62,11 +77,14 @@ final class Exchange {
     void run() throws IOException;
   }
 
-  Exchange(Guard guard, Request request, Response response) {
+  Exchange(Guard guard, TicketBudget budget, Request request, Response response) {
+    this.budget = budget;
     this.guard = guard;
     this.request = request;
     this.response = response;
     work = Work.ofRequest(guard);
+    work.answerWith(this);
+    leftOver = Work.ofRequest(guard);
     request.setAttribute(ATTRIBUTE, this);
     response.setResponse(new GuardedResponse(response.getResponse(), this));
   }
@@ -96,6 +114,40 @@ final class Exchange {
     refusal = refusal == null ? why : refusal;
   }
 
+  /** What was left out of a body could not be told from a whole one. */
+  @Override
+  public synchronized void interrupted(Refused why, boolean inPart) {
+    if (!finished && (inPart || response.isCommitted())) {
+      refuse(why);
+    }
+  }
+
+  @Override
+  public synchronized void partEnds(Work part) {
+    if (mayBuffer && !covers.containsKey(part)) {
+      hold(part.ticketsFrom(0));
+    }
+  }
+
+  @Override
+  public void hold(List<Ticket> tickets) {
+    leftOver.mayHaveSeen(tickets);
+  }
+
+  /** A filter's wrapper may keep what the application writes, and ignore its flushes. */
+  synchronized void mayBeBuffered() {
+    mayBuffer = true;
+  }
+
+  /** Other work, such as a listener's, gives the response data, for which it needs a reader. */
+  synchronized void givenBy(Work other) {
+    if (!other.outermost().equals(work)
+        && work.principal().kind() == Kind.UNKNOWN_READER
+        && !other.hasNamedReader()) {
+      lacksReader = lacksReader || !other.tickets().isEmpty();
+    }
+  }
+
   void becomeNonBlocking() {
     nonBlocking = true;
   }
@@ -121,6 +173,9 @@ final class Exchange {
   void finish() {
     try {
       if (mayEnd()) {
+        if (response.isCommitted() && response.isErrorReportRequired()) {
+          throw new IOException("the handler failed after the body had begun");
+        }
         response.setSuspended(false);
         response.finishResponse();
       }
@@ -146,7 +201,14 @@ final class Exchange {
       if (writer == null && permit != null) {
         work.mayHaveSeen(permit.tickets());
       }
+      if (writer != null) {
+        givenBy(writer);
+      }
+      if (lacksReader) {
+        throw new IOException(new NoReaderException());
+      }
       extend(work);
+      extend(leftOver);
       for (; writer != null; writer = writer.outer()) {
         if (!writer.reportsBack() && !writer.equals(work)) {
           extend(writer);
@@ -181,8 +243,21 @@ final class Exchange {
       writer.atEnd(() -> releaseAfterFlush(writer));
     }
     requireCoverable(cover.seen + more.size());
+    charge(more.size());
     cover.writings.add(sink().writing(guard, more));
     cover.seen += more.size();
+  }
+
+  /** Takes from the budget what is open and so many more, and gives back what is not needed. */
+  private void charge(int more) throws Refused {
+    int open = covers.values().stream().mapToInt(cover -> cover.seen).sum() + more;
+    int due = Math.max(0, open - TicketBudget.FREE);
+    if (due > charged) {
+      budget.take(due - charged);
+    } else if (due < charged) {
+      budget.give(charged - due);
+    }
+    charged = due;
   }
 
   private void requireCoverable(int tickets) {
@@ -192,9 +267,7 @@ final class Exchange {
               + " use a StreamingResponseBody");
     }
     if (tickets > MAX_TICKETS) {
-      throw new IllegalStateException(
-          "a response may depend on %d tickets at a time; read and write each part of it inside Work.begin(guard)"
-              .formatted(MAX_TICKETS));
+      throw new IllegalStateException(TOO_MANY);
     }
   }
 
@@ -262,6 +335,13 @@ final class Exchange {
       takeOver();
       response.reset();
       response.setStatus(500);
+      if (TOO_MANY.equals(uncovered.getMessage())) {
+        response.setContentType("application/problem+json");
+        String problem =
+            "{\"type\":\"urn:fenceline:problem:too-many-tickets\",\"status\":500,\"detail\":\"%s\"}"
+                .formatted(TOO_MANY);
+        response.getOutputStream().write(problem.getBytes(US_ASCII));
+      }
       return true;
     }
   }
@@ -290,7 +370,12 @@ final class Exchange {
     finished = true;
     covers.values().forEach(cover -> cover.writings.forEach(Permit.Scope::close));
     try {
-      if (sink != null) {
+      if (sink == null) {
+        budget.give(charged);
+      } else {
+        if (charged > 0) {
+          budget.giveOnceDrained(sink, charged);
+        }
         sink.close();
       }
     } catch (IOException e) {

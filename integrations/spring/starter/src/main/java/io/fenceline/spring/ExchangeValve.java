@@ -31,6 +31,7 @@ final class ExchangeValve extends ValveBase {
   private static final String UPGRADES = "code:org.apache.tomcat.websocket.";
 
   private final AtomicBoolean upgradeReported = new AtomicBoolean();
+  private final TicketBudget budget = new TicketBudget();
   private final Guard guard;
   private final FencelineProperties.Gate gate;
   private final Context application;
@@ -81,7 +82,7 @@ final class ExchangeValve extends ValveBase {
     }
     Progress progress = (Progress) request.getNote(NOTE);
     if (progress == null) {
-      progress = new Progress(new Exchange(guard, request, response));
+      progress = new Progress(new Exchange(guard, budget, request, response));
       request.setNote(NOTE, progress);
     }
     progress.dispatching = true;

@@ -1,5 +1,6 @@
 package io.fenceline.spring;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.fenceline.base.Ticket;
 import jakarta.persistence.Access;
 import jakarta.persistence.AccessType;
@@ -7,10 +8,11 @@ import jakarta.persistence.Column;
 import jakarta.persistence.MappedSuperclass;
 import jakarta.persistence.PrePersist;
 import jakarta.persistence.PreUpdate;
-import jakarta.persistence.Transient;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import org.hibernate.Hibernate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +29,28 @@ import org.jspecify.annotations.Nullable;
 public abstract class GuardedEntity {
   private static final String REMEDY = "call carry(tickets) or deriveFrom(entities) on it";
 
-  @Transient private List<Ticket> carried = List.of();
-  @Transient private Origin origin = Origin.UNSAID;
+  private transient List<Ticket> carried = List.of();
 
-  private enum Origin {
-    UNSAID,
-    /** A detached copy with the stored tickets was merged in, which may or may not have said so. */
-    MERGED,
-    SAID
-  }
+  /** What it carried before Hibernate last filled it. */
+  private transient List<Ticket> overwritten = List.of();
+
+  /** Whether the application has said what it carries. */
+  private transient boolean said;
+
+  /** The work that first wrote what was said. The word does not cover what other work adds. */
+  private transient @Nullable Object saidFor;
+
+  /** The managed entity that it was last merged into, which gains tickets in its place. */
+  private transient @Nullable GuardedEntity managed;
+
+  private transient boolean loaded;
+
+  /** The part of some work that loaded it. */
+  private transient @Nullable Object part;
 
   /** The tickets of the grants that its data came under. */
   public List<Ticket> tickets() {
-    return carried;
+    return managed == null ? carried : Work.union(carried, managed.carried);
   }
 
   /** Says that its data comes under these grants and no others, in place of any earlier ones. */
@@ -48,38 +59,107 @@ public abstract class GuardedEntity {
       throw new IllegalArgumentException("guarded data needs at least one ticket");
     }
     carried = tickets.stream().distinct().toList();
-    origin = Origin.SAID;
+    said = true;
+    saidFor = null;
+    managed = null;
   }
 
-  /** Says that its data comes from these entities alone. Include it if it keeps any of its own. */
+  /**
+   * Says that its data comes from these entities alone. Include it if it keeps any of its own. An
+   * input that has been changed counts with the tickets that it gains by that change.
+   *
+   * @throws IllegalArgumentException if an input is new, and has been neither saved nor given
+   *     tickets
+   */
+  @SuppressWarnings("ReferenceEquality")
   public void deriveFrom(Collection<? extends GuardedEntity> inputs) {
-    carry(inputs.stream().flatMap(input -> input.tickets().stream()).toList());
+    List<Ticket> all = new ArrayList<>();
+    for (GuardedEntity given : inputs) {
+      var input = (GuardedEntity) Hibernate.unproxy(given);
+      if (input != this) {
+        input.settle();
+        if (input.tickets().isEmpty()) {
+          throw new IllegalArgumentException(
+              "a new %s has no tickets to derive from: save it first, or %s"
+                  .formatted(input.getClass().getSimpleName(), REMEDY));
+        }
+      }
+      all.addAll(input.tickets());
+    }
+    carry(all);
   }
 
   @PrePersist
   void inheritTicketsIfNew() {
+    carried = tickets();
+    managed = null;
+    part = Work.identityOfPart();
     if (carried.isEmpty()) {
       carried =
           Inheritance.require(
               new Inheritance().ofNewRow(), "a new " + getClass().getSimpleName(), REMEDY);
+    } else if (loaded) {
+      inheritTickets();
     }
-    // An entity may change again before it is flushed.
-    origin = Origin.MERGED;
     noteStored();
   }
 
   @PreUpdate
   void inheritTickets() {
-    if (origin != Origin.SAID) {
-      List<Ticket> inherited = new Inheritance().ofChangedRow(carried);
-      if (inherited != null || origin == Origin.UNSAID) {
-        carried = Inheritance.require(inherited, "a changed " + getClass().getSimpleName(), REMEDY);
-      }
+    if (!isSaid()) {
+      carried =
+          Inheritance.require(
+              new Inheritance().ofChangedRow(carried),
+              "a changed " + getClass().getSimpleName(),
+              REMEDY);
     }
     noteStored();
   }
 
+  /**
+   * Hibernate has copied the other's columns into this entity. Its tickets replace the row's only
+   * if they were said, since a copy that differs may merely be stale.
+   */
+  void mergedFrom(GuardedEntity original) {
+    said = original.isSaid();
+    if (said) {
+      saidFor = Work.identityOfOutermost();
+      original.saidFor = saidFor;
+      return;
+    }
+    carried = Work.union(overwritten, carried);
+    if (!loaded && !original.tickets().isEmpty()) {
+      // It was inserted with the tickets of a row that is gone.
+      inheritTickets();
+    }
+    original.managed = this;
+  }
+
+  void noteLoaded() {
+    loaded = true;
+    part = Work.identityOfPart();
+  }
+
+  boolean cameIn(Object work) {
+    return work.equals(part);
+  }
+
+  /** Takes on the tickets that the next flush would give it. */
+  private void settle() {
+    GuardedEntity row = managed == null ? this : managed;
+    if (Contexts.isChanged(row)) {
+      row.inheritTickets();
+    }
+  }
+
+  private boolean isSaid() {
+    return said && (saidFor == null || saidFor.equals(Work.identityOfOutermost()));
+  }
+
   private void noteStored() {
+    if (said && saidFor == null) {
+      saidFor = Work.identityOfOutermost();
+    }
     Work work = Work.orNull();
     if (work != null) {
       work.stored(carried);
@@ -89,18 +169,21 @@ public abstract class GuardedEntity {
   @Access(AccessType.PROPERTY)
   @Column(name = "tickets", nullable = false, columnDefinition = "text[]")
   String[] getTickets() {
-    return carried.stream().map(Ticket::toString).toArray(String[]::new);
+    return tickets().stream().map(Ticket::toString).toArray(String[]::new);
   }
 
-  /** Hibernate calls this whenever it fills an instance, also where it fires no event. */
+  /**
+   * Hibernate calls this whenever it fills an instance, also where it fires no event. Jackson would
+   * call it too, whatever its visibility, with what a request's body says.
+   */
+  @JsonIgnore
   void setTickets(String @Nullable [] stored) {
+    overwritten = carried;
     if (stored == null || stored.length == 0) {
       return;
     }
     List<Ticket> tickets = Arrays.stream(stored).map(Ticket::parse).toList();
-    if (!carried.isEmpty() && origin != Origin.SAID) {
-      origin = tickets.equals(carried) ? Origin.MERGED : Origin.SAID;
-    }
+    said &= tickets.equals(carried);
     carried = tickets;
     Work work = Work.orNull();
     if (work != null) {

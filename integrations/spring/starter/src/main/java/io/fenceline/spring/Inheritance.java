@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import static io.fenceline.spring.Work.union;
+import static java.util.stream.Collectors.toSet;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
@@ -9,6 +10,7 @@ import io.fenceline.spring.Principal.Kind;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,31 +31,69 @@ final class Inheritance {
 
   /** For a row that has these tickets and is changed. It never gains a reader's. */
   @Nullable List<Ticket> ofChangedRow(List<Ticket> has) {
-    if (principal.kind() == Kind.BATCH) {
-      return null;
-    }
-    List<Ticket> known = union(has, withoutReaders(principal.input()));
-    Set<Ticket> covered = Set.copyOf(known);
-    Set<Ticket> source = findSource(each -> !covered.containsAll(each));
-    if (source != null) {
-      if (findSource(other -> !other.equals(source)) != null) {
-        return null;
-      }
-      known = union(known, source);
-    }
-    return union(known, withoutReaders(Tickets.withCurrent(List.of())));
+    // A stored row is a source even if it came from the app that reads it now.
+    return inherit(has, withoutReaders(principal.input()));
   }
 
   /** A new row holds what the request brought, or what was read. If it may hold either, null. */
   @Nullable List<Ticket> ofNewRow() {
-    List<Ticket> data = ofChangedRow(List.of());
+    List<Ticket> data = inherit(List.of(), principal.tickets());
     if (data == null || data.containsAll(principal.input())) {
       return data;
     }
     if (principal.input().containsAll(data)) {
       return principal.input();
     }
-    return findSource(any -> true) == null && Work.isInEffect() ? data : null;
+    boolean hasRead = findSource(withoutReaders(principal.input()), any -> true) != null;
+    return !hasRead && Work.isInEffect() ? data : null;
+  }
+
+  /** For a message, which has its readers' tickets anyway. These are the ones of its data. */
+  @Nullable List<Ticket> ofRecord() {
+    List<Ticket> data = inherit(List.of(), principal.tickets());
+    if (data == null) {
+      return null;
+    }
+    List<Ticket> alsoData =
+        principal.readers().stream()
+            .filter(reader -> findSource(List.of(), each -> each.contains(reader)) != null)
+            .toList();
+    return union(data, alsoData);
+  }
+
+  /** Whether a header names just the tickets of the one job that this work runs. */
+  boolean isJobsOwn(String header) {
+    return principal.kind() == Kind.JOB
+        && work != null
+        && work.isForListener()
+        && Stream.of(header.split(",", -1))
+            .map(String::strip)
+            .collect(toSet())
+            .equals(principal.input().stream().map(Ticket::toString).collect(toSet()));
+  }
+
+  /**
+   * The tickets that it has, the job's, and those of the only other source.
+   *
+   * @param own sources that have no other tickets than these are passed over
+   */
+  private @Nullable List<Ticket> inherit(List<Ticket> has, List<Ticket> own) {
+    if (principal.kind() == Kind.BATCH) {
+      return null;
+    }
+    List<Ticket> known = union(has, withoutReaders(principal.input()));
+    Set<Ticket> covered = Set.copyOf(known);
+    Set<Ticket> source = findSource(own, each -> !covered.containsAll(each));
+    if (source != null) {
+      if (findSource(own, other -> !other.equals(source)) != null) {
+        return null;
+      }
+      known = union(known, source);
+    }
+    if (work != null && work.hasGuessBeyond(Set.copyOf(union(known, own)))) {
+      return null;
+    }
+    return union(known, withoutReaders(Tickets.withCurrent(List.of())));
   }
 
   /** The readers' tickets that are not among those of the data. */
@@ -61,9 +101,8 @@ final class Inheritance {
     return principal.readers().stream().filter(ticket -> !data.contains(ticket)).toList();
   }
 
-  /** The tickets of a row or an effect that the data may come from, besides the work's input. */
-  private @Nullable Set<Ticket> findSource(Predicate<Set<Ticket>> wanted) {
-    List<Ticket> own = principal.tickets();
+  /** The tickets of a row or an effect that the data may come from, besides these. */
+  private @Nullable Set<Ticket> findSource(List<Ticket> own, Predicate<Set<Ticket>> wanted) {
     return work == null
         ? null
         : work.findSource(each -> !own.containsAll(each) && wanted.test(each));

@@ -50,6 +50,9 @@ final class KafkaConfiguration {
 
   @Bean
   static Producers fencelineProducers(BeanFactory beans) {
-    return new Producers(later(beans, Guard.class), later(beans, FencelineProperties.class));
+    return new Producers(
+        later(beans, Guard.class),
+        later(beans, Reads.class),
+        later(beans, FencelineProperties.class));
   }
 }

@@ -1,54 +1,77 @@
 package io.fenceline.spring;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Tickets;
+import io.fenceline.data.Ticketed;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.kafka.Attempts;
+import io.fenceline.kafka.Attempts.Next;
 import io.fenceline.kafka.Jobs;
 import io.fenceline.spring.Principal.Kind;
+import io.fenceline.spring.Recovery.JobFailed;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
-import org.springframework.kafka.KafkaException;
+import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.BatchListenerFailedException;
-import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.listener.DelegatingMessageListener;
 import org.springframework.kafka.support.Acknowledgment;
 import org.springframework.kafka.support.converter.ConversionException;
 
 /**
- * Runs each call of a listener as an effect under its jobs' tickets. No refusal reaches the
- * container's error handler, which would count it as a failure and discard the job in the end.
+ * Runs each call of a listener as an effect under its jobs' tickets. The container's error handler
+ * discards a job in the end, so it is given only failures that are the job's own.
  */
 final class ListenerAdvice implements MethodInterceptor {
   private static final Log LOG = LogFactory.getLog(ListenerAdvice.class);
 
+  /** A commit or a send opens a batch's tickets a second time, and other work needs room too. */
+  private static final int MAX_TICKETS = Guard.MAX_OPEN_TICKETS / 4;
+
   private final Guard guard;
   private final Set<String> unguardedTopics;
-  private final MessageListenerContainer container;
+  private final AbstractMessageListenerContainer<?, ?> container;
+  private final Map<TopicPartition, Acknowledgments> newest = new ConcurrentHashMap<>();
 
-  private record Job(ConsumerRecord<?, ?> record, Principal principal) {
+  /**
+   * One record of a call.
+   *
+   * @param place its index in the container's list, which the listener's may differ from
+   */
+  private record Job(ConsumerRecord<?, ?> record, int place, Principal principal) {
     List<Ticket> tickets() {
       return principal.input();
     }
   }
 
-  ListenerAdvice(Guard guard, Set<String> unguardedTopics, MessageListenerContainer container) {
+  /**
+   * How an attempt ended.
+   *
+   * @param thrown by the listener or the guard
+   * @param refused why it may be half done, whether or not the listener let that out
+   */
+  private record Outcome(@Nullable RuntimeException thrown, @Nullable Refused refused) {
+    @Nullable Exception trouble() {
+      return refused != null ? refused : thrown;
+    }
+  }
+
+  ListenerAdvice(
+      Guard guard, Set<String> unguardedTopics, AbstractMessageListenerContainer<?, ?> container) {
     this.guard = guard;
     this.unguardedTopics = unguardedTopics;
     this.container = container;
@@ -56,14 +79,17 @@ final class ListenerAdvice implements MethodInterceptor {
 
   @Override
   public @Nullable Object invoke(MethodInvocation invocation) throws Throwable {
-    if (!invocation.getMethod().getName().equals("onMessage")) {
+    if (!invocation.getMethod().getName().equals("onMessage")
+        || isAdvisedWithin(invocation.getThis())) {
       return invocation.proceed();
     }
-    Call call = new Call((ProxyMethodInvocation) invocation);
+    ListenerCall call = new ListenerCall((ProxyMethodInvocation) invocation);
+    var acknowledgments = new Acknowledgments(call.argument(Acknowledgment.class));
+    List<ConsumerRecord<?, ?>> records = call.records();
     List<Job> jobs = new ArrayList<>();
-    for (ConsumerRecord<?, ?> record : call.records()) {
+    for (ConsumerRecord<?, ?> record : records) {
       try {
-        jobs.add(jobOf(record));
+        jobs.add(jobOf(record, jobs.size()));
       } catch (IllegalArgumentException noTicket) {
         String why = "cannot run " + place(record) + ": " + noTicket.getMessage();
         // Spring's error handlers and retry topics do not try this kind of failure again.
@@ -72,177 +98,161 @@ final class ListenerAdvice implements MethodInterceptor {
           throw hopeless;
         }
         // The error handler takes all that comes before this record as done.
-        run(call, jobs, false);
-        throw new BatchListenerFailedException(why, hopeless, record);
+        run(call, jobs, acknowledgments);
+        if (acknowledgments.isNacked()) {
+          return null;
+        }
+        throw new JobFailed(why, hopeless, record);
       }
     }
-    run(call, jobs, true);
+    run(call, jobs, acknowledgments);
+    acknowledgments.finish(records, newest);
     return null;
   }
 
-  private Job jobOf(ConsumerRecord<?, ?> record) {
+  /**
+   * Retry topics wrap the advised listener, and Spring advises the wrapper too. Its back-off is no
+   * part of the job, and an effect around the inner call's pause would be aborted.
+   */
+  private static boolean isAdvisedWithin(@Nullable Object listener) {
+    return listener instanceof DelegatingMessageListener<?> wrapper
+        && (Proxies.has(wrapper.getDelegate(), ListenerAdvice.class)
+            || isAdvisedWithin(wrapper.getDelegate()));
+  }
+
+  private Job jobOf(ConsumerRecord<?, ?> record, int place) {
     boolean holdsNoData = unguardedTopics.contains(record.topic()) || Jobs.isDeletion(record);
     return new Job(
-        record, holdsNoData ? Principal.carried(Kind.JOB, null) : principalOf(guard, record));
+        record,
+        place,
+        holdsNoData ? Principal.carried(Kind.JOB, null) : principalOf(guard, record));
   }
 
   /** Throws an {@link IllegalArgumentException} if the record has no usable tickets. */
   static Principal principalOf(Guard guard, ConsumerRecord<?, ?> record) {
-    List<Ticket> tickets = Jobs.of(guard, record).tickets();
-    Header header = record.headers().lastHeader(Sends.READERS);
-    List<Ticket> readers =
-        header == null || header.value() == null ? List.of() : Tickets.parse(header.value());
-    return new Principal(Kind.JOB, tickets, readers.stream().filter(tickets::contains).toList());
+    Ticketed<?> job = Jobs.of(guard, record);
+    return new Principal(Kind.JOB, job.tickets(), job.readers());
   }
 
-  /**
-   * Returns once each job has run or is revoked.
-   *
-   * @param whole whether these are all of the call's jobs, which an acknowledgement stands for
-   */
-  private void run(Call call, List<Job> given, boolean whole) {
+  /** Returns once each job has run or is revoked, or the listener has asked for them again. */
+  private void run(ListenerCall call, List<Job> given, Acknowledgments acknowledgments) {
     List<Job> jobs = new ArrayList<>(given);
-    Set<Ticket> refusedBefore = new HashSet<>();
-    while (true) {
-      jobs.removeIf(this::dropIfRevoked);
+    Attempts attempts = new Attempts(guard);
+    boolean waited = false;
+    for (boolean again = false; !acknowledgments.isNacked(); again = true) {
+      jobs.removeIf(job -> dropIfRevoked(job, attempts));
       if (jobs.isEmpty()) {
-        break;
-      }
-      Refused refused = attempt(call, jobs, whole);
-      if (refused == null) {
         return;
       }
-      if (refused.reason() == Refused.Reason.LEASE_EXPIRED) {
-        LOG.warn("paused at " + place(jobs.get(0).record()) + ": " + refused.getMessage());
-        Pause.untilLeased(guard, container, call.argument(Consumer.class));
-      } else if (jobs.size() > 1 && !refusedBefore.isEmpty()) {
-        // In a storm, a batch that takes long enough would never get through whole.
-        run(call, jobs.subList(0, jobs.size() / 2), false);
-        run(call, jobs.subList(jobs.size() / 2, jobs.size()), false);
-        break;
-      } else if (!refusedBefore.add(refused.ticket())) {
-        // A revoked row is hidden the second time, so the job itself asks for that ticket.
-        reportDropped(jobs.get(0), refused);
-        break;
+      List<Ticket> tickets =
+          jobs.stream().flatMap(job -> job.tickets().stream()).distinct().toList();
+      if (tickets.size() > MAX_TICKETS && jobs.size() > 1) {
+        runHalves(call, jobs, acknowledgments);
+        return;
       }
-    }
-    Acknowledgment acknowledgment = call.argument(Acknowledgment.class);
-    if (whole && acknowledgment != null) {
-      acknowledgment.acknowledge();
+      Principal principal =
+          call.isBatch() ? new Principal(Kind.BATCH, tickets, List.of()) : jobs.get(0).principal();
+      Work work = Work.ofListener(guard, principal, again);
+      var acknowledgment = acknowledgments.attempt(jobs.stream().map(Job::place).toList());
+      Outcome outcome = attempt(call, work, jobs, acknowledgment);
+      Exception trouble = outcome.trouble();
+      Next next = trouble == null ? null : attempts.after(trouble, jobs.size());
+      if (next == null || next == Next.FAIL) {
+        acknowledgment.count();
+        if (outcome.thrown() == null) {
+          return;
+        }
+        if (!call.isBatch()) {
+          // The listener may have acknowledged its job before it failed.
+          acknowledgments.countDown();
+        }
+        Recovery.failedUnder(work.ticketsWithParts());
+        throw call.isBatch()
+            ? ofBatch(outcome.thrown(), outcome.refused(), jobs)
+            : outcome.thrown();
+      } else if (next == Next.SPLIT) {
+        runHalves(call, jobs, acknowledgments);
+        return;
+      } else if (next == Next.WAIT) {
+        if (!waited) {
+          LOG.warn(
+              "paused at "
+                  + place(jobs.get(0).record())
+                  + ": "
+                  + requireNonNull(trouble).getMessage());
+        }
+        waited = true;
+        Pause.atJob(guard, container, call.argument(Consumer.class));
+      }
     }
   }
 
-  /** Returns why the jobs did not run, or null if they did. */
-  private @Nullable Refused attempt(Call call, List<Job> jobs, boolean whole) {
-    List<Ticket> tickets = jobs.stream().flatMap(job -> job.tickets().stream()).distinct().toList();
-    Work work =
-        Work.ofJobs(
-            guard,
-            call.isBatch()
-                ? new Principal(Kind.BATCH, tickets, List.of())
-                : jobs.get(0).principal());
+  private void runHalves(ListenerCall call, List<Job> jobs, Acknowledgments acknowledgments) {
+    run(call, jobs.subList(0, jobs.size() / 2), acknowledgments);
+    run(call, jobs.subList(jobs.size() / 2, jobs.size()), acknowledgments);
+  }
+
+  private Outcome attempt(
+      ListenerCall call, Work work, List<Job> jobs, Acknowledgment acknowledgment) {
+    List<ConsumerRecord<?, ?>> records =
+        jobs.stream().<ConsumerRecord<?, ?>>map(Job::record).toList();
+    List<Ticket> tickets = work.principal().input();
     try {
       if (tickets.isEmpty()) {
-        call.proceed(work, jobs, whole);
-      } else {
-        guard.run(
-            tickets,
-            EffectOptions.DEFAULT,
-            permit -> {
-              call.proceed(work, jobs, whole);
-              // The listener, or its own error handler, may have caught a refusal and returned.
-              if (!Pause.hasLease(guard)) {
-                throw Refused.leaseExpired("it ran out during the job, which may be half done");
-              }
-            });
+        call.proceed(work, records, acknowledgment);
+        return new Outcome(null, work.spoiledBy());
       }
-      Refused caught = work.lastRefusal();
-      if (caught != null && caught.reason() == Refused.Reason.LEASE_EXPIRED) {
-        return caught;
-      }
-      return null;
+      // The listener, its own error handler or a transaction's event may have caught a refusal.
+      return guard.call(
+          tickets,
+          EffectOptions.DEFAULT,
+          permit -> {
+            call.proceed(work, records, acknowledgment);
+            Refused abort =
+                Pause.hasLease(guard)
+                    ? permit.abortedBy()
+                    : Refused.leaseExpired("it ran out during the job, which may be half done");
+            return new Outcome(null, abort != null ? abort : work.spoiledBy());
+          });
     } catch (Refused refused) {
-      return refused;
+      return new Outcome(refused.unchecked(), refused);
     } catch (RuntimeException failure) {
       Refused refused = work.refusalBehind(failure);
-      if (refused == null) {
-        throw failure;
-      }
-      return refused;
+      return new Outcome(failure, refused != null ? refused : work.spoiledBy());
     }
   }
 
-  private boolean dropIfRevoked(Job job) {
-    int index = guard.findRevoked(job.tickets()).nextSetBit(0);
-    if (index >= 0) {
-      reportDropped(job, Refused.revoked(job.tickets().get(index)));
+  /** Names the failed job by its record, since the listener's list is not the container's. */
+  private static RuntimeException ofBatch(
+      RuntimeException failure, @Nullable Refused refused, List<Job> jobs) {
+    if (refused != null) {
+      ConsumerRecord<?, ?> record = jobs.get(0).record();
+      return new JobFailed(place(record) + " keeps asking for revoked data", failure, record);
     }
-    return index >= 0;
+    BatchListenerFailedException named = Recovery.find(failure, BatchListenerFailedException.class);
+    if (named == null || named.getRecord() != null) {
+      return failure;
+    }
+    int index = named.getIndex();
+    if (index < 0 || index >= jobs.size()) {
+      // It must not name a record in the container's list either.
+      return new BatchListenerFailedException("the listener named no job", failure, -1);
+    }
+    return index == jobs.get(index).place()
+        ? failure
+        : new BatchListenerFailedException(
+            String.valueOf(named.getMessage()), named.getCause(), jobs.get(index).record());
   }
 
-  private static void reportDropped(Job job, Refused why) {
-    LOG.info(place(job.record()) + " " + why.getMessage());
+  private static boolean dropIfRevoked(Job job, Attempts attempts) {
+    Refused why = attempts.ownRevoke(job.tickets());
+    if (why != null) {
+      LOG.info(place(job.record()) + " " + why.getMessage());
+    }
+    return why != null;
   }
 
   private static String place(ConsumerRecord<?, ?> record) {
     return record.topic() + "-" + record.partition() + "@" + record.offset();
-  }
-
-  /** A call of {@code onMessage}, whose first argument is a record, a list of them or a poll. */
-  private record Call(ProxyMethodInvocation invocation) {
-    boolean isBatch() {
-      return !(invocation.getArguments()[0] instanceof ConsumerRecord);
-    }
-
-    List<ConsumerRecord<?, ?>> records() {
-      Object first = invocation.getArguments()[0];
-      List<ConsumerRecord<?, ?>> records = new ArrayList<>();
-      for (Object record : first instanceof Iterable<?> several ? several : List.of(first)) {
-        records.add((ConsumerRecord<?, ?>) record);
-      }
-      return records;
-    }
-
-    <T> @Nullable T argument(Class<T> type) {
-      for (Object argument : invocation.getArguments()) {
-        if (type.isInstance(argument)) {
-          return type.cast(argument);
-        }
-      }
-      return null;
-    }
-
-    void proceed(Work work, List<Job> jobs, boolean whole) {
-      Object[] arguments = invocation.getArguments().clone();
-      if (arguments[0] instanceof ConsumerRecords<?, ?> poll) {
-        arguments[0] = poll.count() == jobs.size() ? poll : asPoll(jobs);
-      } else if (isBatch()) {
-        arguments[0] = new ArrayList<>(jobs.stream().map(Job::record).toList());
-      }
-      for (int i = 1; i < arguments.length && !whole; i++) {
-        if (arguments[i] instanceof Acknowledgment) {
-          arguments[i] = (Acknowledgment) () -> {};
-        }
-      }
-      try (Permit.Scope scope = work.enterUntilEnd()) {
-        invocation.invocableClone(arguments).proceed();
-      } catch (RuntimeException | Error unchecked) {
-        throw unchecked;
-      } catch (Throwable checked) {
-        throw new KafkaException("the listener failed", checked);
-      }
-    }
-
-    /** Kafka 3.9 has no other constructor. */
-    @SuppressWarnings({"unchecked", "deprecation", "removal"})
-    private static ConsumerRecords<?, ?> asPoll(List<Job> jobs) {
-      Map<TopicPartition, List<ConsumerRecord<Object, Object>>> records = new LinkedHashMap<>();
-      for (Job job : jobs) {
-        var record = (ConsumerRecord<Object, Object>) job.record();
-        var partition = new TopicPartition(record.topic(), record.partition());
-        records.computeIfAbsent(partition, first -> new ArrayList<>()).add(record);
-      }
-      return new ConsumerRecords<>(records);
-    }
   }
 }

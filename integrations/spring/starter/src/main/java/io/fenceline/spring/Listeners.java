@@ -3,23 +3,32 @@ package io.fenceline.spring;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
 
 import io.fenceline.guard.Guard;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.aopalliance.aop.Advice;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.kafka.config.KafkaListenerContainerFactory;
+import org.springframework.kafka.config.MethodKafkaListenerEndpoint;
+import org.springframework.kafka.config.MultiMethodKafkaListenerEndpoint;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties;
+import org.springframework.kafka.listener.DefaultErrorHandler;
 import org.springframework.kafka.listener.DelegatingMessageListener;
+import org.springframework.kafka.listener.ListenerContainerPauseService;
 import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.kafka.listener.adapter.AsyncRepliesAware;
+import org.springframework.scheduling.annotation.Async;
 
 /** Guards each listener container that is a bean, or comes from a factory that is one. */
 final class Listeners implements BeanPostProcessor {
@@ -33,12 +42,29 @@ final class Listeners implements BeanPostProcessor {
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String name) {
+    if (bean instanceof ListenerContainerPauseService) {
+      // It resumes the container by a task, which the revoke of one job must not stop.
+      return Proxies.around(bean, Work::proceedOutside);
+    }
     if (!(bean instanceof KafkaListenerContainerFactory<?>)) {
       guardIfContainer(bean);
       return bean;
     }
     // A factory has room for one customizer only, which belongs to the application.
-    return Proxies.around(bean, call -> guardIfContainer(call.proceed()));
+    return Proxies.around(
+        bean,
+        call -> {
+          Object made = guardIfContainer(call.proceed());
+          if (made instanceof MessageListenerContainer container
+              && Stream.of(call.getArguments()).anyMatch(Listeners::isAsync)
+              && !isUnguarded(container, properties.get())) {
+            throw unsafe(
+                container,
+                "is @Async, so its offset is committed before its job is done",
+                "Remove @Async, and raise the listener's concurrency instead.");
+          }
+          return made;
+        });
   }
 
   /** Calling it again guards an error handler that has been set since. */
@@ -48,14 +74,17 @@ final class Listeners implements BeanPostProcessor {
       List<Advice> chain = new ArrayList<>(Arrays.asList(settings.getAdviceChain()));
       if (chain.stream().noneMatch(ListenerAdvice.class::isInstance)) {
         Set<String> unguarded = properties.get().kafka().unguarded();
-        String[] topics = settings.getTopics();
-        if (topics == null || !unguarded.containsAll(Arrays.asList(topics))) {
+        if (!isUnguarded(container, properties.get())) {
           requireGuardable(container);
         }
         chain.add(0, new ListenerAdvice(guard.get(), unguarded, container));
         settings.setAdviceChain(chain.toArray(Advice[]::new));
       }
       CommonErrorHandler errors = container.getCommonErrorHandler();
+      if (errors == null && !hasTransactions(settings)) {
+        // The container would make the same one, out of the starter's reach.
+        errors = new DefaultErrorHandler();
+      }
       if (errors != null && !Proxies.has(errors, Recovery.class)) {
         container.setCommonErrorHandler(
             (CommonErrorHandler) Proxies.around(errors, new Recovery(guard.get())));
@@ -66,12 +95,42 @@ final class Listeners implements BeanPostProcessor {
     return made;
   }
 
+  /** Whether all of its topics are listed as holding no patient's data. */
+  static boolean isUnguarded(MessageListenerContainer container, FencelineProperties properties) {
+    String[] topics = container.getContainerProperties().getTopics();
+    return topics != null && properties.kafka().unguarded().containsAll(Arrays.asList(topics));
+  }
+
+  private static boolean isAsync(@Nullable Object endpoint) {
+    if (!(endpoint instanceof MethodKafkaListenerEndpoint<?, ?> listener)) {
+      return false;
+    }
+    List<Method> methods =
+        listener instanceof MultiMethodKafkaListenerEndpoint<?, ?> several
+            ? several.getMethods()
+            : List.of(listener.getMethod());
+    return AnnotatedElementUtils.hasAnnotation(
+            AopUtils.getTargetClass(listener.getBean()), Async.class)
+        || methods.stream()
+            .anyMatch(method -> AnnotatedElementUtils.hasAnnotation(method, Async.class));
+  }
+
   /** The deprecated manager still starts a transaction around the listener. */
   @SuppressWarnings({"deprecation", "removal"})
+  private static boolean hasTransactions(ContainerProperties settings) {
+    return settings.getKafkaAwareTransactionManager() != null
+        || settings.getTransactionManager() != null;
+  }
+
   private static void requireGuardable(AbstractMessageListenerContainer<?, ?> container) {
     ContainerProperties settings = container.getContainerProperties();
-    if (settings.getKafkaAwareTransactionManager() != null
-        || settings.getTransactionManager() != null) {
+    if (settings.isAsyncAcks()) {
+      throw unsafe(
+          container,
+          "takes no more jobs until each is acknowledged, which a revoked job's task never does",
+          "Switch async-acks off, and raise the listener's concurrency instead.");
+    }
+    if (hasTransactions(settings)) {
       throw unsafe(
           container,
           "commits a transaction after its job's check is over",

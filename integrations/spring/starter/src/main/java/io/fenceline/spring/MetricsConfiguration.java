@@ -7,18 +7,28 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.Counts;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.TimeGauge;
 import io.micrometer.core.instrument.binder.MeterBinder;
+import java.lang.reflect.Method;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import org.springframework.beans.factory.ListableBeanFactory;
+import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.cache.Cache;
+import org.springframework.cache.CacheManager;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
 
 /** Gives Micrometer the guard's lease, refusals and aborts. */
 @Configuration(proxyBeanMethods = false)
 @ConditionalOnClass(name = "io.micrometer.core.instrument.MeterRegistry")
 final class MetricsConfiguration {
+  private static final String CACHE_METERS = "cacheMetricsRegistrar";
+
   @Bean
   MeterBinder fencelineMetrics(Guard guard) {
     return registry -> {
@@ -36,6 +46,32 @@ final class MetricsConfiguration {
           .description("Writes that had no permit, whether refused or only observed")
           .register(registry);
     };
+  }
+
+  /**
+   * Boot gives meters only to caches of the types that it knows, so it is shown those inside ours.
+   * Its registrar's package differs between Boot 3 and 4.
+   */
+  @Bean
+  SmartInitializingSingleton fencelineCacheMeters(ListableBeanFactory beans) {
+    return () -> {
+      if (beans.containsBean(CACHE_METERS)) {
+        beans
+            .getBeansOfType(CacheManager.class)
+            .forEach((name, manager) -> bind(beans.getBean(CACHE_METERS), name, manager));
+      }
+    };
+  }
+
+  private static void bind(Object registrar, String managerName, CacheManager manager) {
+    Method bind =
+        ClassUtils.getMethod(registrar.getClass(), "bindCacheToRegistry", Cache.class, Tag[].class);
+    Tag[] tags = {Tag.of("cache.manager", managerName.replaceFirst("(?i)(?<=.)cacheManager$", ""))};
+    for (String name : manager.getCacheNames()) {
+      if (manager.getCache(name) instanceof CheckedCache checked) {
+        ReflectionUtils.invokeMethod(bind, registrar, checked.unchecked(), tags);
+      }
+    }
   }
 
   private static double leaseNanos(Guard guard) {

@@ -1,5 +1,7 @@
 package io.fenceline.spring;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.fenceline.guard.Guard;
 import java.time.Duration;
 import java.util.HashSet;
@@ -9,6 +11,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
+import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.MessageListenerContainer;
 
 /** Holds a listener's thread at its job, and polls meanwhile so that it stays in its group. */
@@ -18,17 +22,43 @@ final class Pause {
   private Pause() {}
 
   /**
-   * The container was stopped before the job could run. It is an error because the container would
-   * give an exception to its error handler, which may commit the job's offset.
+   * Ends the container's thread with the job still to do. It is an error because the container
+   * would give an exception to its error handler, which may commit the job's offset.
    */
   private static final class StoppedWhilePaused extends Error {
-    StoppedWhilePaused(@Nullable Throwable cause) {
-      super(
-          "the listener stops without a lease; its jobs will be delivered again",
-          cause,
-          true,
-          false);
+    StoppedWhilePaused(String why, @Nullable Throwable cause) {
+      super("the listener stops " + why + "; its jobs will be delivered again", cause, true, false);
     }
+
+    StoppedWhilePaused(@Nullable Throwable cause) {
+      this("without a lease", cause);
+    }
+  }
+
+  /**
+   * Returns when the job may be tried again. If a partition was lost meanwhile, another member may
+   * have got further with it, so the rest of the poll is given up, with no offset committed.
+   */
+  static void atJob(
+      Guard guard,
+      AbstractMessageListenerContainer<?, ?> container,
+      @Nullable Consumer<?, ?> consumer) {
+    CommonErrorHandler errors = container.getCommonErrorHandler();
+    boolean canRewind = errors != null && Proxies.has(errors, Recovery.class);
+    if (consumer == null && canRewind) {
+      // Only the error handler is given the consumer, so that is where this listener waits.
+      throw Recovery.rewind(Set.of());
+    }
+    Set<TopicPartition> lost = untilLeased(guard, container, consumer);
+    if (lost.isEmpty()) {
+      return;
+    } else if (canRewind) {
+      throw Recovery.rewind(lost);
+    }
+    throw new StoppedWhilePaused(
+        "as it lost partitions in a pause, and its error handler was set after the starter had"
+            + " guarded its container: set the handler on the factory",
+        null);
   }
 
   /** Whether an effect could start. */
@@ -41,10 +71,16 @@ final class Pause {
     }
   }
 
-  /** Waits for at least one step. Without a consumer it only waits. */
-  static void untilLeased(
+  /**
+   * Waits for at least one step. Without a consumer it only waits.
+   *
+   * @return the partitions that were taken from the consumer, even if they have come back
+   */
+  static Set<TopicPartition> untilLeased(
       Guard guard, MessageListenerContainer container, @Nullable Consumer<?, ?> consumer) {
     Set<TopicPartition> paused = new HashSet<>();
+    Set<TopicPartition> owned = consumer == null ? Set.of() : Set.copyOf(consumer.assignment());
+    Set<TopicPartition> kept = new HashSet<>(owned);
     try {
       do {
         if (!container.isRunning()) {
@@ -53,12 +89,14 @@ final class Pause {
         Thread.sleep(STEP.toMillis());
         if (consumer != null) {
           pollWhilePaused(consumer, paused);
+          kept.retainAll(consumer.assignment());
         }
       } while (!hasLease(guard));
       if (consumer != null) {
         paused.retainAll(consumer.assignment());
         consumer.resume(paused);
       }
+      return owned.stream().filter(partition -> !kept.contains(partition)).collect(toSet());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StoppedWhilePaused(e);

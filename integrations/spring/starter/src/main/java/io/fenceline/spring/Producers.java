@@ -11,14 +11,19 @@ import org.springframework.kafka.core.DefaultKafkaProducerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.core.ProducerPostProcessor;
+import org.springframework.kafka.listener.MessageListenerContainer;
+import org.springframework.kafka.requestreply.ReplyingKafkaTemplate;
 import org.springframework.kafka.support.LoggingProducerListener;
 
 /** Guards each producer factory that is a bean, or is used by a template that is one. */
 final class Producers implements BeanPostProcessor {
   private final Supplier<Guard> guard;
   private final Supplier<FencelineProperties> properties;
+  private final Receives receives;
 
-  Producers(Supplier<Guard> guard, Supplier<FencelineProperties> properties) {
+  Producers(
+      Supplier<Guard> guard, Supplier<Reads> reads, Supplier<FencelineProperties> properties) {
+    receives = new Receives(guard, reads, properties);
     this.guard = guard;
     this.properties = properties;
   }
@@ -32,12 +37,27 @@ final class Producers implements BeanPostProcessor {
       if (listener instanceof LoggingProducerListener<?, ?> logging) {
         logging.setIncludeContents(false);
       }
-      return Proxies.has(template.getProducerFactory(), OwnConnections.class) ? bean : owned(bean);
+      requireNoGuardedReplies(template, name);
+      boolean isOwned = Proxies.has(template.getProducerFactory(), OwnConnections.class);
+      return Proxies.around(isOwned ? bean : owned(bean), receives);
     } else if (bean instanceof ProducerFactory<?, ?> factory) {
       guard(factory, name);
       return owned(bean);
     }
     return bean;
+  }
+
+  private void requireNoGuardedReplies(KafkaTemplate<?, ?> template, String name) {
+    if (template instanceof ReplyingKafkaTemplate
+        && new DirectFieldAccessor(template).getPropertyValue("replyContainer")
+            instanceof MessageListenerContainer replies
+        && !Listeners.isUnguarded(replies, properties.get())) {
+      throw new UnsafeWiringException(
+          "'"
+              + name
+              + "' takes replies on another thread, so the work that asked would not learn their tickets",
+          "Take the replies in a @KafkaListener, or list their topic in fenceline.kafka.unguarded.");
+    }
   }
 
   /** A producer connects by itself, and {@link Sends} gives it only what holds no data. */

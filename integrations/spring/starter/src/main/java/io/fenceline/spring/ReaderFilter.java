@@ -7,17 +7,25 @@ import io.fenceline.guard.Refused;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.ServletResponseWrapper;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.springframework.core.NestedExceptionUtils;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.StringUtils;
 
 /** Checks a request's reader before its handler runs, and answers refusals with 403 or 503. */
 final class ReaderFilter extends HttpFilter {
+  private static final Pattern PASSING =
+      Pattern.compile(
+          "org\\.springframework\\.(security|session|web\\.context\\.request\\.async)\\.");
+
   private final Guard guard;
   private final ReaderResolver readers;
 
@@ -33,6 +41,9 @@ final class ReaderFilter extends HttpFilter {
     Exchange exchange = (Exchange) request.getAttribute(Exchange.ATTRIBUTE);
     // Under MockMvc there is no server, and so no exchange.
     Work work = exchange == null ? Work.ofRequest(guard) : exchange.work();
+    if (exchange != null && mayBuffer(response)) {
+      exchange.mayBeBuffered();
+    }
     try (Permit.Scope entered = exchange == null ? work.enterUntilEnd() : () -> {}) {
       if (request.getDispatcherType() != DispatcherType.REQUEST || nameReader(request, response)) {
         SessionChecks checked = new SessionChecks(request, guard, work);
@@ -84,6 +95,20 @@ final class ReaderFilter extends HttpFilter {
           "The grant has been revoked");
       return false;
     }
+  }
+
+  /**
+   * Whether a filter has put a stream of its own before Tomcat's. Spring Security's keeps nothing.
+   */
+  private static boolean mayBuffer(ServletResponse response) {
+    if (response instanceof GuardedResponse
+        || !(response instanceof ServletResponseWrapper wrapper)) {
+      return false;
+    }
+    Class<?> maker =
+        ClassUtils.getMethod(wrapper.getClass(), "getOutputStream").getDeclaringClass();
+    return (maker != ServletResponseWrapper.class && !PASSING.matcher(maker.getName()).lookingAt())
+        || mayBuffer(wrapper.getResponse());
   }
 
   private static boolean hasToken(HttpServletRequest request) {

@@ -4,6 +4,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import java.util.List;
+import java.util.Set;
 
 /** Adds what is read to the thread's work, and refuses a read whose tickets would be lost. */
 final class Reads {
@@ -29,18 +30,43 @@ final class Reads {
     }
     if (work == null || work.isStandaloneTransaction()) {
       unrecorded.set(true);
+      // The effect came with a task, whose result may go back to the work that gave it.
+      Work giver = Work.behindEffect();
+      if (giver != null) {
+        giver.read(tickets);
+      }
     }
   }
 
-  /** For a cache's hit. */
+  /** For a value that was found with no query, and came under just these tickets. */
   void found(List<Ticket> tickets) throws Refused {
-    guard.check(tickets);
+    check(tickets);
     fetched(tickets);
   }
 
-  /** For filling a cache. */
+  /** For a value whose sources are known only in part. */
+  void found(Sources.Origin origin) throws Refused {
+    fetched(List.of());
+    for (Set<Ticket> source : origin.exact()) {
+      fetched(List.copyOf(source));
+    }
+    Work work = Work.orNull();
+    Work holder = work == null || work.isStandaloneTransaction() ? Work.behindEffect() : null;
+    for (Work each : new Work[] {work, holder}) {
+      if (each != null && !origin.guessed().isEmpty()) {
+        each.mayHaveRead(List.copyOf(origin.guessed()));
+      }
+    }
+  }
+
+  /** A missing lease is noted in the work, since a cache's caller may catch it. */
   void check(List<Ticket> tickets) throws Refused {
-    guard.check(tickets);
+    Work work = Work.orNull();
+    if (work == null) {
+      guard.check(tickets);
+    } else {
+      work.check(tickets);
+    }
   }
 
   /** Whether the thread may hold guarded data whose tickets are not known. */

@@ -2,19 +2,34 @@ package io.fenceline.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.kafka.Attempts;
 import io.fenceline.spring.Principal.Kind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.LogFactory;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.ProxyMethodInvocation;
+import org.springframework.kafka.KafkaException;
+import org.springframework.kafka.listener.BatchListenerFailedException;
+import org.springframework.kafka.listener.MessageListenerContainer;
 
 /**
  * Runs a container's error handler as work under the failed job's tickets. Spring delivers the job
@@ -31,14 +46,119 @@ final class Recovery implements MethodInterceptor {
 
   private static final ThreadLocal<@Nullable Work> UNDER_WAY = new ThreadLocal<>();
 
+  /** Spring's headers that quote the listener's exception. */
+  private static final Pattern QUOTING_HEADERS =
+      Pattern.compile("kafka_(dlt-)?(key-)?exception-(message|stacktrace)");
+
+  /** The tickets of all that the listener's last exception on this thread may quote. */
+  private static final ThreadLocal<List<Ticket>> FAILED_UNDER = ThreadLocal.withInitial(List::of);
+
+  /** The partitions that this thread's consumer has lost, while a rewind is on its way here. */
+  private static final ThreadLocal<@Nullable Set<TopicPartition>> REWIND = new ThreadLocal<>();
+
+  private static final int MAX_CAUSES = 64;
+
   private final Guard guard;
+
+  /** The failure of one job of a batch, which the starter found and the others must not share. */
+  static final class JobFailed extends BatchListenerFailedException {
+    JobFailed(String why, Throwable cause, ConsumerRecord<?, ?> job) {
+      super(why, cause, job);
+    }
+  }
 
   Recovery(Guard guard) {
     this.guard = guard;
   }
 
+  private static KafkaException redelivery() {
+    return new KafkaException(
+        "the poll's jobs will be delivered again", KafkaException.Level.DEBUG, null);
+  }
+
+  /**
+   * What a listener throws to have the rest of its poll fetched again. No error handler sees it.
+   */
+  static KafkaException rewind(Set<TopicPartition> lost) {
+    REWIND.set(lost);
+    return redelivery();
+  }
+
+  static void failedUnder(List<Ticket> tickets) {
+    FAILED_UNDER.set(tickets);
+  }
+
   @Override
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
+    String method = call.getMethod().getName();
+    if (REWIND.get() != null && method.equals("seeksAfterHandling")) {
+      // The container then hands over all of the poll that is left.
+      return true;
+    }
+    if (!method.startsWith("handle")) {
+      return call.proceed();
+    }
+    try {
+      rewindIfAsked(call.getArguments());
+      return method.startsWith("handleBatch")
+          ? handleBatch((ProxyMethodInvocation) call)
+          : handle(call);
+    } finally {
+      FAILED_UNDER.remove();
+    }
+  }
+
+  /** It throws, since the container commits the offsets of whatever has been handled. */
+  private void rewindIfAsked(Object[] arguments) {
+    Set<TopicPartition> lost = REWIND.get();
+    REWIND.remove();
+    if (lost == null) {
+      return;
+    }
+    var consumer = (Consumer<?, ?>) arguments[2];
+    Map<TopicPartition, Long> firsts = new HashMap<>();
+    for (Object each : (Iterable<?>) arguments[1]) {
+      var record = (ConsumerRecord<?, ?>) each;
+      firsts.putIfAbsent(ListenerCall.partitionOf(record), record.offset());
+    }
+    firsts.keySet().removeAll(lost);
+    firsts.keySet().retainAll(consumer.assignment());
+    firsts.forEach(consumer::seek);
+    Pause.untilLeased(guard, (MessageListenerContainer) arguments[3], consumer);
+    throw redelivery();
+  }
+
+  /**
+   * While Spring retries a whole batch, it takes every failure for the whole batch's. So one that
+   * is not ends the retries, and is handled afresh.
+   */
+  private @Nullable Object handleBatch(ProxyMethodInvocation call) throws Throwable {
+    Object[] arguments = call.getArguments().clone();
+    Runnable listener = (Runnable) arguments[4];
+    AtomicReference<@Nullable RuntimeException> apart = new AtomicReference<>();
+    arguments[4] =
+        (Runnable)
+            () -> {
+              try {
+                listener.run();
+              } catch (RuntimeException failure) {
+                if (REWIND.get() == null && find(failure, JobFailed.class) == null) {
+                  throw failure;
+                }
+                apart.set(failure);
+              }
+            };
+    Object remaining = handle(call.invocableClone(arguments));
+    if (apart.get() == null) {
+      return remaining;
+    }
+    rewindIfAsked(arguments);
+    Object[] afresh = call.getArguments().clone();
+    afresh[0] = apart.get();
+    return handle(call.invocableClone(afresh));
+  }
+
+  private @Nullable Object handle(MethodInvocation call) throws Throwable {
     Object[] arguments = call.getArguments();
     Principal failed =
         switch (call.getMethod().getName()) {
@@ -54,10 +174,31 @@ final class Recovery implements MethodInterceptor {
     Work work = Work.ofJobs(guard, failed);
     UNDER_WAY.set(work);
     try (Permit.Scope scope = work.enterUntilEnd()) {
-      return call.proceed();
+      Object handled = call.proceed();
+      // For one record, Spring catches the recoverer's failure and returns false.
+      return Boolean.FALSE.equals(handled) && isRefusedAsRevoked(work) ? true : handled;
+    } catch (RuntimeException failure) {
+      if (!isRefusedAsRevoked(work)) {
+        throw failure;
+      }
+      if (arguments[1] instanceof List<?> rest && rest.get(0) instanceof ConsumerRecord<?, ?> job) {
+        ((Consumer<?, ?>) arguments[2]).seek(ListenerCall.partitionOf(job), job.offset() + 1);
+        return null;
+      }
+      return true;
     } finally {
       UNDER_WAY.remove();
     }
+  }
+
+  /** Whether the job is revoked, and its recoverer will never be able to store it. */
+  private boolean isRefusedAsRevoked(Work work) {
+    Refused own =
+        work.wasRefused() ? new Attempts(guard).ownRevoke(work.principal().input()) : null;
+    if (own != null) {
+      LogFactory.getLog(Recovery.class).info("a failed job is skipped: " + own.getMessage());
+    }
+    return own != null;
   }
 
   /** Nobody knows which job of a batch is being recovered, so it has no tickets to inherit. */
@@ -80,6 +221,38 @@ final class Recovery implements MethodInterceptor {
       work = work.outer();
     }
     return work != null;
+  }
+
+  /** The first of the failure and its causes that has the type, or null. */
+  static <T> @Nullable T find(Throwable failure, Class<T> type) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .limit(MAX_CAUSES)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /**
+   * Takes the exception's text off a letter that would outlive some of the data which it may quote.
+   */
+  static <K, V> ProducerRecord<K, V> withoutOthersData(
+      ProducerRecord<K, V> letter, List<Ticket> own) {
+    if (Set.copyOf(own).containsAll(FAILED_UNDER.get())) {
+      return letter;
+    }
+    return Sends.copy(
+        letter,
+        Stream.of(letter.headers().toArray())
+            .filter(header -> !QUOTING_HEADERS.matcher(header.key()).matches())
+            .toList());
+  }
+
+  /** Whether it is a dead letter that {@link #withoutData} made. */
+  static boolean isWithheld(ConsumerRecord<?, ?> letter) {
+    return letter.key() == null
+        && letter.value() == null
+        && letter.headers().lastHeader(WITHHELD) != null;
   }
 
   /** What may be sent of a dead letter that may hold revoked data. */

@@ -7,11 +7,14 @@ import static org.apache.kafka.clients.producer.ProducerConfig.CLIENT_ID_CONFIG;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.kafka.Jobs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.kafka.clients.producer.Producer;
@@ -24,11 +27,8 @@ import org.springframework.aop.support.AopUtils;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.core.ProducerFactory;
 
-/** Hands a producer's sends to a {@link GuardedProducer}, but for those that hold no data. */
+/** Hands a producer's sends to a {@link GuardedProducer}, but for topics that hold no data. */
 final class Sends<K, V> implements MethodInterceptor {
-  /** The header that says which of a record's tickets are only its readers'. */
-  static final String READERS = "fenceline-readers";
-
   private final Producer<K, V> plain;
   private final ProducerFactory<K, V> factory;
   private final Guard guard;
@@ -58,28 +58,62 @@ final class Sends<K, V> implements MethodInterceptor {
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     String method = call.getMethod().getName();
     Object[] arguments = call.getArguments();
-    if (method.equals("send") && holdsData((ProducerRecord<K, V>) arguments[0])) {
-      var record = (ProducerRecord<K, V>) arguments[0];
-      String never = Recovery.isUnderWay() ? whyNeverPermitted(record) : null;
-      if (never == null) {
-        arguments[0] = withTickets(record);
-        return AopUtils.invokeJoinpointUsingReflection(
-            guarded().asProducer(), call.getMethod(), arguments);
-      }
-      arguments[0] = Recovery.withoutData(record, never);
-    }
     if (method.equals("close")) {
       close();
     }
-    return call.proceed();
+    if (!method.equals("send")) {
+      return call.proceed();
+    }
+    var record = (ProducerRecord<K, V>) arguments[0];
+    if (unguardedTopics.contains(record.topic())) {
+      // The job's effect must not flush a batch that Kafka's thread owns.
+      try (Permit.Scope outside = Permit.outside()) {
+        return call.proceed();
+      }
+    }
+    if (holdsData(record)) {
+      String never = Recovery.isUnderWay() ? whyNeverPermitted(record) : null;
+      if (never == null) {
+        return sendData(call, withTickets(record));
+      }
+      arguments[0] = Recovery.withoutData(record, never);
+    }
+    // It takes the values' way, so that none overtakes it, and the topic's deadline does not lose
+    // it.
+    return sendWith(guarded().asProducerOfMarkers(), call);
   }
 
-  private boolean holdsData(ProducerRecord<?, ?> record) {
+  private @Nullable Object sendData(MethodInvocation call, ProducerRecord<K, V> record)
+      throws Throwable {
+    call.getArguments()[0] =
+        Recovery.isUnderWay()
+            ? Recovery.withoutOthersData(record, Jobs.ticketsIn(guard, record.headers()))
+            : record;
+    Object sent = sendWith(guarded().asProducer(), call);
+    Work work = Work.orNull();
+    if (work != null && sent instanceof CompletableFuture<?> answer) {
+      // It is complete already, and its failure may be caught or only logged.
+      var unused =
+          answer.whenComplete((stored, failure) -> {
+            if (failure instanceof Refused refused) {
+              work.refused(refused);
+            }
+          });
+    }
+    return sent;
+  }
+
+  private @Nullable Object sendWith(Producer<K, V> producer, MethodInvocation call)
+      throws Throwable {
+    return AopUtils.invokeJoinpointUsingReflection(producer, call.getMethod(), call.getArguments());
+  }
+
+  private static boolean holdsData(ProducerRecord<?, ?> record) {
     boolean deletion =
         record.value() == null && record.headers().lastHeader(Tickets.HEADER) == null;
     // A job that could not be read has no value either.
     boolean deadLetter = Recovery.isUnderWay() && !Work.current().tickets().isEmpty();
-    return (deadLetter || !deletion) && !unguardedTopics.contains(record.topic());
+    return deadLetter || !deletion;
   }
 
   private @Nullable String whyNeverPermitted(ProducerRecord<K, V> record) {
@@ -94,32 +128,40 @@ final class Sends<K, V> implements MethodInterceptor {
   /** A job that was sent for a reader stops with that reader, but must not mark stored rows so. */
   private ProducerRecord<K, V> withTickets(ProducerRecord<K, V> record) {
     Header stated = record.headers().lastHeader(Tickets.HEADER);
-    if (stated != null && stated.value() != null) {
+    Inheritance from = new Inheritance();
+    byte[] text = stated == null ? null : stated.value();
+    boolean hasHeader = text != null;
+    // A header that was copied from the job says nothing of what has been read since.
+    if (text != null && !from.isJobsOwn(new String(text, US_ASCII))) {
       return record;
     }
-    Inheritance from = new Inheritance();
-    List<Ticket> data = from.ofChangedRow(List.of());
+    List<Ticket> data = from.ofRecord();
     List<Ticket> readers = data == null ? List.of() : from.readersBesides(data);
     List<Ticket> tickets =
         Inheritance.require(
             data == null ? null : Work.union(data, readers),
             "a record for the topic '" + record.topic() + "'",
-            "put them in its header '"
+            (hasHeader ? "in place of its job's, put them" : "put them")
+                + " in its header '"
                 + Tickets.HEADER
                 + "', or list the topic in fenceline.kafka.unguarded");
-    var copy =
-        new ProducerRecord<>(
-            record.topic(),
-            record.partition(),
-            record.timestamp(),
-            record.key(),
-            record.value(),
-            record.headers());
-    copy.headers().remove(READERS).add(Tickets.HEADER, Tickets.format(tickets).getBytes(US_ASCII));
+    var copy = copy(record, record.headers());
+    copy.headers().remove(Jobs.READERS).remove(Tickets.HEADER);
+    copy.headers().add(Tickets.HEADER, Tickets.format(tickets).getBytes(US_ASCII));
     if (!readers.isEmpty()) {
-      copy.headers().add(READERS, Tickets.format(readers).getBytes(US_ASCII));
+      copy.headers().add(Jobs.READERS, Tickets.format(readers).getBytes(US_ASCII));
     }
     return copy;
+  }
+
+  static <K, V> ProducerRecord<K, V> copy(ProducerRecord<K, V> record, Iterable<Header> headers) {
+    return new ProducerRecord<>(
+        record.topic(),
+        record.partition(),
+        record.timestamp(),
+        record.key(),
+        record.value(),
+        headers);
   }
 
   /** The settings are the producer's own, since a copy of the factory may have changed them. */

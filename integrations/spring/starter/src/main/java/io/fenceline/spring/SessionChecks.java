@@ -1,5 +1,7 @@
 package io.fenceline.spring;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
@@ -116,7 +118,9 @@ final class SessionChecks extends HttpServletRequestWrapper {
               .formatted(name, tickets.size(), Exchange.MAX_TICKETS));
     }
     try {
-      guard.check(tickets);
+      work.check(tickets);
+      // The request may have named its reader in a part of its own.
+      requireNonNullElse(Work.orNull(), work).read(List.of());
     } catch (Refused refused) {
       throw refused.unchecked();
     }

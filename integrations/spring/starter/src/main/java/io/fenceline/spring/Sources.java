@@ -2,8 +2,10 @@ package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -11,16 +13,37 @@ import org.jspecify.annotations.Nullable;
 
 /** The tickets of the data that some work has handled, and which of them came together. */
 final class Sources {
-  private final Set<Set<Ticket>> rows = new HashSet<>();
-  private final Set<Set<Ticket>> effects = new HashSet<>();
+  /**
+   * Where a value came from.
+   *
+   * @param exact the tickets of each row or effect that went into it
+   * @param guessed tickets whose data may or may not be in it
+   */
+  record Origin(List<Set<Ticket>> exact, Set<Ticket> guessed) {}
+
+  /** Each source, with the number of misses that had been when it was last met. */
+  private final Map<Set<Ticket>, Long> rows = new HashMap<>();
+
+  private final Map<Set<Ticket>, Long> effects = new HashMap<>();
+  private final Map<Set<Ticket>, Long> guesses = new HashMap<>();
+  private final Map<Ticket, Long> usedAgain = new HashMap<>();
+
+  /** Each cache's entry that is being filled, with the number of its miss. */
+  private final Map<Object, Long> missed = new HashMap<>();
+
   private final Set<Ticket> seen = new HashSet<>();
   private final List<Ticket> inOrder = new ArrayList<>();
   private final Set<Ticket> stored = new HashSet<>();
-  private final Set<Object> missed = new HashSet<>();
+  private long misses;
 
   synchronized void addRead(List<Ticket> row) {
-    rows.add(Set.copyOf(row));
+    rows.put(Set.copyOf(row), misses);
     addOther(row);
+  }
+
+  synchronized void addGuess(List<Ticket> tickets) {
+    guesses.put(Set.copyOf(tickets), misses);
+    addOther(tickets);
   }
 
   /** An effect's tickets include those of the work, so only new ones make it a source. */
@@ -28,7 +51,10 @@ final class Sources {
     int before = inOrder.size();
     addOther(tickets);
     if (inOrder.size() > before) {
-      effects.add(Set.copyOf(ticketsFrom(before)));
+      effects.put(Set.copyOf(ticketsFrom(before)), misses);
+    } else if (!missed.isEmpty()) {
+      // Such as a call to another service, whose answer may be about any of them.
+      tickets.forEach(ticket -> usedAgain.put(ticket, misses));
     }
   }
 
@@ -40,6 +66,10 @@ final class Sources {
     }
   }
 
+  synchronized boolean has(Ticket ticket) {
+    return seen.contains(ticket);
+  }
+
   synchronized List<Ticket> ticketsFrom(int index) {
     return List.copyOf(inOrder.subList(index, inOrder.size()));
   }
@@ -49,22 +79,39 @@ final class Sources {
   }
 
   synchronized void addMissed(Object entry) {
-    missed.add(entry);
+    missed.put(entry, ++misses);
   }
 
-  synchronized boolean takeMissed(Object entry) {
-    return missed.remove(entry);
+  /** What has been met since the entry was missed, or null if it was not. */
+  synchronized @Nullable Origin takeMissed(Object entry) {
+    Long miss = missed.remove(entry);
+    if (miss == null) {
+      return null;
+    }
+    Set<Ticket> guessed = new HashSet<>(since(usedAgain, miss).toList());
+    since(guesses, miss).forEach(guessed::addAll);
+    return new Origin(Stream.concat(since(rows, miss), since(effects, miss)).toList(), guessed);
   }
 
   /** Those of all that it has read or stored. */
   synchronized List<Ticket> ofData() {
-    return Stream.concat(rows.stream().flatMap(Set::stream), stored.stream()).toList();
+    Stream<Set<Ticket>> read = Stream.concat(rows.keySet().stream(), guesses.keySet().stream());
+    return Stream.concat(read.flatMap(Set::stream), stored.stream()).toList();
   }
 
   synchronized @Nullable Set<Ticket> find(Predicate<Set<Ticket>> wanted, boolean withEffects) {
-    return Stream.concat(rows.stream(), withEffects ? effects.stream() : Stream.empty())
+    return Stream.concat(
+            rows.keySet().stream(), withEffects ? effects.keySet().stream() : Stream.empty())
         .filter(wanted)
         .findAny()
         .orElse(null);
+  }
+
+  synchronized boolean hasGuessBeyond(Set<Ticket> known) {
+    return !guesses.keySet().stream().allMatch(known::containsAll);
+  }
+
+  private static <T> Stream<T> since(Map<T, Long> met, long miss) {
+    return met.entrySet().stream().filter(each -> each.getValue() >= miss).map(Map.Entry::getKey);
   }
 }

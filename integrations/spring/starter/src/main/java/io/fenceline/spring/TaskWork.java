@@ -2,19 +2,28 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.sink.HandOff;
+import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import org.aopalliance.intercept.MethodInvocation;
+import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.core.task.TaskDecorator;
+import org.springframework.scheduling.TaskScheduler;
+import org.springframework.scheduling.Trigger;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 
 /** Carries a thread's work into the tasks that it gives to Spring's executors and schedulers. */
 final class TaskWork implements BeanPostProcessor {
   private static final String DECORATOR = "taskDecorator";
+  private static final Duration LEASE_WAIT = Duration.ofMillis(50);
 
   private final Supplier<Guard> guard;
 
@@ -34,6 +43,44 @@ final class TaskWork implements BeanPostProcessor {
     return bean;
   }
 
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String name) {
+    return bean instanceof TaskScheduler ? Proxies.around(bean, this::schedule) : bean;
+  }
+
+  /**
+   * A recurring task is wrapped once, and scheduled outside all work. Each run then starts from its
+   * submitter's tickets, and not from those of the run before.
+   */
+  private @Nullable Object schedule(MethodInvocation call) throws Throwable {
+    Object[] arguments = call.getArguments();
+    String method = call.getMethod().getName();
+    boolean recurs =
+        method.equals("scheduleAtFixedRate")
+            || method.equals("scheduleWithFixedDelay")
+            || (method.equals("schedule") && arguments[1] instanceof Trigger);
+    if (!recurs) {
+      return call.proceed();
+    }
+    Runnable task = (Runnable) arguments[0];
+    Work submitter = Work.orNull();
+    Permit permit = Permit.current();
+    Runnable held = Work.isInEffect() ? HandOff.runnable(task) : task;
+    arguments[0] =
+        (Runnable)
+            () -> {
+              Work decorated = Work.orNull();
+              if (decorated != null) {
+                decorated.becomeTimer();
+              }
+              try (Permit.Scope work =
+                  Work.ofTask(guard.get(), submitter, permit, false).enterUntilEnd()) {
+                held.run();
+              }
+            };
+    return Work.proceedOutside(call);
+  }
+
   /** Keeps the application's own decorator, for which Spring has no getter. */
   private TaskDecorator around(Object executor) {
     Object own = new DirectFieldAccessor(executor).getPropertyValue(DECORATOR);
@@ -43,16 +90,68 @@ final class TaskWork implements BeanPostProcessor {
             task instanceof Future);
   }
 
-  /** A scheduled task is decorated once, so the work is made afresh for each run. */
   private Runnable carry(Runnable task, boolean isFuture) {
-    Work submitter = Work.orNull();
-    Permit permit = Permit.current();
+    Work current = Work.orNull();
+    // Spring schedules a trigger's next run from inside the last.
+    boolean isTimer = current != null && current.isTimer();
+    Work submitter = isTimer ? null : current;
+    Permit permit = isTimer ? null : Permit.current();
     // The guard has dealt with the code inside a future, which a refusal must complete.
     Runnable held = Work.isInEffect() && !isFuture ? HandOff.runnable(task) : task;
-    return () -> {
-      try (Permit.Scope work = Work.ofTask(guard.get(), submitter, permit).enterUntilEnd()) {
-        held.run();
+    Runnable once =
+        () -> {
+          try (Permit.Scope work =
+              Work.ofTask(guard.get(), submitter, permit, true).enterUntilEnd()) {
+            held.run();
+          }
+        };
+    if (isFuture
+        || submitter == null
+        || !submitter.isForListener()
+        || OpenEffect.inProgress() == null) {
+      return once;
+    }
+    Runnable effect = HandOff.runnable(once);
+    return asNoEffect(() -> runUntilLeased(effect));
+  }
+
+  /**
+   * The guard would make any other task of a listener's an effect, inside which nothing may wait.
+   */
+  private Runnable asNoEffect(Runnable task) {
+    try (Permit.Scope outside = Permit.outside();
+        Permit.Scope noTickets = new UnitOfWork(guard.get()).makeCurrent()) {
+      return HandOff.runnable(task);
+    }
+  }
+
+  /** A listener's task is part of its job, which a lost lease must not lose. */
+  private void runUntilLeased(Runnable task) {
+    // An executor that runs it on the listener's own thread leaves the waiting to the listener.
+    boolean mayWait = !Work.isInEffect();
+    while (true) {
+      try {
+        task.run();
+        return;
+      } catch (RuntimeException failure) {
+        Refused refused = Refused.find(failure);
+        if (!mayWait || refused == null || refused.reason() == Refused.Reason.REVOKED) {
+          throw failure;
+        }
       }
-    };
+      awaitLease();
+    }
+  }
+
+  private void awaitLease() {
+    try {
+      do {
+        Thread.sleep(LEASE_WAIT.toMillis());
+      } while (!guard.get().awaitLease(LEASE_WAIT));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException(
+          "a job's task was interrupted while it waited for a lease", e);
+    }
   }
 }

@@ -18,6 +18,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
 import org.springframework.util.ClassUtils;
+import org.springframework.web.servlet.HandlerExceptionResolver;
 import org.springframework.web.servlet.config.annotation.AsyncSupportConfigurer;
 import org.springframework.web.servlet.config.annotation.WebMvcConfigurer;
 
@@ -102,6 +103,11 @@ final class WebConfiguration {
     public void configureAsyncSupport(AsyncSupportConfigurer async) {
       AsyncWork work = new AsyncWork();
       async.registerCallableInterceptors(work).registerDeferredResultInterceptors(work);
+    }
+
+    @Override
+    public void extendHandlerExceptionResolvers(List<HandlerExceptionResolver> resolvers) {
+      resolvers.add(0, new AsyncWork());
     }
   }
 }

@@ -5,14 +5,17 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,13 @@ import org.jspecify.annotations.Nullable;
 public final class Work {
   private static final ThreadLocal<@Nullable Work> CURRENT = new ThreadLocal<>();
 
+  /** Stands for the outermost work on a thread that has none. */
+  private static final Object NO_WORK = new Object();
+
   private final Guard guard;
+
+  /** Stands for it in objects that outlive it. */
+  private final Object identity = new Object();
 
   /** The work that it is part of. */
   private final @Nullable Work outer;
@@ -37,10 +46,37 @@ public final class Work {
   private final @Nullable UnitOfWork unit;
 
   private final Sources sources = new Sources();
+  private final Set<Ticket> ofParts = ConcurrentHashMap.newKeySet(1);
   private final List<Runnable> atEnd = new ArrayList<>();
   private volatile Principal principal;
   private volatile @Nullable Refused lastRefusal;
+  private volatile @Nullable Refused spoiledBy;
+  private volatile Role role = Role.OTHER;
+  private volatile @Nullable Response response;
+  private volatile boolean namedReader;
   private boolean ended;
+
+  private enum Role {
+    /** Begun by the application. */
+    PART,
+    LISTENER,
+    /** A listener's call that follows a refused one. */
+    LISTENER_AGAIN,
+    /** A scheduler's task that only starts the runs of a recurring one. */
+    TIMER,
+    OTHER
+  }
+
+  /** What a request's response has to know of the works inside it. */
+  interface Response {
+    /** One of them lacked a lease, whoever caught that. */
+    void interrupted(Refused why, boolean inPart);
+
+    void partEnds(Work part);
+
+    /** Data of these tickets outlasts its part, and may yet be sent. */
+    void hold(List<Ticket> tickets);
+  }
 
   private Work(
       Guard guard, @Nullable Work outer, boolean reportsBack, boolean hasUnit, Principal alone) {
@@ -49,21 +85,34 @@ public final class Work {
     this.reportsBack = reportsBack;
     unit = hasUnit ? new UnitOfWork(guard) : null;
     principal = outer == null ? alone : outer.principal;
+    if (unit != null) {
+      unit.setOwner(this);
+    }
     dependOnPrincipal();
   }
 
   /**
    * Begins work on this thread, until the scope is closed. Inside other work it has that work's
    * tickets too, but what it reads stays its own: finish with that data, and flush any buffer of
-   * yours that holds it, before closing the scope.
+   * yours that holds it, before closing the scope. A JPA transaction around it is flushed as it
+   * begins and ends, so that each change gets the tickets of the work that made it.
    */
   public static Permit.Scope begin(Guard guard) {
+    if (Libraries.HIBERNATE) {
+      Contexts.flush();
+    }
     Work work =
         new Work(guard, CURRENT.get(), false, true, Principal.carried(Kind.JOB, Permit.current()));
     if (work.principal.kind() == Kind.UNKNOWN_THREAD || isInEffect()) {
       work.principal = work.principal.namedByEffect();
     }
-    return work.enterUntilEnd();
+    work.role = Role.PART;
+    Permit.Scope scope = work.enterUntilEnd();
+    return () -> {
+      try (scope) {
+        work.endPart();
+      }
+    };
   }
 
   /**
@@ -88,9 +137,10 @@ public final class Work {
    */
   public void readFor(List<Ticket> reader) throws Refused {
     if (!reader.isEmpty()) {
-      guard.check(reader);
+      check(reader);
     }
     principal = principal.withReader(reader);
+    namedReader = true;
     dependOnPrincipal();
     if (reportsBack && outer != null) {
       outer.readFor(reader);
@@ -115,9 +165,53 @@ public final class Work {
     return new Work(guard, null, false, true, jobs);
   }
 
-  /** For a task that this thread hands to another, and whose result it may use. */
-  static Work ofTask(Guard guard, @Nullable Work submitter, @Nullable Permit permit) {
-    Work work = new Work(guard, submitter, true, true, Principal.carried(Kind.JOB, permit));
+  static Work ofListener(Guard guard, Principal jobs, boolean again) {
+    Work work = ofJobs(guard, jobs);
+    work.role = again ? Role.LISTENER_AGAIN : Role.LISTENER;
+    return work;
+  }
+
+  /** The work that handed this thread its effect, or null. */
+  static @Nullable Work behindEffect() {
+    return Permit.current() instanceof NestedPermit permit && permit.owner() instanceof Work work
+        ? work
+        : null;
+  }
+
+  /** Advice that makes a call with no work and no permit, for an object that serves everyone. */
+  static @Nullable Object proceedOutside(MethodInvocation call) throws Throwable {
+    Work before = CURRENT.get();
+    CURRENT.set(null);
+    try (Permit.Scope noPermit = Permit.outside()) {
+      return call.proceed();
+    } finally {
+      CURRENT.set(before);
+    }
+  }
+
+  /** Stands for this thread's outermost work. */
+  static Object identityOfOutermost() {
+    Work work = CURRENT.get();
+    return work == null ? NO_WORK : work.outermost().identity;
+  }
+
+  /** Stands for the part that this thread is in, or is null. */
+  static @Nullable Object identityOfPart() {
+    Work work = CURRENT.get();
+    while (work != null && work.role != Role.PART) {
+      work = work.outer;
+    }
+    return work == null ? null : work.identity;
+  }
+
+  /**
+   * For a task that this thread hands to another.
+   *
+   * @param reportsBack whether the submitter may use its result
+   */
+  static Work ofTask(
+      Guard guard, @Nullable Work submitter, @Nullable Permit permit, boolean reportsBack) {
+    Work work = new Work(guard, submitter, reportsBack, true, Principal.carried(Kind.JOB, permit));
     if (permit != null) {
       work.depend(permit.tickets());
       if (!(permit instanceof UnitOfWork)) {
@@ -169,18 +263,19 @@ public final class Work {
       throw new NoReaderException();
     }
     if (now.kind() == Kind.READER && !now.readers().isEmpty()) {
-      guard.check(now.readers());
+      check(now.readers());
     }
-    mayHaveRead(row);
-  }
-
-  /** Notes data that it holds without asking for a reader. */
-  void mayHaveRead(List<Ticket> row) {
     report(work -> {
       work.sources.addRead(row);
-      if (work.unit != null) {
-        work.unit.add(row);
-      }
+      work.show(row);
+    });
+  }
+
+  /** Notes a value that may hold data of any of these tickets, so no row can inherit from it. */
+  void mayHaveRead(List<Ticket> tickets) {
+    report(work -> {
+      work.sources.addGuess(tickets);
+      work.show(tickets);
     });
   }
 
@@ -199,26 +294,78 @@ public final class Work {
     sources.addMissed(entry);
   }
 
-  /**
-   * The tickets for a cache's entry. One that was not missed is put there by the work's own choice,
-   * and may hold what its reader sent.
-   */
-  List<Ticket> ticketsOfEntry(Object entry) {
-    for (Work work = this; work != null; work = work.outer) {
-      if (work.sources.takeMissed(entry)) {
-        return ticketsOfData();
-      }
-    }
-    return union(tickets(), ticketsOfData());
+  /** What has been read since the entry was missed, or null if it was not. */
+  Sources.@Nullable Origin readSinceMiss(Object entry) {
+    Sources.Origin read = sources.takeMissed(entry);
+    return read != null || outer == null ? read : outer.readSinceMiss(entry);
   }
 
-  /** Notes a refusal, in case the exception that ends the work no longer shows it. */
+  /** Notes a refusal, since the application or a library may catch it. */
   void refused(Refused why) {
     report(work -> work.lastRefusal = why);
+    Ticket ticket = why.ticket();
+    boolean inPart = false;
+    for (Work work = this; work != null; work = work.outer) {
+      if (ticket == null || (work.spoiledBy == null && work.sources.has(ticket))) {
+        work.spoiledBy = why;
+      }
+      inPart |= work.role == Role.PART;
+      Response answer = work.response;
+      if (answer != null && ticket == null) {
+        answer.interrupted(why, inPart);
+      }
+    }
   }
 
-  @Nullable Refused lastRefusal() {
-    return lastRefusal;
+  /**
+   * Why some of its effects may have been refused or cut short, or null. The refusal of a ticket
+   * that it does not depend on stops only what was done under that ticket, and does not count.
+   */
+  @Nullable Refused spoiledBy() {
+    if (spoiledBy != null || unit == null) {
+      return spoiledBy;
+    }
+    List<Ticket> tickets = unit.tickets();
+    int revoked = guard.findRevoked(tickets).nextSetBit(0);
+    return revoked < 0 ? unit.abortedBy() : Refused.revoked(tickets.get(revoked));
+  }
+
+  /** For a listener's call, the tickets of all that its exception may quote. */
+  List<Ticket> ticketsWithParts() {
+    return union(tickets(), ofParts);
+  }
+
+  boolean wasRefused() {
+    return lastRefusal != null;
+  }
+
+  void answerWith(Response answer) {
+    response = answer;
+  }
+
+  boolean isForListener() {
+    return outermost().role == Role.LISTENER || isForListenerAgain();
+  }
+
+  boolean isForListenerAgain() {
+    return outermost().role == Role.LISTENER_AGAIN;
+  }
+
+  /** Whether {@link #readFor} was called in it, or in work that it is part of. */
+  boolean hasNamedReader() {
+    return namedReader || (outer != null && outer.hasNamedReader());
+  }
+
+  void becomeTimer() {
+    role = Role.TIMER;
+  }
+
+  boolean isTimer() {
+    return role == Role.TIMER;
+  }
+
+  Work outermost() {
+    return outer == null ? this : outer.outermost();
   }
 
   /** The refusal that caused a failure of this work, or null. */
@@ -236,6 +383,11 @@ public final class Work {
     // Inside guard.run the effects that came before it are over, and its own tickets are known.
     Set<Ticket> found = sources.find(wanted, !isInEffect());
     return found != null || outer == null ? found : outer.findSource(wanted);
+  }
+
+  /** Whether it holds a value that may have come under other tickets than these. */
+  boolean hasGuessBeyond(Set<Ticket> known) {
+    return sources.hasGuessBeyond(known) || (outer != null && outer.hasGuessBeyond(known));
   }
 
   /** What a copy that other readers may be given depends on: all but this reader's own grants. */
@@ -292,6 +444,41 @@ public final class Work {
     return permit != null && !(permit instanceof UnitOfWork);
   }
 
+  /** Checks the tickets, and notes a missing lease. */
+  void check(List<Ticket> tickets) throws Refused {
+    try {
+      guard.check(tickets);
+    } catch (Refused refused) {
+      if (refused.ticket() == null) {
+        refused(refused);
+      }
+      throw refused;
+    }
+  }
+
+  private void endPart() {
+    if (isForListener()) {
+      outermost().ofParts.addAll(sources.ticketsFrom(0));
+    }
+    Response answer = outermost().response;
+    if (answer != null) {
+      answer.partEnds(this);
+    }
+    if (Libraries.HIBERNATE) {
+      Contexts.flush();
+      List<Ticket> kept = Contexts.release(identity);
+      if (answer != null) {
+        answer.hold(kept);
+      }
+    }
+  }
+
+  private void show(List<Ticket> tickets) {
+    if (unit != null) {
+      unit.add(tickets);
+    }
+  }
+
   private void end() {
     List<Runnable> steps;
     synchronized (this) {
@@ -310,9 +497,7 @@ public final class Work {
 
   private void depend(List<Ticket> tickets) {
     sources.addOther(tickets);
-    if (unit != null) {
-      unit.add(tickets);
-    }
+    show(tickets);
   }
 
   private void noteEffect(Permit effect) {

@@ -7,6 +7,7 @@ import io.fenceline.harness.FreePorts;
 import io.fenceline.spring.app.NotesApplication;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.CookieManager;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -99,15 +100,40 @@ final class App implements AutoCloseable {
     return Double.parseDouble(body.replaceFirst(".*\"value\":([^,}]+).*", "$1"));
   }
 
+  HttpResponse<String> postJson(String path, String json, Ticket reader) {
+    var request = request(path, reader).header("Content-Type", "application/json");
+    request.POST(HttpRequest.BodyPublishers.ofString(json));
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
+  }
+
+  /** Returns once the response has begun. */
+  HttpResponse<InputStream> open(String path, Ticket... reader) {
+    return http.sendAsync(request(path, reader).build(), HttpResponse.BodyHandlers.ofInputStream())
+        .join();
+  }
+
+  /** Waits for a line of the clinic's. */
+  void awaitSaid(String line) throws Exception {
+    child.awaitOutput("[" + line + "]");
+  }
+
+  long said(String line) throws IOException {
+    return printed("[" + line + "]");
+  }
+
   CompletableFuture<HttpResponse<String>> send(String method, String path, Ticket... reader) {
+    var request = request(path, reader).method(method, HttpRequest.BodyPublishers.noBody());
+    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpRequest.Builder request(String path, Ticket... reader) {
     var request =
         HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
             .timeout(Duration.ofSeconds(60));
     for (Ticket ticket : reader) {
       request.header(Tickets.HEADER, ticket.toString());
     }
-    return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    return request;
   }
 
   /** How many lines of its output hold the text. */

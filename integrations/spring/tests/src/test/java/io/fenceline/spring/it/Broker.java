@@ -6,6 +6,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.kafka.GuardedProducer;
 import io.fenceline.testkit.TestKafka;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,11 +58,49 @@ final class Broker implements AutoCloseable {
 
   /** With null for the tickets, the record has no such header. */
   void send(String topic, String key, String value, String tickets) {
-    var record = new ProducerRecord<>(topic, key, value);
+    send(topic, 0, key, value, tickets);
+  }
+
+  void send(String topic, int partition, String key, String value, String tickets) {
+    var record = new ProducerRecord<>(topic, partition, key, value);
     if (tickets != null) {
       record.headers().add(Tickets.HEADER, tickets.getBytes(UTF_8));
     }
     var unused = producer.send(record);
+  }
+
+  /** Sends a record as a retry topic has it, due so far in the future. */
+  void sendDue(String topic, String value, String tickets, Duration delay) {
+    var record = new ProducerRecord<>(topic, "key", value);
+    long due = System.currentTimeMillis() + delay.toMillis();
+    record.headers().add(Tickets.HEADER, tickets.getBytes(UTF_8));
+    record.headers().add("retry_topic-backoff-timestamp", BigInteger.valueOf(due).toByteArray());
+    var unused = producer.send(record);
+  }
+
+  void createWithPartitions(String topic, int partitions) throws Exception {
+    admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+  }
+
+  /** Waits until all that was sent is stored. */
+  void flush() {
+    producer.flush();
+  }
+
+  /** The offset of the group that has the topic's name, or 0. */
+  long committed(String topic, int partition) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    var offset = offsets.get(new TopicPartition(topic, partition));
+    return offset == null ? 0 : offset.offset();
+  }
+
+  Map<String, Object> settingsOfGroup(String group) {
+    return Map.of(
+        "bootstrap.servers", kafka.address(), "group.id", group, "enable.auto.commit", false);
+  }
+
+  void signal(String name) throws Exception {
+    kafka.signal(name);
   }
 
   List<ConsumerRecord<String, String>> read(String topic) {

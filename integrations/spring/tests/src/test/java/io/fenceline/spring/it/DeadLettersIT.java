@@ -7,6 +7,7 @@ import io.fenceline.harness.Child;
 import io.fenceline.harness.Wait;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.letters.DeadLetters;
+import io.fenceline.testkit.TestHost;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,7 +55,7 @@ class DeadLettersIT {
       broker.send(topic, "ann", "good", valid);
     }
 
-    try (Child app = start(boot)) {
+    try (Child app = start(boot, boot.id(), site.cluster.addHost(boot.id()))) {
       for (String topic : topics) {
         app.awaitOutput("ran " + topic + " good");
         // A batch's listener is given what could not be read, and so drops it as revoked.
@@ -81,12 +82,39 @@ class DeadLettersIT {
     }
   }
 
-  private static Child start(Boot boot) throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void aListenerWithRetryTopicsOutlivesAnOutageAndTheRevokeOfAWaitingJob(Boot boot)
+      throws Exception {
+    String topic = boot.id() + "-later-again";
+    String valid = site.patient().ticket().toString();
+    Patient revoked = site.patient();
+    broker.create(topic, topic + "-retry");
+    broker.createGuarded(topic + "-dlt");
+    broker.send(topic + "-retry", "key", "hold", valid);
+    TestHost host = site.cluster.addHost(boot.id() + "-later");
+    try (Child app = start(boot, boot.id() + "-later", host)) {
+      app.awaitOutput("holding " + topic);
+      host.cutOff();
+      app.awaitOutput("paused at " + topic);
+      host.heal();
+      app.awaitOutput("ran " + topic + "-retry hold");
+
+      broker.sendDue(
+          topic + "-retry", "waiting", revoked.ticket().toString(), Duration.ofSeconds(6));
+      app.awaitOutput("backing off on " + topic);
+      site.revoke(revoked);
+      broker.send(topic + "-retry", "key", "behind", valid);
+      app.awaitOutput("ran " + topic + "-retry behind");
+    }
+  }
+
+  private static Child start(Boot boot, String name, TestHost host) throws Exception {
     return boot.start(
-        site.directory.resolve(boot.id() + ".log"),
+        site.directory.resolve(name + ".log"),
         DeadLetters.class,
-        "--topic=" + boot.id(),
-        "--fenceline.directory=" + site.cluster.addHost(boot.id()).directory(),
+        "--topic=" + name,
+        "--fenceline.directory=" + host.directory(),
         "--spring.datasource.url=" + site.databaseUrl(),
         "--spring.main.web-application-type=none",
         "--spring.kafka.producer.value-serializer=" + DeadLetters.Picky.class.getName(),

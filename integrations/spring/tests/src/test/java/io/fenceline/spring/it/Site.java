@@ -7,9 +7,12 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
+import io.fenceline.spring.app.NotesApplication;
+import io.fenceline.spring.clinic.Clinic;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.EnumMap;
@@ -53,8 +56,44 @@ final class Site implements AutoCloseable {
   }
 
   void startApps(Function<Boot, List<String>> arguments) throws Exception {
+    startApps(NotesApplication.class, arguments);
+  }
+
+  /** Starts the clinic in place of the notes application. */
+  void startClinics(Function<Boot, List<String>> arguments) throws Exception {
+    postgres.execute(
+        """
+        CREATE TABLE chart (id text PRIMARY KEY, body text, tickets text[] NOT NULL);
+        CREATE TABLE item (id text PRIMARY KEY, chart_id text, body text, tickets text[] NOT NULL);
+        GRANT SELECT, INSERT, UPDATE, DELETE ON chart, item TO notes
+        """);
+    postgres.protect("notes", "chart", "item");
+    startApps(Clinic.class, arguments);
+  }
+
+  /** A patient with a chart, which has the patient's id and "of-ID" as body. */
+  Patient patientWithChart() throws SQLException {
+    Patient patient = patient();
+    postgres.execute(
+        "INSERT INTO chart VALUES ('%1$s', 'of-%1$s', '{%2$s}')"
+            .formatted(patient.id(), patient.ticket()));
+    return patient;
+  }
+
+  /** Lets the clinic go on from where it waits under that name. */
+  void open(String gate) throws IOException {
+    Files.createFile(directory.resolve(gate + ".go"));
+  }
+
+  /** Grants the patient's data to so many apps. */
+  List<String> grants(String patient, int count) {
+    var wanted = IntStream.range(0, count).mapToObj(i -> Grant.of(patient, "app" + i, "labs"));
+    return FencelineClient.await(cluster.client().grantBatch(wanted.toList(), true)).tickets();
+  }
+
+  private void startApps(Class<?> main, Function<Boot, List<String>> arguments) throws Exception {
     for (Boot boot : Boot.values()) {
-      apps.put(boot, new App(this, boot, arguments.apply(boot)));
+      apps.put(boot, new App(this, boot, main, arguments.apply(boot)));
     }
     for (App app : apps.values()) {
       app.awaitStart();
@@ -84,9 +123,7 @@ final class Site implements AutoCloseable {
 
   /** Stores notes of one patient, which come in turn under so many grants. */
   void insertNotes(String patient, int rows, int grants) throws SQLException {
-    var wanted = IntStream.range(0, grants).mapToObj(i -> Grant.of(patient, "app" + i, "labs"));
-    List<String> tickets =
-        FencelineClient.await(cluster.client().grantBatch(wanted.toList(), true)).tickets();
+    List<String> tickets = grants(patient, grants);
     postgres.execute(
         IntStream.range(0, rows)
             .mapToObj(i ->
@@ -115,10 +152,18 @@ final class Site implements AutoCloseable {
   }
 
   boolean noteCarries(String id, Ticket... tickets) throws SQLException {
+    return carries("note", id, tickets);
+  }
+
+  boolean chartCarries(String id, Ticket... tickets) throws SQLException {
+    return carries("chart", id, tickets);
+  }
+
+  private boolean carries(String table, String id, Ticket... tickets) throws SQLException {
     String array = List.of(tickets).toString().replace('[', '{').replace(']', '}');
     return postgres.number(
-            "SELECT count(*) FROM note WHERE id = '%1$s' AND tickets @> '%2$s' AND tickets <@ '%2$s'"
-                .formatted(id, array))
+            "SELECT count(*) FROM %3$s WHERE id = '%1$s' AND tickets @> '%2$s' AND tickets <@ '%2$s'"
+                .formatted(id, array, table))
         == 1;
   }
 

@@ -28,6 +28,9 @@ class WiringIT {
                 "--anonymous-url=" + site.databaseUrl().split("[?]", -1)[0],
                 "--superuser-url=" + site.postgres.url(),
                 "--spring.kafka.bootstrap-servers=127.0.0.1:" + FreePorts.one(),
+                "--ticket=" + site.patient().ticket(),
+                "--spring.liquibase.database-change-log-table=changes_" + boot.id(),
+                "--spring.liquibase.database-change-log-lock-table=lock_" + boot.id(),
                 "--server.port=0",
                 "--logging.level.root=off"));
       }
@@ -37,6 +40,9 @@ class WiringIT {
           assertThat(child.output())
               .contains("sound: started")
               .contains("flyway: started")
+              .contains("liquibase: started")
+              .contains("the job is recorded under 0")
+              .contains("the cache that is a bean gives null")
               .containsPattern("http2: Fenceline cannot .* Set server.http2.enabled to false")
               .containsPattern(
                   "query-cache: Fenceline cannot .* Set hibernate.cache.use_query_cache to false")
@@ -44,6 +50,12 @@ class WiringIT {
               .containsPattern(
                   "kafka-transactions: Fenceline cannot .* Remove its transaction-id-prefix")
               .containsPattern("async-listener: Fenceline cannot .* returns before its job is done")
+              .containsPattern("detached-listener: Fenceline cannot .* Remove @Async")
+              .containsPattern("async-acks: Fenceline cannot .* Switch async-acks off")
+              .containsPattern("replies: Fenceline cannot .* takes replies on another thread")
+              .containsPattern("loader: Fenceline cannot .* has a CacheLoader")
+              .containsPattern("mybatis: Fenceline cannot .* MyBatis caches the results of")
+              .containsPattern("lob: Fenceline cannot .* Remove @Lob")
               .containsPattern("by-hand: Fenceline cannot .* Declare the pool itself")
               .containsPattern("collection: Fenceline cannot .*tags is kept in a table without")
               .containsPattern("secondary: Fenceline cannot .*Split has a secondary table")

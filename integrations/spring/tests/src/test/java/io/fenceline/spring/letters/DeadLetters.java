@@ -4,26 +4,32 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.event.EventListener;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.annotation.RetryableTopic;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
+import org.springframework.kafka.event.ConsumerPartitionPausedEvent;
 import org.springframework.kafka.listener.BatchListenerFailedException;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.DeadLetterPublishingRecoverer;
 import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 import org.springframework.util.backoff.FixedBackOff;
 
 /** Listeners whose failed jobs go to dead-letter topics, in each of Spring's ways. */
 @EnableAutoConfiguration
 public class DeadLetters {
+  private final AtomicBoolean held = new AtomicBoolean();
+
   /** It cannot read a value that starts with "garbled". */
   public static class Picky implements Deserializer<String>, Serializer<Object> {
     @Override
@@ -90,5 +96,29 @@ public class DeadLetters {
   @KafkaListener(topics = "${topic}-retryable", groupId = "${topic}-retryable")
   void runOrRetry(ConsumerRecord<String, String> job) {
     run(job);
+  }
+
+  /** Each job fails once. The first job that says "hold" is at work until it is aborted. */
+  @RetryableTopic(attempts = "2", autoCreateTopics = "false")
+  @KafkaListener(topics = "${topic}-again", groupId = "${topic}-again")
+  void runOnRetry(ConsumerRecord<String, String> job) throws InterruptedException {
+    if (job.value().equals("hold") && held.compareAndSet(false, true)) {
+      System.out.println("holding " + job.topic());
+      Thread.sleep(120_000);
+    }
+    if (!job.topic().endsWith("-retry")) {
+      throw new IllegalStateException("the partner is busy");
+    }
+    run(job);
+  }
+
+  @Bean
+  static ThreadPoolTaskScheduler scheduler() {
+    return new ThreadPoolTaskScheduler();
+  }
+
+  @EventListener
+  void paused(ConsumerPartitionPausedEvent event) {
+    System.out.println("backing off on " + event.getPartition());
   }
 }

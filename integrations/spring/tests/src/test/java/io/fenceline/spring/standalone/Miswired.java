@@ -1,5 +1,8 @@
 package io.fenceline.spring.standalone;
 
+import com.github.benmanes.caffeine.cache.CacheLoader;
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.spring.GuardedEntity;
@@ -9,19 +12,35 @@ import jakarta.persistence.Entity;
 import jakarta.persistence.Id;
 import jakarta.persistence.Inheritance;
 import jakarta.persistence.InheritanceType;
+import jakarta.persistence.Lob;
 import jakarta.persistence.SecondaryTable;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.apache.ibatis.annotations.CacheNamespace;
+import org.apache.ibatis.session.Configuration;
+import org.apache.ibatis.session.SqlSessionFactory;
+import org.apache.ibatis.session.SqlSessionFactoryBuilder;
+import org.springframework.batch.core.repository.JobRepository;
 import org.springframework.beans.factory.annotation.Value;
+import org.springframework.boot.ApplicationRunner;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.cache.Cache;
+import org.springframework.cache.annotation.EnableCaching;
+import org.springframework.cache.concurrent.ConcurrentMapCache;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.NestedExceptionUtils;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
+import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.requestreply.ReplyingKafkaTemplate;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
+import org.springframework.scheduling.annotation.Async;
 
 /** Starts one application after another, and prints how each start ended. */
 public final class Miswired {
@@ -40,6 +59,82 @@ public final class Miswired {
     CompletableFuture<Void> run(String job) {
       return CompletableFuture.completedFuture(null);
     }
+  }
+
+  static class Detached {
+    @Async
+    @KafkaListener(topics = "jobs", groupId = "jobs", autoStartup = "false")
+    void run(String job) {}
+  }
+
+  static class Asking {
+    @Bean
+    ReplyingKafkaTemplate<String, String, String> asker(
+        ProducerFactory<String, String> producers,
+        ConcurrentKafkaListenerContainerFactory<String, String> listeners) {
+      var asker = new ReplyingKafkaTemplate<>(producers, listeners.createContainer("replies"));
+      asker.setAutoStartup(false);
+      return asker;
+    }
+  }
+
+  @EnableCaching
+  static class Loading {
+    @Bean
+    CacheLoader<Object, Object> loader() {
+      return key -> "loaded";
+    }
+  }
+
+  static class Mapped {
+    @CacheNamespace
+    interface Bodies {}
+
+    @Bean
+    SqlSessionFactory sessions() {
+      var settings = new Configuration();
+      settings.addMapper(Bodies.class);
+      return new SqlSessionFactoryBuilder().build(settings);
+    }
+  }
+
+  /** Prints how many tickets its repository is called under, from inside a job's work. */
+  static class Batch {
+    @Bean
+    JobRepository repository() {
+      return status ->
+          System.out.println(status + " under " + Tickets.withCurrent(List.of()).size());
+    }
+
+    @Bean
+    ApplicationRunner job(
+        Guard guard, JobRepository repository, @Value("${ticket}") String ticket) {
+      return arguments ->
+          guard.run(Ticket.parse(ticket), permit -> repository.update("the job is recorded"));
+    }
+  }
+
+  static class CacheBean {
+    @Bean
+    Cache alone() {
+      return new ConcurrentMapCache("alone");
+    }
+
+    @Bean
+    @SuppressWarnings("unchecked")
+    ApplicationRunner report(ApplicationContext beans) {
+      return arguments -> {
+        Cache alone = beans.getBean(Cache.class);
+        ((Map<Object, Object>) alone.getNativeCache()).put("key", "unchecked");
+        System.out.println("the cache that is a bean gives " + alone.get("key", String.class));
+      };
+    }
+  }
+
+  @Entity
+  static class Letter extends GuardedEntity {
+    @Id String id;
+    @Lob String text;
   }
 
   static class GuardedByHand {
@@ -112,6 +207,23 @@ public final class Miswired {
         arguments,
         "--spring.kafka.producer.transaction-id-prefix=t");
     start("async-listener", AsyncListener.class, arguments);
+    start("detached-listener", Detached.class, arguments);
+    start("async-acks", Listener.class, arguments, "--spring.kafka.listener.async-acks=true");
+    start("replies", Asking.class, arguments);
+    start("loader", Loading.class, arguments, "--spring.cache.type=caffeine");
+    start("mybatis", Mapped.class, arguments);
+    start("lob", Listener.class, arguments, "--entities=" + Letter.class.getName());
+    start("batch", Batch.class, arguments);
+    start("cache-bean", CacheBean.class, arguments);
+    start(
+        "liquibase",
+        Listener.class,
+        arguments,
+        "--spring.liquibase.enabled=true",
+        "--spring.liquibase.analytics-enabled=false",
+        "--spring.liquibase.change-log=db/liquibase.sql",
+        "--spring.liquibase.url=${anonymous-url}",
+        "--spring.liquibase.user=postgres");
     start("by-hand", GuardedByHand.class, arguments);
     start(
         "superuser",

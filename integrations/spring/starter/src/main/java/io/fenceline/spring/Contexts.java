@@ -1,0 +1,77 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import jakarta.persistence.EntityManager;
+import java.util.ArrayList;
+import java.util.List;
+import org.hibernate.engine.spi.EntityEntry;
+import org.hibernate.engine.spi.SessionImplementor;
+import org.hibernate.persister.entity.EntityPersister;
+import org.springframework.orm.jpa.EntityManagerHolder;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/**
+ * The persistence contexts of this thread, which hold entities and changes from one work to the
+ * next.
+ */
+final class Contexts {
+  private Contexts() {}
+
+  /** Writes the pending changes of a transaction, under the work that is current now. */
+  static void flush() {
+    bound().stream().filter(Contexts::isWriting).forEach(EntityManager::flush);
+  }
+
+  /**
+   * Detaches the entities that a part has loaded, since Hibernate follows an association to an
+   * entity in its context with no event. One whose change could be lost that way stays.
+   *
+   * @return the tickets of those that stay
+   */
+  static List<Ticket> release(Object part) {
+    List<Ticket> kept = new ArrayList<>();
+    for (EntityManager context : bound()) {
+      var session = context.unwrap(SessionImplementor.class);
+      for (var entry : session.getPersistenceContextInternal().reentrantSafeEntityEntries()) {
+        if (entry.getKey() instanceof GuardedEntity entity && entity.cameIn(part)) {
+          if (isWriting(context) || isChanged(session, entity)) {
+            kept.addAll(entity.tickets());
+          } else if (context.contains(entity)) {
+            context.detach(entity);
+          }
+        }
+      }
+    }
+    return kept;
+  }
+
+  /** Whether the next flush will update the entity's row. */
+  static boolean isChanged(GuardedEntity entity) {
+    return bound().stream()
+        .anyMatch(context -> isChanged(context.unwrap(SessionImplementor.class), entity));
+  }
+
+  private static boolean isChanged(SessionImplementor session, Object entity) {
+    EntityEntry entry = session.getPersistenceContextInternal().getEntry(entity);
+    if (entry == null || entry.getLoadedState() == null) {
+      return false;
+    }
+    EntityPersister mapping = entry.getPersister();
+    return mapping.findDirty(mapping.getValues(entity), entry.getLoadedState(), entity, session)
+        != null;
+  }
+
+  private static boolean isWriting(EntityManager context) {
+    return !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
+        && context.getTransaction().isActive()
+        && !context.getTransaction().getRollbackOnly();
+  }
+
+  private static List<EntityManager> bound() {
+    return TransactionSynchronizationManager.getResourceMap().values().stream()
+        .filter(EntityManagerHolder.class::isInstance)
+        .map(holder -> ((EntityManagerHolder) holder).getEntityManager())
+        .filter(EntityManager::isOpen)
+        .toList();
+  }
+}

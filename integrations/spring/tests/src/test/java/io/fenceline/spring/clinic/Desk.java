@@ -1,0 +1,226 @@
+package io.fenceline.spring.clinic;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import io.fenceline.data.Tickets;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import io.fenceline.spring.Work;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityNotFoundException;
+import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpSession;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.springframework.cache.CacheManager;
+import org.springframework.http.ResponseEntity;
+import org.springframework.scheduling.annotation.Scheduled;
+import org.springframework.transaction.annotation.Transactional;
+import org.springframework.transaction.support.TransactionTemplate;
+import org.springframework.web.bind.annotation.ExceptionHandler;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PostMapping;
+import org.springframework.web.bind.annotation.RequestBody;
+import org.springframework.web.bind.annotation.RequestParam;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
+
+/** Handlers that change, cache and export charts. */
+@RestController
+class Desk {
+  private final Guard guard;
+  private final Charts charts;
+  private final Lookups lookups;
+  private final EntityManager entities;
+  private final TransactionTemplate transactions;
+  private final CacheManager caches;
+  private final Queue<String> due = new ConcurrentLinkedQueue<>();
+
+  Desk(
+      Guard guard,
+      Charts charts,
+      Lookups lookups,
+      EntityManager entities,
+      TransactionTemplate transactions,
+      CacheManager caches) {
+    this.guard = guard;
+    this.charts = charts;
+    this.lookups = lookups;
+    this.entities = entities;
+    this.transactions = transactions;
+    this.caches = caches;
+  }
+
+  @PostMapping("/charts")
+  void save(@RequestBody Chart chart) {
+    charts.save(chart);
+  }
+
+  @PostMapping("/copy")
+  @Transactional
+  void copy(String from, String to) {
+    String text = load(from).body;
+    load(to).body = text;
+  }
+
+  @PostMapping("/copy-detached")
+  void copyDetached(String from, String to, boolean said) {
+    Chart chart = load(to);
+    entities.clear();
+    Chart source = load(from);
+    chart.body = source.body;
+    if (said) {
+      chart.deriveFrom(List.of(chart, source));
+    }
+    charts.save(chart);
+  }
+
+  @PostMapping("/fill-new")
+  @Transactional
+  void fillNew(String id, String first, String second) throws Refused {
+    Work.current().readFor(List.of());
+    Chart chart = charts.save(new Chart(id, load(first).body));
+    chart.body += load(second).body;
+  }
+
+  /** Each patient's chart takes the text of that patient's item. */
+  @PostMapping("/rebuild")
+  @Transactional
+  void rebuild(@RequestParam List<String> ids) {
+    for (String id : ids) {
+      try (var part = Work.begin(guard)) {
+        Chart chart = load(id);
+        chart.body = entities.find(Item.class, id).body;
+      }
+    }
+  }
+
+  @GetMapping("/items")
+  String items(String id) {
+    return lookups.chart(id).items.stream().map(item -> item.body).toList().toString();
+  }
+
+  @GetMapping("/body")
+  String body(String id) {
+    return lookups.body(id);
+  }
+
+  /** As a loader, or a library that is given the native cache, would fill it. */
+  @PostMapping("/fill-native")
+  @SuppressWarnings("unchecked")
+  void fillNative(String id) {
+    ((Cache<Object, Object>) caches.getCache("bodies").getNativeCache()).put(id, load(id).body);
+  }
+
+  @GetMapping("/slow")
+  String slow(String id) {
+    Clinic.say("asked for " + id);
+    return lookups.slow(id);
+  }
+
+  @GetMapping("/session")
+  String session(String id, HttpSession session) {
+    if (session.getAttribute(id) == null) {
+      session.setAttribute(id, load(id).body);
+    }
+    return (String) session.getAttribute(id);
+  }
+
+  @GetMapping("/tagged")
+  void tagged(String id, HttpServletResponse response) throws IOException {
+    try (var part = Work.begin(guard)) {
+      response.getOutputStream().write(load(id).body.getBytes(UTF_8));
+      response.flushBuffer();
+    }
+    Clinic.awaitTest(id);
+  }
+
+  /** Both pages print the chart that their item refers to. */
+  @GetMapping("/pages")
+  StreamingResponseBody pages(String first, String second) {
+    return out -> {
+      for (String id : List.of(first, second)) {
+        if (id.equals(second)) {
+          Clinic.awaitTest(id);
+        }
+        try (var part = Work.begin(guard)) {
+          Chart chart = entities.find(Item.class, id).chart;
+          String text;
+          try {
+            text = chart.text();
+          } catch (EntityNotFoundException revoked) {
+            text = "gone";
+          }
+          out.write((text + ";").getBytes(UTF_8));
+        }
+      }
+    };
+  }
+
+  /** Its second part fails: by a revoked reader, for want of a lease, or by itself. */
+  @GetMapping("/export")
+  StreamingResponseBody export(String id, String way, String second) {
+    return out -> {
+      try (var part = Work.begin(guard)) {
+        Work.current().readFor(List.of());
+        out.write(load(id).body.getBytes(UTF_8));
+      } catch (Refused refused) {
+        throw refused.unchecked();
+      }
+      Clinic.awaitTest(id);
+      try (var part = Work.begin(guard)) {
+        Work.current().readFor(Tickets.parse(second));
+        throw new UnsupportedOperationException("the database has gone");
+      } catch (Refused refused) {
+        if (!way.equals("caught")) {
+          throw new Handled(refused);
+        }
+        Clinic.say("caught " + id);
+      }
+    };
+  }
+
+  static final class Handled extends RuntimeException {
+    Handled(Refused cause) {
+      super(cause);
+    }
+  }
+
+  @ExceptionHandler(Handled.class)
+  ResponseEntity<Void> logged() {
+    return ResponseEntity.internalServerError().build();
+  }
+
+  @GetMapping("/notes")
+  void notes(String patient, String gate, HttpServletResponse response) throws IOException {
+    Object count =
+        entities
+            .createNativeQuery("SELECT count(*) FROM note WHERE patient = ?")
+            .setParameter(1, patient)
+            .getSingleResult();
+    response.getOutputStream().print(count.toString());
+    response.flushBuffer();
+    Clinic.awaitTest(gate);
+  }
+
+  @PostMapping("/due")
+  void due(String id) {
+    due.add(id);
+  }
+
+  @Scheduled(cron = "* * * * * *")
+  void nightly() {
+    String id = due.poll();
+    if (id != null) {
+      transactions.executeWithoutResult(status -> load(id));
+      Clinic.say("the run for " + id + " has " + Work.current().tickets().size());
+    }
+  }
+
+  private Chart load(String id) {
+    return charts.findById(id).orElseThrow();
+  }
+}

@@ -1,0 +1,87 @@
+package io.fenceline.spring.clinic;
+
+import java.util.Map;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Primary;
+import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
+import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.core.KafkaTemplate;
+import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.listener.ContainerProperties.AckMode;
+import org.springframework.kafka.listener.DeadLetterPublishingRecoverer;
+import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
+import org.springframework.util.backoff.FixedBackOff;
+
+/** The clinic's Kafka beans. */
+@Configuration(proxyBeanMethods = false)
+@ConditionalOnProperty("topic")
+class Queues {
+  @Bean
+  @Primary
+  KafkaTemplate<String, String> kafka(
+      ProducerFactory<String, String> producers, ConsumerFactory<String, String> consumers) {
+    var kafka = new KafkaTemplate<>(producers);
+    kafka.setConsumerFactory(consumers);
+    return kafka;
+  }
+
+  @Bean
+  KafkaTemplate<String, String> zstd(ProducerFactory<String, String> producers) {
+    return new KafkaTemplate<>(producers, Map.of("compression.type", "zstd"));
+  }
+
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> manual(
+      ConsumerFactory<Object, Object> consumers) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.getContainerProperties().setAckMode(AckMode.MANUAL_IMMEDIATE);
+    factory.getContainerProperties().setPollTimeout(100);
+    return factory;
+  }
+
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> lettered(
+      ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(
+        new DefaultErrorHandler(new DeadLetterPublishingRecoverer(kafka), new FixedBackOff(0, 0)));
+    return factory;
+  }
+
+  /** Its recoverer does not copy the job's tickets. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> careless(
+      ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(
+        new DefaultErrorHandler(
+            (job, failure) ->
+                kafka.send(job.topic() + "-dlt", (String) job.key(), (String) job.value()).join(),
+            new FixedBackOff(0, 0)));
+    return factory;
+  }
+
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> parking(
+      ConsumerFactory<Object, Object> consumers, Charts charts) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(
+        new DefaultErrorHandler((job, failure) -> {
+          Clinic.say("parking " + job.key());
+          charts.save(new Chart("parked-" + job.key(), ""));
+        }));
+    return factory;
+  }
+
+  @Bean
+  ThreadPoolTaskExecutor worker() {
+    return new ThreadPoolTaskExecutor();
+  }
+}

@@ -1,0 +1,4 @@
+--liquibase formatted sql
+
+--changeset clinic:connect
+SELECT count(*) FROM visit;

@@ -1,23 +1,37 @@
 package io.fenceline.keycloak;
 
+import static java.util.stream.Collectors.toSet;
+
+import io.fenceline.client.Grant;
+import jakarta.ws.rs.core.Response;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
+import org.keycloak.models.FederatedIdentityModel;
 import org.keycloak.models.KeycloakContext;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.RealmModel;
 import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.JpaUserProvider;
-import org.keycloak.services.managers.AuthenticationManager;
-import org.keycloak.services.managers.UserSessionManager;
+import org.keycloak.models.jpa.UserAdapter;
+import org.keycloak.representations.AccessToken;
+import org.keycloak.services.ErrorResponseException;
 import org.keycloak.services.resources.account.AccountRestService;
+import org.keycloak.services.resources.admin.UserResource;
 
 /**
  * Turns each change of a consent into grants and revokes, in the same transaction. Every way to
  * give or lose a consent passes through this store, whereas events leave out what changed.
+ *
+ * <p>Keycloak reads a consent from its cache, and writes it back whole. So a scope that is new in
+ * an update need not be one that the user has just agreed to: see {@link Question}.
  *
  * <p>Looking a user up through {@code session.users()} may delete them, in a second transaction and
  * through this store, if their directory no longer has them. So no method does that after it has
@@ -37,42 +51,68 @@ final class ConsentProvider extends JpaUserProvider {
   @Override
   public void addConsent(RealmModel realm, String userId, UserConsentModel consent) {
     // Any other is empty as yet, or is a copy, whose grants may have been revoked since.
-    UserModel user = isGivenInAccountApi() ? user(realm, userId) : null;
+    UserModel user = isCallTo(AccountRestService.class) ? user(realm, userId) : null;
     super.addConsent(realm, userId, consent);
     if (user != null) {
-      changed(user, List.of(), consent);
+      changed(user, new UserConsentModel(consent.getClient()), consent);
     }
   }
 
   @Override
   public void updateConsent(RealmModel realm, String userId, UserConsentModel consent) {
     UserModel user = user(realm, userId);
-    UserConsentModel stored = getConsentByClient(realm, userId, consent.getClient().getId());
-    List<ClientScopeModel> before =
-        stored == null ? List.of() : List.copyOf(stored.getGrantedClientScopes());
-    super.updateConsent(realm, userId, consent);
-    changed(user, before, consent);
+    UserConsentModel stored = grants.lockConsent(userId, consent.getClient()).orElse(null);
+    if (consent instanceof Removal removal) {
+      if (user != null && stored != null) {
+        remove(user, stored, removal);
+      }
+      return;
+    }
+    UserConsentModel now =
+        stored != null && Question.isBeingAnswered(session)
+            ? copy(List.of(stored, consent), Set.of())
+            : consent;
+    super.updateConsent(realm, userId, now);
+    if (user != null && stored != null) {
+      changed(user, stored, now);
+    }
   }
 
+  /** A user who has no consent here may have given the app access elsewhere. */
   @Override
   public boolean revokeConsentForClient(RealmModel realm, String userId, String clientId) {
     UserModel user = user(realm, userId);
-    UserConsentModel consent = getConsentByClient(realm, userId, clientId);
-    return consent != null && withdraw(realm, user, consent);
+    ClientModel client = realm.getClientById(clientId);
+    if (user == null || client == null) {
+      return false;
+    }
+    UserConsentModel consent = grants.lockConsent(userId, client).orElse(null);
+    boolean byUser = isCallTo(AccountRestService.class);
+    if (consent != null) {
+      withdraw(user, consent);
+    } else if (byUser) {
+      grants.withdrawOthers(user, client, namingThePatient(new UserConsentModel(client)));
+    }
+    if (byUser || isCallTo(UserResource.class)) {
+      grants.withdrawals.answerIfNotAccepted(Response.Status.SERVICE_UNAVAILABLE);
+    }
+    return consent != null;
   }
 
   @Override
   public boolean removeUser(RealmModel realm, UserModel user) {
-    for (UserConsentModel consent : getConsentsStream(realm, user.getId()).toList()) {
-      withdraw(realm, user, consent);
+    grants.lockConsents(realm, user.getId()).forEach(consent -> withdraw(user, consent));
+    if (isCallTo(UserResource.class)) {
+      // The user is gone, so there is nothing to try again.
+      grants.withdrawals.answerIfNotAccepted(Response.Status.ACCEPTED);
     }
     return super.removeUser(realm, user);
   }
 
   @Override
   public void removeImportedUsers(RealmModel realm, String storageProviderId) {
-    withdrawUnused(realm, "c.user.federationLink = :key", storageProviderId);
-    grants.withdrawWhere(
+    grants.bulk.withdrawUnusedWhere(realm, "c.user.federationLink = :key", storageProviderId);
+    grants.bulk.withdrawWhere(
         "g.userId IN (SELECT u.id FROM UserEntity u WHERE u.federationLink = :key)",
         storageProviderId);
     super.removeImportedUsers(realm, storageProviderId);
@@ -80,95 +120,168 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public void preRemove(RealmModel realm) {
-    withdrawUnused(realm, "c.user.realmId = :key", realm.getId());
-    grants.withdrawWhere("g.realmId = :key", realm.getId());
+    grants.bulk.withdrawUnusedWhere(realm, "c.user.realmId = :key", realm.getId());
+    grants.bulk.withdrawWhere("g.realmId = :key", realm.getId());
     super.preRemove(realm);
   }
 
   @Override
   public void preRemove(RealmModel realm, ClientModel client) {
-    withdrawUnused(realm, "c.clientId = :key", client.getId());
-    grants.withdrawWhere("g.clientId = :key", client.getId());
+    grants.bulk.withdrawUnusedWhere(realm, "c.clientId = :key", client.getId());
+    grants.bulk.withdrawWhere("g.clientId = :key", client.getId());
     super.preRemove(realm, client);
   }
 
   @Override
   public void preRemove(ClientScopeModel scope) {
-    withdrawUnused(scope.getRealm(), "s.scopeId = :key", scope.getId());
-    grants.withdrawWhere("g.scopeId = :key", scope.getId());
+    grants.bulk.withdrawUnusedWhere(scope.getRealm(), "s.scopeId = :key", scope.getId());
+    grants.bulk.withdrawWhere("g.scopeId = :key", scope.getId());
     super.preRemove(scope);
   }
 
   @Override
   protected void removeConsentByClientStorageProvider(RealmModel realm, String providerId) {
-    grants.withdrawWhere("g.clientId LIKE :key", "f:" + providerId + ":%");
+    grants.bulk.withdrawWhere("g.clientId LIKE :key", "f:" + providerId + ":%");
     super.removeConsentByClientStorageProvider(realm, providerId);
   }
 
-  private void withdrawUnused(RealmModel realm, String condition, String key) {
-    grants.withdrawUnusedWhere(realm, condition, key, id -> getUserById(realm, id));
+  @Override
+  public @Nullable UserModel getUserById(RealmModel realm, String id) {
+    return linked(realm, super.getUserById(realm, id));
   }
 
-  private boolean withdraw(RealmModel realm, UserModel user, UserConsentModel consent) {
+  @Override
+  public @Nullable UserModel getUserByUsername(RealmModel realm, String username) {
+    return linked(realm, super.getUserByUsername(realm, username));
+  }
+
+  @Override
+  public @Nullable UserModel getUserByEmail(RealmModel realm, String email) {
+    return linked(realm, super.getUserByEmail(realm, email));
+  }
+
+  @Override
+  public @Nullable UserModel getUserByFederatedIdentity(
+      RealmModel realm, FederatedIdentityModel identity) {
+    return linked(realm, super.getUserByFederatedIdentity(realm, identity));
+  }
+
+  @Override
+  public Stream<UserModel> searchForUserByUserAttributeStream(
+      RealmModel realm, String name, String value) {
+    return super.searchForUserByUserAttributeStream(realm, name, value)
+        .map(user -> linked(realm, user));
+  }
+
+  private @Nullable UserModel linked(RealmModel realm, @Nullable UserModel user) {
+    return user instanceof UserAdapter stored
+        ? new LinkedUser(session, realm, grants, stored.getEntity())
+        : user;
+  }
+
+  private void withdraw(UserModel user, UserConsentModel consent) {
     ClientModel client = consent.getClient();
-    boolean removed = super.revokeConsentForClient(realm, user.getId(), client.getId());
-    if (removed) {
-      grants.withdrawAll(user, client, guarded(consent));
-    }
-    return removed;
+    super.revokeConsentForClient(client.getRealm(), user.getId(), client.getId());
+    grants.withdrawAll(user, client, namingThePatient(consent));
   }
 
-  private void changed(UserModel user, List<ClientScopeModel> before, UserConsentModel now) {
-    Set<String> had = ids(before);
-    Set<String> has = ids(List.copyOf(now.getGrantedClientScopes()));
-    for (ClientScopeModel scope : before) {
-      if (!has.contains(scope.getId())) {
-        grants.withdraw(user, now.getClient(), scope);
-      }
+  /** The consent may have lost its scopes with the mapper, or never have had one. */
+  private static List<ClientScopeModel> namingThePatient(UserConsentModel consent) {
+    ClientModel client = consent.getClient();
+    List<ClientScopeModel> scopes = guarded(consent.getGrantedClientScopes().stream());
+    if (scopes.isEmpty()) {
+      scopes =
+          guarded(
+              Stream.of(true, false).flatMap(is -> client.getClientScopes(is).values().stream()));
     }
-    if (before.stream()
-        .anyMatch(scope -> !has.contains(scope.getId()) && TicketMapper.isOn(scope))) {
-      endSessions(user, now.getClient());
-    }
-    for (ClientScopeModel scope : guarded(now)) {
-      if (!had.contains(scope.getId())) {
-        grants.grant(user, now.getClient(), scope);
-      }
+    return scopes.isEmpty() ? guarded(client.getRealm().getClientScopesStream()) : scopes;
+  }
+
+  private void remove(UserModel user, UserConsentModel stored, Removal removal) {
+    if (grants.forget(user, removal) && stored.isClientScopeGranted(removal.scope)) {
+      leaveOut(user, stored, Set.of(removal.scope.getId()));
+      Sessions.end(session, user, stored.getClient());
     }
   }
 
-  /** Otherwise their refresh tokens would get the ticket of a later consent. */
-  private void endSessions(UserModel user, ClientModel client) {
-    KeycloakContext context = session.getContext();
-    new UserSessionManager(session).revokeOfflineToken(user, client);
-    AuthenticationManager.backchannelLogoutUserFromClient(
-        session,
-        client.getRealm(),
-        user,
-        client,
-        context.getUri(),
-        context.getHttpRequest().getHttpHeaders());
+  private void changed(UserModel user, UserConsentModel before, UserConsentModel now) {
+    ClientModel client = now.getClient();
+    List<ClientScopeModel> removed = onlyIn(before, now);
+    List<ClientScopeModel> added = guarded(onlyIn(now, before).stream());
+    Predicate<Grant> agreed = grant -> Question.wasPut(session, grant);
+    if (isCallTo(AccountRestService.class)) {
+      requireNotForItself(client, added);
+      agreed = grant -> true;
+      grants.awaitEarlierWithdrawals(user, client);
+      grants.withdrawals.answerIfNotAccepted(Response.Status.SERVICE_UNAVAILABLE);
+    }
+    removed.forEach(scope -> grants.withdraw(user, client, scope));
+    if (removed.stream().anyMatch(TicketMapper::isOn)) {
+      Sessions.end(session, user, client);
+    }
+    Set<String> unasked = new HashSet<>();
+    for (ClientScopeModel scope : added) {
+      if (!grants.grant(user, client, scope, agreed)) {
+        unasked.add(scope.getId());
+      }
+    }
+    if (!unasked.isEmpty()) {
+      leaveOut(user, now, unasked);
+    }
+  }
+
+  /** An app's token may have the user's roles for the account API, but is not the user's word. */
+  private void requireNotForItself(ClientModel client, List<ClientScopeModel> added) {
+    if (!added.isEmpty()
+        && session.getContext().getBearerToken() instanceof AccessToken token
+        && client.getClientId().equals(token.getIssuedFor())) {
+      throw new ErrorResponseException(
+          "access_denied", "An app cannot give itself consent", Response.Status.FORBIDDEN);
+    }
+  }
+
+  private void leaveOut(UserModel user, UserConsentModel consent, Set<String> scopeIds) {
+    RealmModel realm = consent.getClient().getRealm();
+    super.updateConsent(realm, user.getId(), copy(List.of(consent), scopeIds));
   }
 
   /** Through the other stores, which may keep the user's attributes. */
-  private UserModel user(RealmModel realm, String userId) {
+  private @Nullable UserModel user(RealmModel realm, String userId) {
     UserModel user = session.users().getUserById(realm, userId);
     return user != null ? user : getUserById(realm, userId);
   }
 
-  /** That API acts for its caller alone. An import at start has no request to ask about. */
-  private boolean isGivenInAccountApi() {
+  /** An import at start has no token, and no request to ask about. */
+  private boolean isCallTo(Class<?> api) {
     KeycloakContext context = session.getContext();
-    return context.getUserSession() != null
-        && context.getUri().getMatchedResources().stream()
-            .anyMatch(AccountRestService.class::isInstance);
+    return context.getBearerToken() != null
+        && context.getUri().getMatchedResources().stream().anyMatch(api::isInstance);
   }
 
-  private static List<ClientScopeModel> guarded(UserConsentModel consent) {
-    return consent.getGrantedClientScopes().stream().filter(TicketMapper::isOn).toList();
+  /** Every scope of these consents to one client, but for some. */
+  private static UserConsentModel copy(List<UserConsentModel> consents, Set<String> exceptIds) {
+    UserConsentModel copy = new UserConsentModel(consents.get(0).getClient());
+    for (UserConsentModel consent : consents) {
+      for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
+        if (ClientScopeModel.isParameterizedScope(scope)) {
+          consent.getParameters(scope).forEach(one -> copy.addGrantedClientScope(scope, one));
+        } else if (!exceptIds.contains(scope.getId())) {
+          copy.addGrantedClientScope(scope);
+        }
+      }
+    }
+    return copy;
   }
 
-  private static Set<String> ids(List<ClientScopeModel> scopes) {
-    return scopes.stream().map(ClientScopeModel::getId).collect(Collectors.toSet());
+  private static List<ClientScopeModel> onlyIn(UserConsentModel one, UserConsentModel other) {
+    Set<String> ids =
+        other.getGrantedClientScopes().stream().map(ClientScopeModel::getId).collect(toSet());
+    List<ClientScopeModel> scopes = new ArrayList<>(one.getGrantedClientScopes());
+    scopes.removeIf(scope -> ids.contains(scope.getId()));
+    return scopes;
+  }
+
+  private static List<ClientScopeModel> guarded(Stream<ClientScopeModel> scopes) {
+    return scopes.filter(TicketMapper::isOn).toList();
   }
 }

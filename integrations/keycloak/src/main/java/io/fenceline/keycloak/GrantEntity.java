@@ -10,6 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
+import org.keycloak.models.UserModel;
 
 /**
  * The ticket for one scope of a consent. Once withdrawn, it is a revoke still to be sent to
@@ -31,6 +32,7 @@ public class GrantEntity {
   @Column(name = "CLIENT_ID")
   String clientId = "";
 
+  /** Null once withdrawn, if the app's sessions need not be ended: see {@link Sessions}. */
   @Column(name = "SCOPE_ID")
   @Nullable String scopeId;
 
@@ -44,6 +46,7 @@ public class GrantEntity {
   @Column(name = "SCOPE_NAME")
   @Nullable String scope;
 
+  /** Null, though the row is not withdrawn, once it is {@linkplain #outdate outdated}. */
   @Column(name = "TICKET")
   @Nullable String ticket;
 
@@ -67,8 +70,34 @@ public class GrantEntity {
   /**
    * False once the user stands for another patient, or the client or the scope has been renamed.
    */
-  boolean isOf(String patient, ClientModel client, ClientScopeModel scope) {
-    return target().equals(Targets.grant(patient, client.getClientId(), scope.getName()));
+  boolean isOf(UserModel user, ClientModel client, ClientScopeModel scope) {
+    return TicketMapper.standsFor(user, scope, patient)
+        && app.equals(client.getClientId())
+        && scope.getName().equals(this.scope);
+  }
+
+  /**
+   * For a grant that ends while its scope stays in the consent. This row stays too, without its
+   * ticket, so that the user is asked again and the consent is not taken for an imported one.
+   *
+   * @return the revoke, to be stored
+   */
+  GrantEntity outdate() {
+    ticket = null;
+    GrantEntity revoke = new GrantEntity();
+    revoke.realmId = realmId;
+    revoke.userId = userId;
+    revoke.clientId = clientId;
+    revoke.scopeId = scopeId;
+    revoke.patient = patient;
+    revoke.app = app;
+    revoke.scope = scope;
+    revoke.withdrawn = true;
+    return revoke;
+  }
+
+  boolean isOutdated() {
+    return ticket == null;
   }
 
   Target target() {

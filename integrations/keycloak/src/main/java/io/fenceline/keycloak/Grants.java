@@ -1,14 +1,18 @@
 package io.fenceline.keycloak;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
 import jakarta.persistence.EntityManager;
+import jakarta.persistence.LockModeType;
 import jakarta.ws.rs.core.Response;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,73 +21,152 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jboss.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.connections.jpa.JpaConnectionProvider;
-import org.keycloak.models.AbstractKeycloakTransaction;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.RealmModel;
+import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
+import org.keycloak.models.jpa.JpaUserProvider;
+import org.keycloak.models.jpa.entities.UserConsentEntity;
 import org.keycloak.services.ErrorResponseException;
 
-/** The grants that stand for consents, within one of Keycloak's transactions. */
+/**
+ * The grants that stand for consents, within one of Keycloak's transactions. A user's consents and
+ * their rows change only under {@link #lockConsents}.
+ */
 final class Grants {
   /** Longer than the bound, so that a silent component does not outlast the wait for a receipt. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(6);
+  static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   /** A token is safe to issue without an answer, since a resource server checks its ticket. */
   private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(1);
 
+  static final int UNKNOWN_EPOCH = -1;
+
   private static final Logger LOG = Logger.getLogger(Grants.class);
 
   final EntityManager entities;
+  final Withdrawals withdrawals;
+  final BulkWithdrawals bulk;
 
   private final KeycloakSession session;
   private final FencelineClient fenceline;
-
-  /** Scopes that leave a consent because they are revoked already, and may be another's by now. */
-  private final Set<String> forgotten = new HashSet<>();
 
   Grants(KeycloakSession session, FencelineClient fenceline) {
     this.session = session;
     this.fenceline = fenceline;
     entities = session.getProvider(JpaConnectionProvider.class).getEntityManager();
+    withdrawals = new Withdrawals(session, fenceline);
+    bulk = new BulkWithdrawals(session, entities);
   }
 
-  /** For a scope that the user has just agreed to. Nothing else grants after a revoke. */
-  void grant(UserModel user, ClientModel client, ClientScopeModel scope) {
-    String patient = TicketMapper.patientOf(user, scope);
-    if (patient != null) {
-      live(user, client, scope).forEach(this::withdraw);
-      GrantEntity grant = new GrantEntity(user.getId(), patient, client, scope);
-      GrantState state = lookUpAfterWithdrawals(grant);
-      grant.ticket = await(fenceline.grant(new Grant(grant.target(), state.epoch())));
-      entities.persist(grant);
+  /** The user's consents as the database has them, which no other request can change from now. */
+  List<UserConsentModel> lockConsents(RealmModel realm, String userId) {
+    entities.flush();
+    List<UserConsentEntity> locked =
+        entities
+            .createNamedQuery("userConsentsByUser", UserConsentEntity.class)
+            .setParameter("userId", userId)
+            .setLockMode(LockModeType.PESSIMISTIC_WRITE)
+            .getResultList();
+    // Hibernate would keep what this transaction had read before it got the lock.
+    for (UserConsentEntity consent : locked) {
+      var scopes = List.copyOf(consent.getGrantedClientScopes());
+      entities.detach(consent);
+      scopes.forEach(entities::detach);
     }
+    return new JpaUserProvider(session, entities).getConsentsStream(realm, userId).toList();
   }
 
-  /** The ticket for a scope that the user's consent has, or nothing if it has been revoked. */
+  Optional<UserConsentModel> lockConsent(String userId, ClientModel client) {
+    return lockConsents(client.getRealm(), userId).stream()
+        .filter(consent -> consent.getClient().getId().equals(client.getId()))
+        .findAny();
+  }
+
+  /** The present epochs of these scopes' grants, which are unknown if the log is silent. */
+  Map<Target, Integer> epochs(UserModel user, ClientModel client, List<ClientScopeModel> scopes) {
+    Map<Target, CompletableFuture<GrantState>> asked = new HashMap<>();
+    for (ClientScopeModel scope : scopes) {
+      String patient = TicketMapper.patientOf(user, scope);
+      if (patient != null) {
+        GrantEntity grant = new GrantEntity(user.getId(), patient, client, scope);
+        asked.put(grant.target(), lookUpAfterWithdrawals(grant, user, client));
+      }
+    }
+    Map<Target, Integer> epochs = new HashMap<>();
+    boolean known = answer(all(List.copyOf(asked.values())), TIMEOUT) != null;
+    asked.forEach(
+        (grant, state) -> epochs.put(grant, known ? state.join().epoch() : UNKNOWN_EPOCH));
+    return epochs;
+  }
+
+  /**
+   * For a scope that has entered a consent. Nothing else grants after a revoke.
+   *
+   * @param agreed whether the user has agreed to a grant in the epoch that it names
+   * @return false if not, and so the scope must leave the consent again
+   */
+  boolean grant(
+      UserModel user, ClientModel client, ClientScopeModel scope, Predicate<Grant> agreed) {
+    String patient = TicketMapper.provenPatientOf(session, user, scope);
+    if (patient == null) {
+      // The mapper refuses every token, and names the cause.
+      return true;
+    }
+    forget(live(user, client, scope), user, client, scope);
+    GrantEntity row = new GrantEntity(user.getId(), patient, client, scope);
+    Grant grant = new Grant(row.target(), await(lookUpAfterWithdrawals(row, user, client)).epoch());
+    if (!agreed.test(grant)) {
+      return false;
+    }
+    row.ticket = await(fenceline.grant(grant));
+    entities.persist(row);
+    return true;
+  }
+
+  /**
+   * The ticket for a scope that the user's consent has. If its grant has ended there is none, and
+   * the user will be asked again.
+   */
   Optional<String> ticket(
       UserModel user, String patient, ClientModel client, ClientScopeModel scope) {
+    GrantEntity present = new GrantEntity(user.getId(), patient, client, scope);
     List<GrantEntity> stored = live(user, client, scope);
     if (stored.isEmpty()) {
-      return adopt(new GrantEntity(user.getId(), patient, client, scope));
+      stored = adopt(present, user, client, scope);
     }
-    GrantEntity grant = stored.get(0);
-    if (!grant.isOf(patient, client, scope)) {
-      return Optional.empty();
+    Optional<String> ticket =
+        stored.stream()
+            .findFirst()
+            .filter(row -> row.target().equals(present.target()))
+            .map(row -> row.ticket)
+            .filter(text -> {
+              GrantState state = answer(fenceline.lookUp(present.target()), TOKEN_TIMEOUT);
+              return state == null || text.equals(state.ticket());
+            });
+    if (ticket.isEmpty()) {
+      Removal.schedule(session, user, client, scope, ids(stored));
     }
-    GrantState state = answer(fenceline.lookUp(grant.target()), TOKEN_TIMEOUT);
-    return Optional.ofNullable(grant.ticket)
-        .filter(ticket -> state == null || ticket.equals(state.ticket()));
+    return ticket;
+  }
+
+  /** Ends a grant whose user has lost their patient where no write showed it, as in a directory. */
+  void endIfUnlinked(UserModel user, ClientModel client, ClientScopeModel scope) {
+    List<GrantEntity> stored = live(user, client, scope);
+    if (stored.stream().anyMatch(row -> !TicketMapper.standsFor(user, scope, row.patient))) {
+      Removal.schedule(session, user, client, scope, ids(stored));
+    }
   }
 
   /** Whether the consent still has this ticket, and the log does too. Throws if that is silent. */
   boolean isCurrent(UserModel user, ClientModel client, Object ticket) {
-    return live(user, client).stream()
+    return rows(user, client, false).stream()
         .anyMatch(grant -> ticket.equals(grant.ticket) && isCurrent(grant, client));
   }
 
@@ -94,14 +177,16 @@ final class Grants {
       return isCurrent(stored.get(0), client);
     }
     String patient = TicketMapper.patientOf(user, scope);
-    return patient != null
-        && TicketMapper.hasConsent(session, user, client, scope)
-        && !isRevoked(
-            lookUpAfterWithdrawals(new GrantEntity(user.getId(), patient, client, scope)));
+    if (patient == null || !TicketMapper.hasConsent(session, user, client, scope)) {
+      return false;
+    }
+    GrantEntity grant = new GrantEntity(user.getId(), patient, client, scope);
+    return !isRevoked(await(lookUpAfterWithdrawals(grant, user, client)));
   }
 
   private boolean isCurrent(GrantEntity grant, ClientModel client) {
-    return grant.app.equals(client.getClientId())
+    return !grant.isOutdated()
+        && grant.app.equals(client.getClientId())
         && Objects.equals(grant.ticket, await(fenceline.lookUp(grant.target())).ticket());
   }
 
@@ -109,41 +194,58 @@ final class Grants {
     return state.ticket() == null && state.epoch() > 0;
   }
 
-  /** Drops a scope for which {@link #ticket} gave nothing. Take it out of the consent next. */
-  void forget(UserModel user, String patient, ClientModel client, ClientScopeModel scope) {
-    forgotten.add(scope.getId());
-    for (GrantEntity grant : live(user, client, scope)) {
-      if (grant.isOf(patient, client, scope)) {
-        entities.remove(grant);
+  /**
+   * Drops the scope's rows, unless the user has consented anew. Take it out of the consent next.
+   */
+  boolean forget(UserModel user, Removal removal) {
+    List<GrantEntity> stored = live(user, removal.getClient(), removal.scope);
+    if (!removal.rows.containsAll(ids(stored))) {
+      return false;
+    }
+    forget(stored, user, removal.getClient(), removal.scope);
+    return true;
+  }
+
+  /** A grant under the present names is revoked already, and may be another's by now. */
+  private void forget(
+      List<GrantEntity> rows, UserModel user, ClientModel client, ClientScopeModel scope) {
+    for (GrantEntity row : rows) {
+      if (row.isOutdated() || row.isOf(user, client, scope)) {
+        entities.remove(row);
       } else {
-        withdraw(grant);
+        withdraw(row);
       }
     }
   }
 
   void withdraw(UserModel user, ClientModel client, ClientScopeModel scope) {
-    if (forgotten.remove(scope.getId())) {
-      return;
-    }
     List<GrantEntity> stored = live(user, client, scope);
-    stored.forEach(this::withdraw);
-    String patient = TicketMapper.patientOf(user, scope);
-    if (stored.isEmpty() && patient != null) {
+    stored.stream().filter(GrantEntity::isOutdated).forEach(entities::remove);
+    List<GrantEntity> current = stored.stream().filter(row -> !row.isOutdated()).toList();
+    current.forEach(this::withdraw);
+    String patient = TicketMapper.provenPatientOf(session, user, scope);
+    if (current.isEmpty() && patient != null) {
       withdraw(new GrantEntity(user.getId(), patient, client, scope));
     }
   }
 
-  /** One revoke ends all of the patient's grants to the app, those made elsewhere too. */
+  /**
+   * One revoke ends all of the patient's grants to the app, those made elsewhere too.
+   *
+   * @param scopes those whose mappers say who the patient is
+   */
   void withdrawAll(UserModel user, ClientModel client, List<ClientScopeModel> scopes) {
     Map<Target, GrantEntity> revokes = new HashMap<>();
-    for (GrantEntity grant : live(user, client)) {
-      GrantEntity whole = new GrantEntity(user.getId(), grant.patient, client, null);
-      whole.app = grant.app;
-      revokes.put(whole.target(), whole);
+    for (GrantEntity grant : rows(user, client, false)) {
+      if (!grant.isOutdated()) {
+        GrantEntity whole = new GrantEntity(user.getId(), grant.patient, client, null);
+        whole.app = grant.app;
+        revokes.put(whole.target(), whole);
+      }
       entities.remove(grant);
     }
     for (ClientScopeModel scope : scopes) {
-      String patient = TicketMapper.patientOf(user, scope);
+      String patient = TicketMapper.provenPatientOf(session, user, scope);
       if (patient != null) {
         GrantEntity whole = new GrantEntity(user.getId(), patient, client, null);
         revokes.put(whole.target(), whole);
@@ -153,129 +255,148 @@ final class Grants {
   }
 
   /**
-   * Leaves to the outbox the revokes of consents that no token has used, and which so have no row.
-   *
-   * @param condition on the consent {@code c} and its scope {@code s}
+   * For a withdrawal that finds no consent. It may repeat an earlier one, and then changes nothing.
    */
-  void withdrawUnusedWhere(
-      RealmModel realm, String condition, String key, Function<String, UserModel> users) {
-    for (ClientScopeModel scope :
-        realm.getClientScopesStream().filter(TicketMapper::isOn).toList()) {
-      List<Object[]> consents =
-          entities
-              .createQuery(
-                  """
-                  SELECT c.user.id, c.clientId FROM UserConsentClientScopeEntity s JOIN s.userConsent c
-                  WHERE s.scopeId = :scope AND c.clientId IS NOT NULL AND %s AND NOT EXISTS (
-                    FROM GrantEntity g WHERE g.userId = c.user.id AND g.clientId = c.clientId
-                    AND g.scopeId = s.scopeId AND g.withdrawn = false)
-                  """
-                      .formatted(condition),
-                  Object[].class)
-              .setParameter("scope", scope.getId())
-              .setParameter("key", key)
-              .getResultList();
-      for (Object[] consent : consents) {
-        String userId = (String) consent[0];
-        String patient = TicketMapper.patientOf(users.apply(userId), scope);
-        if (patient != null) {
-          GrantEntity grant =
-              new GrantEntity(userId, patient, realm.getClientById((String) consent[1]), scope);
-          grant.withdrawn = true;
-          entities.persist(grant);
-        }
-      }
+  void withdrawOthers(UserModel user, ClientModel client, List<ClientScopeModel> scopes) {
+    List<Target> wholes =
+        scopes.stream()
+            .map(scope -> TicketMapper.provenPatientOf(session, user, scope))
+            .filter(Objects::nonNull)
+            .distinct()
+            .map(patient -> Targets.patientAndApp(patient, client.getClientId()))
+            .toList();
+    List<GrantEntity> earlier = rows(user, client, true);
+    earlier.forEach(withdrawals::add);
+    if (!earlier.stream().map(GrantEntity::target).toList().containsAll(wholes)
+        && await(fenceline.preview(wholes)).ended() > 0) {
+      withdrawAll(user, client, scopes);
     }
   }
 
-  /** Leaves the revokes to the outbox, since there may be millions. */
-  void withdrawWhere(String condition, String key) {
-    entities
-        .createQuery("UPDATE GrantEntity g SET g.withdrawn = true WHERE " + condition)
-        .setParameter("key", key)
-        .executeUpdate();
+  /** Has this request's answer wait for the earlier withdrawals that it may be repeating. */
+  void awaitEarlierWithdrawals(UserModel user, ClientModel client) {
+    rows(user, client, true).forEach(withdrawals::add);
   }
 
-  /**
-   * The row makes sure of the revoke. Sending it here lets the user's answer wait for the receipt.
-   */
+  /** Ends the grants of the patients that the attribute had, and no longer has. */
+  void relinked(RealmModel realm, UserModel user, String attribute, List<String> before) {
+    for (UserConsentModel consent : lockConsents(realm, user.getId())) {
+      for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
+        if (!TicketMapper.reads(scope, attribute)) {
+          continue;
+        }
+        List<GrantEntity> stored = live(user, consent.getClient(), scope);
+        String former = TicketMapper.onlyPatient(before);
+        if (stored.isEmpty() && former != null) {
+          GrantEntity unused = new GrantEntity(user.getId(), former, consent.getClient(), scope);
+          entities.persist(unused.outdate());
+          entities.persist(unused);
+        }
+        stored.stream()
+            .filter(row -> !row.isOutdated() && !TicketMapper.standsFor(user, scope, row.patient))
+            .forEach(row -> entities.persist(row.outdate()));
+      }
+    }
+    entities.flush();
+  }
+
   private void withdraw(GrantEntity grant) {
     grant.withdrawn = true;
     entities.persist(grant);
     entities.flush();
-    session
-        .getTransactionManager()
-        .enlistAfterCompletion(
-            new AbstractKeycloakTransaction() {
-              @Override
-              protected void commitImpl() {
-                answer(fenceline.revoke(grant.target(), grant.id).complete(), TIMEOUT);
-              }
-
-              @Override
-              protected void rollbackImpl() {}
-            });
+    withdrawals.add(grant);
   }
 
   /**
    * For a consent from before this provider, or an import: it takes a grant that no revoke ended.
+   *
+   * @return the scope's rows from now on
    */
-  private Optional<String> adopt(GrantEntity grant) {
-    GrantState state = lookUpAfterWithdrawals(grant);
-    if (isRevoked(state)) {
-      return Optional.empty();
+  private List<GrantEntity> adopt(
+      GrantEntity grant, UserModel user, ClientModel client, ClientScopeModel scope) {
+    GrantState state = await(lookUpAfterWithdrawals(grant, user, client));
+    // The row may be missing because another request has just taken the scope out.
+    boolean consented =
+        lockConsent(user.getId(), client)
+            .filter(consent -> consent.isClientScopeGranted(scope))
+            .isPresent();
+    List<GrantEntity> stored = live(user, client, scope);
+    if (!stored.isEmpty() || !consented || isRevoked(state)) {
+      return stored;
     }
-    String ticket =
+    grant.ticket =
         state.ticket() != null
             ? state.ticket()
             : await(fenceline.grant(new Grant(grant.target(), 0)));
-    grant.ticket = ticket;
     entities.persist(grant);
-    return Optional.of(ticket);
+    return List.of(grant);
   }
 
   /** A pending revoke goes first, or it would end the new grant and spare the old one. */
-  private GrantState lookUpAfterWithdrawals(GrantEntity grant) {
-    entities
-        .createQuery(
-            "FROM GrantEntity WHERE withdrawn = true AND patient = :patient AND app = :app",
-            GrantEntity.class)
-        .setParameter("patient", grant.patient)
-        .setParameter("app", grant.app)
-        .getResultList()
-        .forEach(pending -> await(fenceline.revoke(pending.target(), pending.id).accepted()));
-    return await(fenceline.lookUp(grant.target()));
+  private CompletableFuture<GrantState> lookUpAfterWithdrawals(
+      GrantEntity grant, UserModel user, ClientModel client) {
+    List<GrantEntity> pending =
+        entities
+            .createQuery(
+                "FROM GrantEntity WHERE withdrawn = true AND patient = :patient AND app = :app",
+                GrantEntity.class)
+            .setParameter("patient", grant.patient)
+            .setParameter("app", grant.app)
+            .getResultList();
+    List<CompletableFuture<?>> revokes = new ArrayList<>();
+    for (GrantEntity row : pending) {
+      if (row.userId.equals(user.getId()) && Sessions.areLeftBy(entities, row)) {
+        Sessions.endLeftBy(session, entities, row, user, client);
+      }
+      revokes.add(fenceline.revoke(row.target(), row.id).accepted());
+    }
+    Target target = grant.target();
+    return all(revokes).thenCompose(done -> fenceline.lookUp(target));
   }
 
   private List<GrantEntity> live(UserModel user, ClientModel client, ClientScopeModel scope) {
-    return live(user, client).stream()
+    return rows(user, client, false).stream()
         .filter(grant -> scope.getId().equals(grant.scopeId))
         .toList();
   }
 
-  private List<GrantEntity> live(UserModel user, ClientModel client) {
+  private List<GrantEntity> rows(UserModel user, ClientModel client, boolean withdrawn) {
     return entities
         .createQuery(
-            "FROM GrantEntity WHERE userId = :user AND clientId = :client AND withdrawn = false",
+            "FROM GrantEntity WHERE userId = :user AND clientId = :client AND withdrawn = :withdrawn",
             GrantEntity.class)
         .setParameter("user", user.getId())
         .setParameter("client", client.getId())
+        .setParameter("withdrawn", withdrawn)
         .getResultList();
+  }
+
+  private static Set<String> ids(List<GrantEntity> rows) {
+    return rows.stream().map(row -> row.id).collect(toSet());
+  }
+
+  private static CompletableFuture<Boolean> all(List<? extends CompletableFuture<?>> calls) {
+    return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).thenApply(done -> true);
   }
 
   private <T> T await(CompletableFuture<T> call) {
     T answer = answer(call, TIMEOUT);
     if (answer == null) {
-      session.getTransactionManager().setRollbackOnly();
-      throw new ErrorResponseException(
-          "temporarily_unavailable",
-          "The consent cannot be recorded now",
-          Response.Status.SERVICE_UNAVAILABLE);
+      throw unavailable();
     }
     return answer;
   }
 
-  private static <T> @Nullable T answer(CompletableFuture<T> call, Duration timeout) {
+  /** The refusal of a request, of which nothing is stored. */
+  ErrorResponseException unavailable() {
+    session.getTransactionManager().setRollbackOnly();
+    return new ErrorResponseException(
+        "temporarily_unavailable",
+        "The consent cannot be recorded now",
+        Response.Status.SERVICE_UNAVAILABLE);
+  }
+
+  static <T> @Nullable T answer(CompletableFuture<T> call, Duration timeout) {
     try {
       return call.copy().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
     } catch (CompletionException failure) {

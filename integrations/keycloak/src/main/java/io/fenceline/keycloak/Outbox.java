@@ -5,14 +5,19 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jboss.logging.Logger;
 import org.keycloak.connections.jpa.JpaConnectionProvider;
+import org.keycloak.models.ClientModel;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.KeycloakSessionFactory;
+import org.keycloak.models.RealmModel;
+import org.keycloak.models.UserModel;
 import org.keycloak.models.utils.KeycloakModelUtils;
 
 /**
@@ -47,7 +52,7 @@ final class Outbox implements AutoCloseable {
     try {
       List<GrantEntity> pending = pendingAfter("-");
       while (!pending.isEmpty()) {
-        send(pending);
+        send(pending, endSessions(pending));
         pending = pendingAfter(pending.get(pending.size() - 1).id);
       }
     } catch (RuntimeException failure) {
@@ -68,7 +73,41 @@ final class Outbox implements AutoCloseable {
                 .getResultList());
   }
 
-  private void send(List<GrantEntity> pending) {
+  /** Returns the ids of the rows that must be tried again. Their revokes do not wait for that. */
+  private Set<String> endSessions(List<GrantEntity> pending) {
+    List<GrantEntity> left =
+        KeycloakModelUtils.runJobInTransactionWithResult(
+            sessions,
+            session ->
+                pending.stream()
+                    .filter(row -> Sessions.areLeftBy(entities(session), row))
+                    .toList());
+    Set<String> failed = new HashSet<>();
+    for (GrantEntity row : left) {
+      try {
+        KeycloakModelUtils.runJobInTransaction(sessions, session -> endSessions(session, row));
+      } catch (RuntimeException failure) {
+        LOG.errorf(failure, "withdrawal %s has not ended its sessions yet", row.id);
+        failed.add(row.id);
+      }
+    }
+    return failed;
+  }
+
+  private static void endSessions(KeycloakSession session, GrantEntity row) {
+    RealmModel realm = session.realms().getRealm(row.realmId);
+    if (realm == null) {
+      return;
+    }
+    session.getContext().setRealm(realm);
+    ClientModel client = realm.getClientById(row.clientId);
+    UserModel user = session.users().getUserById(realm, row.userId);
+    if (client != null && user != null) {
+      Sessions.endLeftBy(session, entities(session), row, user, client);
+    }
+  }
+
+  private void send(List<GrantEntity> pending, Set<String> unfinished) {
     var calls = pending.stream().map(grant -> fenceline.revoke(grant.target(), grant.id)).toList();
     List<String> accepted = new ArrayList<>();
     for (var call : calls) {
@@ -81,6 +120,7 @@ final class Outbox implements AutoCloseable {
             "withdrawal %s is not revoked yet: %s", call.idempotencyKey(), failure.getMessage());
       }
     }
+    accepted.removeAll(unfinished);
     if (!accepted.isEmpty()) {
       KeycloakModelUtils.runJobInTransaction(
           sessions,

@@ -13,12 +13,10 @@ import org.keycloak.models.KeycloakContext;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.ProtocolMapperModel;
 import org.keycloak.models.RealmModel;
-import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.UserProvider;
 import org.keycloak.models.UserSessionModel;
 import org.keycloak.models.light.LightweightUserAdapter;
-import org.keycloak.models.utils.KeycloakModelUtils;
 import org.keycloak.protocol.oidc.mappers.AbstractOIDCProtocolMapper;
 import org.keycloak.protocol.oidc.mappers.OIDCAccessTokenMapper;
 import org.keycloak.protocol.oidc.mappers.OIDCAccessTokenResponseMapper;
@@ -51,9 +49,33 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
     return mapperOn(scope).map(mapper -> patientOf(user, mapper)).orElse(null);
   }
 
-  private static @Nullable String patientOf(UserModel user, ProtocolMapperModel mapper) {
-    List<String> values = user.getAttributeStream(attribute(mapper)).toList();
+  /** The same, and also null if the user could have named any patient. */
+  static @Nullable String provenPatientOf(
+      KeycloakSession session, UserModel user, ClientScopeModel scope) {
+    return mapperOn(scope)
+        .filter(mapper -> !isEditable(session, scope.getRealm(), attribute(mapper)))
+        .map(mapper -> patientOf(user, mapper))
+        .orElse(null);
+  }
+
+  static @Nullable String onlyPatient(List<String> values) {
     return values.size() == 1 && !values.get(0).isEmpty() ? values.get(0) : null;
+  }
+
+  /** Whether the user stands for that patient, and perhaps for others too. */
+  static boolean standsFor(UserModel user, ClientScopeModel scope, String patient) {
+    return mapperOn(scope).stream()
+        .flatMap(mapper -> user.getAttributeStream(attribute(mapper)))
+        .anyMatch(patient::equals);
+  }
+
+  /** Whether the scope takes its patient from that attribute. */
+  static boolean reads(ClientScopeModel scope, String attribute) {
+    return mapperOn(scope).filter(mapper -> attribute(mapper).equals(attribute)).isPresent();
+  }
+
+  private static @Nullable String patientOf(UserModel user, ProtocolMapperModel mapper) {
+    return onlyPatient(user.getAttributeStream(attribute(mapper)).toList());
   }
 
   @Override
@@ -79,14 +101,16 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
               + " must come from the user's own login, and not from an exchange");
     }
     requireConsent(session, user, client, scope);
-    requireNotEditable(session, attribute(mapper));
+    if (isEditable(session, client.getRealm(), attribute(mapper))) {
+      throw unsafe("users must not be able to edit their attribute " + attribute(mapper));
+    }
     String patient = patientOf(user, mapper);
     if (patient == null || !patient.equals(token.getOtherClaims().getOrDefault(PATIENT, patient))) {
+      grants(session).endIfUnlinked(user, client, scope);
       throw unsafe("the user must stand for one patient, in the attribute " + attribute(mapper));
     }
     Optional<String> ticket = grants(session).ticket(user, patient, client, scope);
     if (ticket.isEmpty()) {
-      askAgain(session, user.getId(), patient, client.getId(), scope.getId());
       throw new ErrorResponseException(
           "invalid_grant",
           "The consent to " + scope.getName() + " has been revoked",
@@ -168,51 +192,21 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
   }
 
   /** A user who could change it could read any patient's data. */
-  private static void requireNotEditable(KeycloakSession session, String name) {
-    UPConfig profile = session.getProvider(UserProfileProvider.class).getConfiguration();
-    UPAttribute declared = profile.getAttribute(name);
-    boolean editable =
-        declared == null
-            ? profile.getUnmanagedAttributePolicy() == UPConfig.UnmanagedAttributePolicy.ENABLED
-            : declared.getPermissions() != null
-                && declared.getPermissions().getEdit().contains("user");
-    if (editable) {
-      throw unsafe("users must not be able to edit their attribute " + name);
+  private static boolean isEditable(KeycloakSession session, RealmModel realm, String name) {
+    // The profile is that of the context's realm, which a deletion need not have set.
+    KeycloakContext context = session.getContext();
+    RealmModel present = context.getRealm();
+    UPConfig profile;
+    context.setRealm(realm);
+    try {
+      profile = session.getProvider(UserProfileProvider.class).getConfiguration();
+    } finally {
+      context.setRealm(present);
     }
-  }
-
-  /**
-   * Takes a scope that was revoked outside Keycloak out of its consent, so that the next login asks
-   * for it. It needs a transaction of its own, since the refused request's is rolled back.
-   */
-  private static void askAgain(
-      KeycloakSession request, String userId, String patient, String clientId, String scopeId) {
-    KeycloakContext context = request.getContext();
-    KeycloakModelUtils.runJobInTransaction(
-        request.getKeycloakSessionFactory(),
-        context,
-        session -> {
-          RealmModel realm = session.getContext().getRealm();
-          UserModel user = session.users().getUserById(realm, userId);
-          ClientModel client = realm.getClientById(clientId);
-          UserConsentModel consent = session.users().getConsentByClient(realm, userId, clientId);
-          if (consent == null) {
-            return;
-          }
-          UserConsentModel rest = new UserConsentModel(client);
-          for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
-            if (scope.getId().equals(scopeId)) {
-              grants(session).forget(user, patient, client, scope);
-            } else if (ClientScopeModel.isParameterizedScope(scope)) {
-              consent
-                  .getParameters(scope)
-                  .forEach(parameter -> rest.addGrantedClientScope(scope, parameter));
-            } else {
-              rest.addGrantedClientScope(scope);
-            }
-          }
-          session.users().updateConsent(realm, userId, rest);
-        });
+    UPAttribute declared = profile.getAttribute(name);
+    return declared == null
+        ? profile.getUnmanagedAttributePolicy() == UPConfig.UnmanagedAttributePolicy.ENABLED
+        : declared.getPermissions() != null && declared.getPermissions().getEdit().contains("user");
   }
 
   static Grants grants(KeycloakSession session) {

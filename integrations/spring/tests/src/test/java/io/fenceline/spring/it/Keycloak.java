@@ -23,6 +23,7 @@ import java.util.List;
 /** A real Keycloak on PostgreSQL, with the provider and the realm of examples/consent. */
 final class Keycloak implements AutoCloseable {
   static final ObjectMapper JSON = new ObjectMapper();
+  static final String LABS = "patient/Observation.rs";
 
   private final HttpClient http =
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -31,7 +32,8 @@ final class Keycloak implements AutoCloseable {
   private final Path home;
   Child child;
 
-  Keycloak(Path directory, TestPostgres postgres, Path profile) throws Exception {
+  Keycloak(Path directory, TestPostgres postgres, Path profile, String... options)
+      throws Exception {
     home = Files.createDirectories(directory.resolve("keycloak"));
     String install =
         "tar xzf $(cat $0/integrations/spring/tests/target/keycloak-archive) --strip-components=1"
@@ -52,7 +54,6 @@ final class Keycloak implements AutoCloseable {
             "start-dev",
             "--import-realm",
             "--http-host=127.0.0.1",
-            "--http-port=" + port,
             "--db=postgres",
             "--db-url=jdbc:postgresql://127.0.0.1:" + postgres.port() + "/keycloak",
             "--db-username=postgres",
@@ -60,11 +61,25 @@ final class Keycloak implements AutoCloseable {
             "--bootstrap-admin-username=admin",
             "--bootstrap-admin-password=admin",
             "--spi-user--jpa--fenceline-profile=" + profile));
+    command.addAll(List.of(options));
+    start();
+  }
+
+  /**
+   * A second node on the database of one that has started. The two share no cache, so each goes on
+   * with what it read before the other changed it, as a node does until it hears of a change.
+   */
+  Keycloak(Keycloak first) throws IOException {
+    home = first.home;
+    command.addAll(first.command);
+    command.add("--hostname=" + first.url(""));
     start();
   }
 
   void start() throws IOException {
-    child = Child.start(home.resolve("keycloak.log"), command);
+    List<String> all = new ArrayList<>(command);
+    all.add("--http-port=" + port);
+    child = Child.start(home.resolve("keycloak-" + port + ".log"), all);
   }
 
   void awaitStart() throws Exception {
@@ -129,6 +144,56 @@ final class Keycloak implements AutoCloseable {
     return String.join("&", pairs);
   }
 
+  void importUser(String name, String moreFields) throws Exception {
+    admin(
+        "POST",
+        "/partialImport",
+        """
+        {"ifResourceExists":"OVERWRITE",
+         "users":[{"id":"%1$s","username":"%1$s","enabled":true,"firstName":"A","lastName":"B","email":"%1$s@example.org",
+          "attributes":{"patient":["%1$s"]},"credentials":[{"type":"password","value":"%1$s"}],
+          "realmRoles":["default-roles-exchange"]%2$s}]}
+        """
+            .formatted(name, moreFields));
+  }
+
+  void addApp(String name, boolean asksConsent) throws Exception {
+    admin(
+        "POST",
+        "/clients",
+        """
+        {"clientId":"%s","publicClient":true,"consentRequired":%s,"redirectUris":["http://127.0.0.1/callback"],
+         "defaultClientScopes":["basic"],"optionalClientScopes":["%s"]}
+        """
+            .formatted(name, asksConsent, LABS));
+  }
+
+  void addScope(String name, String app) throws Exception {
+    admin(
+        "POST",
+        "/client-scopes",
+        """
+        {"name":"%s","protocol":"openid-connect",
+         "protocolMappers":[{"name":"ticket","protocol":"openid-connect","protocolMapper":"fenceline-ticket"}]}
+        """
+            .formatted(name));
+    admin("PUT", "/clients/" + clientId(app) + "/optional-client-scopes/" + scopeId(name), "");
+  }
+
+  String clientId(String app) throws Exception {
+    return admin("GET", "/clients?clientId=" + app, "").get(0).get("id").asText();
+  }
+
+  String scopeId(String name) throws Exception {
+    return admin("GET", "/client-scopes", "")
+        .valueStream()
+        .filter(scope -> scope.get("name").asText().equals(name))
+        .findAny()
+        .orElseThrow()
+        .get("id")
+        .asText();
+  }
+
   @Override
   public void close() {
     child.close();
@@ -150,8 +215,7 @@ final class Keycloak implements AutoCloseable {
     return JSON.readTree(response.body()).get("access_token").asText();
   }
 
-  private HttpResponse<String> as(String token, String method, String path, String body)
-      throws Exception {
+  HttpResponse<String> as(String token, String method, String path, String body) throws Exception {
     return send(
         HttpRequest.newBuilder(URI.create(url(path)))
             .header("Authorization", "Bearer " + token)

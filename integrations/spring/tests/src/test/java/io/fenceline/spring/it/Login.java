@@ -21,12 +21,12 @@ final class Login {
 
   boolean askedForConsent;
 
-  /** The token endpoint's answer, or the page at which the login failed. */
-  final HttpResponse<String> answer;
+  /** The token endpoint's answer, or the page at which the login is or has failed. */
+  HttpResponse<String> answer;
 
   private final Keycloak keycloak;
   private final String app;
-  private final Map<String, String> cookies = new HashMap<>();
+  private final Map<String, String> cookies;
 
   Login(Keycloak keycloak, String user, String app, String scope) throws Exception {
     this(keycloak, user, app, scope, "code");
@@ -34,8 +34,29 @@ final class Login {
 
   Login(Keycloak keycloak, String user, String app, String scope, String responseType)
       throws Exception {
+    this(keycloak, app, new HashMap<>());
+    open(user, scope, responseType);
+    agree();
+    redeem();
+  }
+
+  private Login(Keycloak keycloak, String app, Map<String, String> cookies) {
     this.keycloak = keycloak;
     this.app = app;
+    this.cookies = cookies;
+  }
+
+  /** Stops at the consent screen, or else before the app uses its code. */
+  static Login begin(Keycloak keycloak, String user, String app, String scope) throws Exception {
+    return new Login(keycloak, app, new HashMap<>()).open(user, scope, "code");
+  }
+
+  /** Begins another in the same browser. */
+  Login beginAgain(String user, String scope) throws Exception {
+    return new Login(keycloak, app, cookies).open(user, scope, "code");
+  }
+
+  private Login open(String user, String scope, String responseType) throws Exception {
     String query =
         Keycloak.encode(
             "response_type",
@@ -52,14 +73,24 @@ final class Login {
             CHALLENGE,
             "code_challenge_method",
             "S256");
-    var page = visit(HttpRequest.newBuilder(URI.create(endpoint("auth?" + query))));
-    page = submit(page, "username", user, "password", user);
-    if (page.statusCode() == 200) {
-      askedForConsent = true;
-      page =
-          submit(
-              page, "code", find(page.body(), "name=\"code\" value=\"([^\"]+)"), "accept", "Yes");
+    answer = visit(HttpRequest.newBuilder(URI.create(endpoint("auth?" + query))));
+    if (answer.body().contains("name=\"password\"")) {
+      answer = submit(answer, "username", user, "password", user);
     }
+    return this;
+  }
+
+  Login agree() throws Exception {
+    if (answer.statusCode() == 200) {
+      askedForConsent = true;
+      String code = find(answer.body(), "name=\"code\" value=\"([^\"]+)");
+      answer = submit(answer, "code", code, "accept", "Yes");
+    }
+    return this;
+  }
+
+  Login redeem() throws Exception {
+    HttpResponse<String> page = answer;
     answer =
         page.statusCode() != 302
             ? page
@@ -74,6 +105,7 @@ final class Login {
                 VERIFIER,
                 "code",
                 find(page.headers().firstValue("Location").orElseThrow(), "[?&#]code=([^&]+)"));
+    return this;
   }
 
   String accessToken() throws Exception {
@@ -81,13 +113,14 @@ final class Login {
   }
 
   HttpResponse<String> refresh() throws Exception {
-    return keycloak.call(
-        app,
-        "token",
-        "grant_type",
-        "refresh_token",
-        "refresh_token",
-        field(answer, "refresh_token"));
+    String token = field(answer, "refresh_token");
+    return keycloak.call(app, "token", "grant_type", "refresh_token", "refresh_token", token);
+  }
+
+  HttpResponse<String> refreshAt(Keycloak node, String scope) throws Exception {
+    String token = field(answer, "refresh_token");
+    return node.call(
+        app, "token", "grant_type", "refresh_token", "refresh_token", token, "scope", scope);
   }
 
   static String field(HttpResponse<String> tokens, String name) throws Exception {

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -29,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OAuthIT {
   private static final String APP = "sleep-app";
   private static final String GATEWAY = "gateway";
-  private static final String LABS = "patient/Observation.rs";
+  private static final String LABS = Keycloak.LABS;
   private static final String DRUGS = "patient/MedicationRequest.rs";
   private static final String TOKEN_TYPE = "urn:ietf:params:oauth:token-type:";
   private static final String CONSENT = "/applications/" + APP + "/consent";
@@ -45,7 +46,7 @@ class OAuthIT {
     site.startApps(boot ->
         List.of("--spring.security.oauth2.resourceserver.jwt.issuer-uri=" + keycloak.issuer()));
     keycloak.awaitStart();
-    addScope(DRUGS, APP);
+    keycloak.addScope(DRUGS, APP);
     addGateway();
   }
 
@@ -104,7 +105,7 @@ class OAuthIT {
     Patient patient = user("");
     String labs = login(patient, LABS).accessToken();
     String drugs = login(patient, DRUGS).accessToken();
-    String rest = "{\"grantedScopes\":[{\"id\":\"" + scopeId(DRUGS) + "\"}]}";
+    String rest = "{\"grantedScopes\":[{\"id\":\"" + keycloak.scopeId(DRUGS) + "\"}]}";
     assertThat(keycloak.account(patient.id(), "PUT", CONSENT, rest).statusCode()).isEqualTo(200);
     assertEnded(patient, labs);
     assertReads(patient, drugs);
@@ -115,8 +116,9 @@ class OAuthIT {
     Patient patient = user("");
     Login offline = login(patient, LABS + " offline_access");
     site.cluster.client().revoke(Targets.patientAndApp(patient.id(), APP)).await();
-    String scopes = "{\"grantedScopes\":[{\"id\":\"" + scopeId("offline_access") + "\"}%s]}";
-    for (String more : List.of("", ",{\"id\":\"" + scopeId(LABS) + "\"}")) {
+    String scopes =
+        "{\"grantedScopes\":[{\"id\":\"" + keycloak.scopeId("offline_access") + "\"}%s]}";
+    for (String more : List.of("", ",{\"id\":\"" + keycloak.scopeId(LABS) + "\"}")) {
       var changed = keycloak.account(patient.id(), "PUT", CONSENT, scopes.formatted(more));
       assertThat(changed.statusCode()).isEqualTo(200);
     }
@@ -127,9 +129,10 @@ class OAuthIT {
   @Test
   void aRenamedAppGetsNoTicketOfItsOldName() throws Exception {
     Patient patient = user("");
-    addApp("old-name", true);
+    keycloak.addApp("old-name", true);
     String before = new Login(keycloak, patient.id(), "old-name", LABS).accessToken();
-    keycloak.admin("PUT", "/clients/" + clientId("old-name"), "{\"clientId\":\"new-name\"}");
+    keycloak.admin(
+        "PUT", "/clients/" + keycloak.clientId("old-name"), "{\"clientId\":\"new-name\"}");
 
     assertThat(new Login(keycloak, patient.id(), "new-name", LABS).answer.body())
         .contains("invalid_grant");
@@ -142,14 +145,14 @@ class OAuthIT {
 
   @Test
   void deletingAnAppRevokesAnImportedConsentThatNoTokenHasUsed() throws Exception {
-    addApp("imported", true);
+    keycloak.addApp("imported", true);
     Patient patient =
         user(
             ",\"clientConsents\":[{\"clientId\":\"imported\",\"grantedClientScopes\":[\"%s\"]}]"
                 .formatted(LABS));
     var grant = Targets.grant(patient.id(), "imported", LABS);
     FencelineClient.await(site.cluster.client().grant(new Grant(grant, 0)));
-    keycloak.admin("DELETE", "/clients/" + clientId("imported"), "");
+    keycloak.admin("DELETE", "/clients/" + keycloak.clientId("imported"), "");
     keycloak.child.await(
         "the revoke",
         () -> FencelineClient.await(site.cluster.client().lookUp(grant)).ticket() == null);
@@ -167,7 +170,9 @@ class OAuthIT {
       var refused = Threads.submit(() -> login(joining, LABS));
       var unanswered = Threads.submit(() -> introspect(valid.accessToken(), "access_token"));
       assertReads(staying, Login.field(valid.refresh(), "access_token"));
-      assertThat(keycloak.account(leaving.id(), "DELETE", CONSENT, "").statusCode()).isEqualTo(204);
+      var withdrawal = keycloak.account(leaving.id(), "DELETE", CONSENT, "");
+      assertThat(withdrawal.statusCode()).isEqualTo(503);
+      assertThat(withdrawal.body()).contains("The withdrawal is stored");
       assertThat(isActive(token, "access_token")).isFalse();
       assertThat(unanswered.get().body()).contains("error").doesNotContain("active");
       assertThat(refused.get().answer.statusCode()).isEqualTo(503);
@@ -188,6 +193,45 @@ class OAuthIT {
   }
 
   @Test
+  void withTheLogAwayAWithdrawalWaitsOnceAndSaysThatAccessGoesOn() throws Exception {
+    Patient narrowing = user("");
+    Patient deleted = user("");
+    keycloak.addScope("patient/Encounter.rs", APP);
+    String token = login(narrowing, LABS + " " + DRUGS + " patient/Encounter.rs").accessToken();
+    String ofDeleted = login(deleted, LABS).accessToken();
+    proxy.hold();
+    try {
+      var deletion = Threads.submit(() -> keycloak.asAdmin("DELETE", "/users/" + deleted.id(), ""));
+      long began = System.nanoTime();
+      var narrowed = keycloak.account(narrowing.id(), "PUT", CONSENT, "{\"grantedScopes\":[]}");
+      assertThat(Duration.ofNanos(System.nanoTime() - began))
+          .as("less than 6 s for each of three scopes")
+          .isLessThan(Duration.ofSeconds(18));
+      assertThat(narrowed.statusCode()).isEqualTo(503);
+      assertThat(deletion.get().statusCode()).isEqualTo(202);
+    } finally {
+      proxy.heal();
+    }
+    awaitEnded(narrowing, token);
+    awaitEnded(deleted, ofDeleted);
+  }
+
+  @Test
+  void aYesToAScreenThatWasShownWithTheLogAwayUndoesNoRevoke() throws Exception {
+    Patient patient = user("");
+    Login waiting;
+    proxy.hold();
+    try {
+      waiting = Login.begin(keycloak, patient.id(), APP, LABS);
+    } finally {
+      proxy.heal();
+    }
+    site.cluster.client().revoke(Targets.patient(patient.id())).await();
+    assertThat(waiting.agree().answer.statusCode()).isEqualTo(503);
+    assertThat(state(patient, LABS)).isEqualTo(List.of(1, false));
+  }
+
+  @Test
   void everyOtherWayToLoseAConsentRevokesToo() throws Exception {
     Patient byAdmin = user("");
     String token = login(byAdmin, LABS).accessToken();
@@ -199,15 +243,15 @@ class OAuthIT {
     assertEnded(byAdmin, token);
 
     Patient patient = user("");
-    addApp("short-lived", true);
-    addScope("patient/Condition.rs", "short-lived");
+    keycloak.addApp("short-lived", true);
+    keycloak.addScope("patient/Condition.rs", "short-lived");
     String ofScope =
         new Login(keycloak, patient.id(), "short-lived", "patient/Condition.rs").accessToken();
     String ofApp = new Login(keycloak, patient.id(), "short-lived", LABS).accessToken();
-    keycloak.admin("DELETE", "/client-scopes/" + scopeId("patient/Condition.rs"), "");
+    keycloak.admin("DELETE", "/client-scopes/" + keycloak.scopeId("patient/Condition.rs"), "");
     awaitEnded(patient, ofScope);
     assertReads(patient, ofApp);
-    keycloak.admin("DELETE", "/clients/" + clientId("short-lived"), "");
+    keycloak.admin("DELETE", "/clients/" + keycloak.clientId("short-lived"), "");
     awaitEnded(patient, ofApp);
   }
 
@@ -247,7 +291,7 @@ class OAuthIT {
   void aConsentInTheAccountApiGrantsAgain() throws Exception {
     Patient patient = user("");
     site.cluster.client().revoke(Targets.patientAndApp(patient.id(), APP)).await();
-    String labs = "{\"grantedScopes\":[{\"id\":\"" + scopeId(LABS) + "\"}]}";
+    String labs = "{\"grantedScopes\":[{\"id\":\"" + keycloak.scopeId(LABS) + "\"}]}";
     assertThat(keycloak.account(patient.id(), "POST", CONSENT, labs).statusCode()).isEqualTo(200);
     assertThat(state(patient, LABS)).isEqualTo(List.of(1, true));
   }
@@ -284,7 +328,8 @@ class OAuthIT {
     String refresh =
         Login.field(
             exchange(token, "requested_token_type", TOKEN_TYPE + "refresh_token"), "refresh_token");
-    String scopes = "/clients/" + clientId(GATEWAY) + "/%s-client-scopes/" + scopeId(LABS);
+    String scopes =
+        "/clients/" + keycloak.clientId(GATEWAY) + "/%s-client-scopes/" + keycloak.scopeId(LABS);
     keycloak.admin("DELETE", scopes.formatted("optional"), "");
     keycloak.admin("PUT", scopes.formatted("default"), "");
     try {
@@ -320,8 +365,9 @@ class OAuthIT {
   @Test
   void aTokenFromBeforeItsScopeHadTheMapperIsActiveUntilARevoke() throws Exception {
     Patient patient = user("");
-    addScope("patient/Goal.rs", GATEWAY);
-    String mappers = "/client-scopes/" + scopeId("patient/Goal.rs") + "/protocol-mappers/models";
+    keycloak.addScope("patient/Goal.rs", GATEWAY);
+    String mappers =
+        "/client-scopes/" + keycloak.scopeId("patient/Goal.rs") + "/protocol-mappers/models";
     var mapper = (ObjectNode) keycloak.admin("GET", mappers, "").get(0);
     keycloak.admin("DELETE", mappers + "/" + mapper.remove("id").asText(), "");
     String token = new Login(keycloak, patient.id(), GATEWAY, "patient/Goal.rs").accessToken();
@@ -343,13 +389,13 @@ class OAuthIT {
     assertReads(untouched, login.accessToken());
 
     // The user that is overwritten is deleted, and the copy of the consent undoes no revoke.
-    importUser(untouched, consent);
+    keycloak.importUser(untouched.id(), consent);
     assertEnded(untouched, login.accessToken());
     assertThat(state(untouched, LABS)).isEqualTo(List.of(1, false));
 
     Patient earlier = site.patientWithNote();
     site.cluster.client().revoke(Targets.patientAndApp(earlier.id(), APP)).await();
-    importUser(earlier, consent);
+    keycloak.importUser(earlier.id(), consent);
     assertThat(login(earlier, LABS).answer.body()).contains("has been revoked");
     assertThat(state(earlier, LABS)).isEqualTo(List.of(1, false));
 
@@ -363,7 +409,7 @@ class OAuthIT {
   @Test
   void noTicketIsIssuedWhereItWouldNotStandForThePatientsConsent() throws Exception {
     Patient patient = user("");
-    addApp("unasked", false);
+    keycloak.addApp("unasked", false);
     assertThat(new Login(keycloak, patient.id(), "unasked", LABS).answer.body())
         .contains("must require consent");
 
@@ -446,21 +492,8 @@ class OAuthIT {
 
   private static Patient user(String moreFields) throws Exception {
     Patient patient = site.patientWithNote();
-    importUser(patient, moreFields);
+    keycloak.importUser(patient.id(), moreFields);
     return patient;
-  }
-
-  private static void importUser(Patient patient, String moreFields) throws Exception {
-    keycloak.admin(
-        "POST",
-        "/partialImport",
-        """
-        {"ifResourceExists":"OVERWRITE",
-         "users":[{"id":"%1$s","username":"%1$s","enabled":true,"firstName":"A","lastName":"B","email":"%1$s@example.org",
-          "attributes":{"patient":["%1$s"]},"credentials":[{"type":"password","value":"%1$s"}],
-          "realmRoles":["default-roles-exchange"]%2$s}]}
-        """
-            .formatted(patient.id(), moreFields));
   }
 
   /** A client that may exchange and introspect the tokens for lab results, and its own. */
@@ -483,7 +516,7 @@ class OAuthIT {
         """
             .formatted(LABS, audience));
     keycloak.admin(
-        "POST", "/client-scopes/" + scopeId(LABS) + "/protocol-mappers/models", audience);
+        "POST", "/client-scopes/" + keycloak.scopeId(LABS) + "/protocol-mappers/models", audience);
   }
 
   private static HttpResponse<String> exchange(String token, String... more) throws Exception {
@@ -505,44 +538,5 @@ class OAuthIT {
 
   private static boolean isActive(String token, String hint) throws Exception {
     return Boolean.parseBoolean(Login.field(introspect(token, hint), "active"));
-  }
-
-  private static void addApp(String name, boolean asksConsent) throws Exception {
-    keycloak.admin(
-        "POST",
-        "/clients",
-        """
-        {"clientId":"%s","publicClient":true,"consentRequired":%s,"redirectUris":["http://127.0.0.1/callback"],
-         "defaultClientScopes":["basic"],"optionalClientScopes":["%s"]}
-        """
-            .formatted(name, asksConsent, LABS));
-  }
-
-  private static void addScope(String name, String app) throws Exception {
-    keycloak.admin(
-        "POST",
-        "/client-scopes",
-        """
-        {"name":"%s","protocol":"openid-connect",
-         "protocolMappers":[{"name":"ticket","protocol":"openid-connect","protocolMapper":"fenceline-ticket"}]}
-        """
-            .formatted(name));
-    keycloak.admin(
-        "PUT", "/clients/" + clientId(app) + "/optional-client-scopes/" + scopeId(name), "");
-  }
-
-  private static String clientId(String app) throws Exception {
-    return keycloak.admin("GET", "/clients?clientId=" + app, "").get(0).get("id").asText();
-  }
-
-  private static String scopeId(String name) throws Exception {
-    return keycloak
-        .admin("GET", "/client-scopes", "")
-        .valueStream()
-        .filter(scope -> scope.get("name").asText().equals(name))
-        .findAny()
-        .orElseThrow()
-        .get("id")
-        .asText();
   }
 }

@@ -1,0 +1,69 @@
+package io.fenceline.keycloak;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Revocation;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import jakarta.ws.rs.WebApplicationException;
+import jakarta.ws.rs.core.MediaType;
+import jakarta.ws.rs.core.Response;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.keycloak.models.AbstractKeycloakTransaction;
+import org.keycloak.models.KeycloakSession;
+import org.keycloak.representations.idm.OAuth2ErrorRepresentation;
+
+/**
+ * The revokes that one request has stored. Their rows make sure of them. Sending them after the
+ * commit lets the answer wait for the receipts, and say so if the log has not accepted them.
+ */
+final class Withdrawals extends AbstractKeycloakTransaction {
+  private final KeycloakSession session;
+  private final FencelineClient fenceline;
+  private final Map<String, Target> byKey = new LinkedHashMap<>();
+  private Response.@Nullable Status ifNotAccepted;
+
+  Withdrawals(KeycloakSession session, FencelineClient fenceline) {
+    this.session = session;
+    this.fenceline = fenceline;
+  }
+
+  void add(GrantEntity withdrawn) {
+    if (byKey.isEmpty()) {
+      session.getTransactionManager().enlistAfterCompletion(this);
+    }
+    byKey.put(withdrawn.id, withdrawn.target());
+  }
+
+  /** For a request whose own purpose is the withdrawal. */
+  void answerIfNotAccepted(Response.Status status) {
+    ifNotAccepted = status;
+  }
+
+  @Override
+  protected void commitImpl() {
+    List<Revocation<Receipt>> calls = new ArrayList<>();
+    byKey.forEach((key, target) -> calls.add(fenceline.revoke(target, key)));
+    var receipts = calls.stream().map(Revocation::complete).toArray(CompletableFuture[]::new);
+    Grants.answer(CompletableFuture.allOf(receipts), Grants.TIMEOUT);
+    if (ifNotAccepted != null && !calls.stream().allMatch(Withdrawals::isAccepted)) {
+      var why =
+          new OAuth2ErrorRepresentation(
+              "temporarily_unavailable",
+              "The withdrawal is stored, but access goes on until Fenceline can be reached");
+      throw new WebApplicationException(
+          Response.status(ifNotAccepted).entity(why).type(MediaType.APPLICATION_JSON).build());
+    }
+  }
+
+  @Override
+  protected void rollbackImpl() {}
+
+  private static boolean isAccepted(Revocation<Receipt> call) {
+    return call.accepted().isDone() && !call.accepted().isCompletedExceptionally();
+  }
+}

@@ -28,7 +28,7 @@ final class Checks {
     require(!proven.isMissingNode(), place + " was added");
     if (given.isObject() && proven.isObject()) {
       Stream.of(proven, given)
-          .flatMap(JsonNode::propertyStream)
+          .flatMap(node -> node.properties().stream())
           .map(Map.Entry::getKey)
           .forEach(key -> requireSame(place + "/" + key, given.path(key), proven.path(key)));
     } else if (given.isArray() && proven.isArray()) {

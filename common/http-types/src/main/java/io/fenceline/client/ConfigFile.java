@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * A JSON configuration file of format version 1, in which comments and trailing commas are allowed.
@@ -84,8 +86,7 @@ public final class ConfigFile {
   }
 
   public List<String> texts(String key) {
-    return value(key, "a list of texts", node -> node.isArray() && allText(node))
-        .valueStream()
+    return values(value(key, "a list of texts", node -> node.isArray() && allText(node)))
         .map(JsonNode::textValue)
         .toList();
   }
@@ -93,7 +94,8 @@ public final class ConfigFile {
   public Map<String, String> textMap(String key) {
     Map<String, String> map = new LinkedHashMap<>();
     value(key, "an object with text values", node -> node.isObject() && allText(node))
-        .forEachEntry((name, node) -> map.put(name, node.textValue()));
+        .properties()
+        .forEach(entry -> map.put(entry.getKey(), entry.getValue().textValue()));
     return map;
   }
 
@@ -104,7 +106,7 @@ public final class ConfigFile {
         value(
             key,
             "a list of objects",
-            node -> node.isArray() && node.valueStream().allMatch(JsonNode::isObject))) {
+            node -> node.isArray() && values(node).allMatch(JsonNode::isObject))) {
       try {
         ConfigFile object = new ConfigFile(item, directory);
         object.checkKeys(keys);
@@ -130,12 +132,13 @@ public final class ConfigFile {
   }
 
   private void checkKeys(List<String> keys) {
-    root.forEachEntry((key, unused) -> {
-      if (!key.equals("version") && !keys.contains(key)) {
-        throw new IllegalArgumentException(
-            "unknown key '" + key + "'; the keys are " + String.join(", ", keys));
-      }
-    });
+    root.fieldNames()
+        .forEachRemaining(key -> {
+          if (!key.equals("version") && !keys.contains(key)) {
+            throw new IllegalArgumentException(
+                "unknown key '" + key + "'; the keys are " + String.join(", ", keys));
+          }
+        });
   }
 
   private JsonNode value(String key, String kind, Predicate<JsonNode> isKind) {
@@ -149,7 +152,12 @@ public final class ConfigFile {
   }
 
   private static boolean allText(JsonNode container) {
-    return container.valueStream().allMatch(JsonNode::isTextual);
+    return values(container).allMatch(JsonNode::isTextual);
+  }
+
+  /** An application may bring Jackson 2.17, as HAPI FHIR does, which has no such method. */
+  private static Stream<JsonNode> values(JsonNode container) {
+    return StreamSupport.stream(container.spliterator(), false);
   }
 
   private static Path folderOf(Path file) {

@@ -9,6 +9,7 @@ import io.fenceline.cli.cluster.InitCommand;
 import io.fenceline.cli.cluster.NodeCommands;
 import io.fenceline.cli.cluster.RestoreCommand;
 import io.fenceline.cli.cluster.StatusCommand;
+import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.Failures;
 import io.fenceline.cli.demo.DemoCommand;
 import io.fenceline.cli.evidence.ArchiveCommand;
@@ -136,15 +137,21 @@ public final class Main {
         .version("fenceline " + Main.class.getPackage().getImplementationVersion());
     commandsFor(args).forEach(command::addSubcommand);
     command.getCommandSpec().usageMessage().footer(FOOTER.lines().toArray(String[]::new));
-    return command
-        .setOut(out)
-        .setErr(err)
-        // An identifier may start with @.
-        .setExpandAtFiles(false)
-        .registerConverter(Instant.class, Main::instant)
-        .setParameterExceptionHandler(Failures::ofUsage)
-        .setExecutionExceptionHandler(Failures::ofCommand)
-        .execute(args);
+    int status =
+        command
+            .setOut(out)
+            .setErr(err)
+            // An identifier may start with @.
+            .setExpandAtFiles(false)
+            .registerConverter(Instant.class, Main::instant)
+            .setParameterExceptionHandler(Failures::ofUsage)
+            .setExecutionExceptionHandler(Failures::ofCommand)
+            .execute(args);
+    if ((status == Exit.DONE.status || status == Exit.LOOK_AGAIN.status) && out.checkError()) {
+      err.println("fenceline: the command was carried out, but its output could not be written");
+      return Exit.BAD_INPUT.status;
+    }
+    return status;
   }
 
   /** The named command, or else all: reading every command's options doubles the start-up time. */

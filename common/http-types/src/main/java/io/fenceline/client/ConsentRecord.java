@@ -7,4 +7,7 @@ package io.fenceline.client;
  * @param value empty if it never was
  * @param restored it was last written before a restore, so later writes may have been lost
  */
-public record ConsentRecord(String key, long revision, String value, boolean restored) {}
+public record ConsentRecord(String key, long revision, String value, boolean restored) {
+  /** The key that says that a restore's gap is accepted. Only an administrator may write it. */
+  public static final String ACCEPTED_GAP = "Restore/accepted";
+}

@@ -1,51 +1,112 @@
 package io.fenceline.fhir;
 
+import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A patient's record before and after some versions are added.
  *
- * @param given those versions, oldest first
+ * <p>A record merges versions, and so has times that belong to other versions than the one that
+ * took a grant away. The methods here find that one among those at hand.
+ *
+ * @param arrivals those versions
  * @param restamped those of them that were {@linkplain PatientRecord#restamped left out}
  */
 record Change(
     String patient,
     PatientRecord before,
     PatientRecord after,
-    List<Given> given,
-    Set<Consent> restamped) {
+    Arrivals arrivals,
+    Set<Consent> restamped,
+    Instant now) {
 
-  /** The time of the first version that no longer gave the grant, among those at hand. */
-  Instant withdrawnAt(Consent consent, Target grant) {
-    Consent known = before.consents().get(consent.id());
-    Version gave = known != null && known.permit(grant).isPresent() ? known.version() : null;
-    boolean named = known != null && (gave != null || known.withdrawn().contains(grant));
-    Version first = null;
-    for (Consent version : versionsOf(consent)) {
-      if (gave != null && gave.follows(version.version())) {
-        continue;
-      }
-      if (version.permit(grant).isPresent()) {
-        named = true;
-        first = null;
-      } else if (first == null && (named || version.withdrawn().contains(grant))) {
+  static Change of(
+      String patient, PatientRecord before, List<Given> given, Standing standing, Instant now) {
+    Arrivals arrivals = new Arrivals(before, given, standing);
+    List<Consent> versions = new ArrayList<>(arrivals.given.stream().map(Given::consent).toList());
+    Set<Consent> restamped = before.restamped(versions, standing);
+    versions.removeAll(restamped);
+    return new Change(
+        patient, before, before.with(versions, standing, now), arrivals, restamped, now);
+  }
+
+  /** Oldest first. */
+  List<Given> given() {
+    return arrivals.given;
+  }
+
+  /** Those that have a claim, and those that are withdrawn under the patient's other spelling. */
+  Stream<Target> grants() {
+    return Stream.concat(
+        after.claims().stream().map(PatientRecord.Claim::target),
+        after.inEffect(now).stream()
+            .flatMap(consent -> consent.withdrawn().stream())
+            .distinct()
+            .map(References::withType));
+  }
+
+  /** The first version that no longer gave the grant, or a later one that decided so anew. */
+  Version withdrawal(Consent consent, Target grant) {
+    Predicate<Consent> gives = version -> version.gives(grant, now);
+    boolean gave = knownAndGiven(consent).anyMatch(gives);
+    List<Consent> since =
+        notGainsaid(consent, gives)
+            .filter(version -> gave || version.withdrawn().contains(grant))
+            .toList();
+    Version first = since.isEmpty() ? consent.version() : since.get(0).version();
+    for (Consent version : since) {
+      if (version.withdrawn().contains(grant)
+          && version.decided().first().isAfter(first.dated().last())) {
         first = version.version();
       }
     }
-    return (first == null ? consent.version() : first).changedAt();
+    return first;
   }
 
-  /** Whether a version withdraws the grant under a later {@code dateTime} than was known. */
+  /** The first version that had the end that the permit has now. */
+  Version ending(Consent consent, Permit permit) {
+    return notGainsaid(consent, version -> !endsAs(version, permit))
+        .findFirst()
+        .orElse(consent)
+        .version();
+  }
+
+  /** The newest version with denials. Of several, it is one without times, if there is any. */
+  Version denial(Consent consent) {
+    return versionsOf(consent)
+        .filter(version -> !version.denials().isEmpty())
+        .filter(version -> !consent.version().follows(version.version()))
+        .findFirst()
+        .orElse(consent)
+        .version();
+  }
+
+  /** Whether a new version gave the grant again, or withdraws it under a later {@code dateTime}. */
   boolean withdrawsAnew(Consent consent, Target grant) {
     Consent known = before.consents().get(consent.id());
     return known != null
-        && versionsOf(consent).stream()
-            .filter(version -> version.withdrawn().contains(grant))
+        && versionsOf(consent)
             .filter(version -> version.version().follows(known.version()))
-            .anyMatch(version -> version.decided().first().isAfter(known.decided().last()));
+            .anyMatch(version ->
+                version.gives(grant, now)
+                    || (version.withdrawn().contains(grant)
+                        && version.decided().first().isAfter(known.decided().last())));
+  }
+
+  /** Whether the permit's end is new, or no run that brought it has finished. */
+  boolean endsAnew(Consent consent, Permit permit) {
+    return isUnfinished(consent) || known(consent).filter(old -> endsAs(old, permit)).isEmpty();
+  }
+
+  boolean isUnfinished(Consent consent) {
+    return before.isUnfinished(consent.id());
   }
 
   /** Whether the grant was disputed, and the Consent has gained no time that it lacked then. */
@@ -58,10 +119,29 @@ record Change(
                 claim.target().equals(grant) && claim.hold() == PatientRecord.Hold.DISPUTED);
   }
 
-  private List<Consent> versionsOf(Consent consent) {
-    return given.stream()
+  private static boolean endsAs(Consent version, Permit permit) {
+    return version.permit(permit.target()).filter(permit::endsAs).isPresent();
+  }
+
+  /** The versions at hand that are not of some kind, and that none of that kind follows. */
+  private Stream<Consent> notGainsaid(Consent consent, Predicate<Consent> gainsays) {
+    List<Version> others = knownAndGiven(consent).filter(gainsays).map(Consent::version).toList();
+    return versionsOf(consent)
+        .filter(gainsays.negate())
+        .filter(version -> others.stream().noneMatch(other -> other.follows(version.version())));
+  }
+
+  private Optional<Consent> known(Consent consent) {
+    return Optional.ofNullable(before.consents().get(consent.id()));
+  }
+
+  private Stream<Consent> knownAndGiven(Consent consent) {
+    return Stream.concat(known(consent).stream(), versionsOf(consent));
+  }
+
+  private Stream<Consent> versionsOf(Consent consent) {
+    return given().stream()
         .map(Given::consent)
-        .filter(version -> version.id().equals(consent.id()) && !restamped.contains(version))
-        .toList();
+        .filter(version -> version.id().equals(consent.id()) && !restamped.contains(version));
   }
 }

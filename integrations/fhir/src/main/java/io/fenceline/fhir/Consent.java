@@ -5,8 +5,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param patient empty for a version that says nothing, such as a deletion
  * @param provisional it is a draft, was refused, or is not yet committed. So it can take away what
  *     an earlier version gave, but gives nothing and lifts no denial.
- * @param decided when the patient decided it
+ * @param decided when the patient decided it. Its permits count from the start, and its denials
+ *     from the end.
  * @param permits those of an active Consent, including any that have run out
  * @param withdrawn the grants that it, or an earlier version, once gave or would have given
  */
@@ -40,6 +43,10 @@ record Consent(
   record Permit(Target target, @Nullable Instant ends, String alias) {
     boolean isInForce(Instant now) {
       return ends == null || ends.isAfter(now);
+    }
+
+    boolean endsAs(Permit other) {
+      return Objects.equals(ends, other.ends);
     }
 
     /** Null stands for never. */
@@ -66,12 +73,48 @@ record Consent(
   Consent denyingAliases(List<Permit> known) {
     Set<Denial> all = new LinkedHashSet<>(denials);
     for (Denial denial : denials) {
-      known.stream()
-          .filter(permit -> permit.alias.equals(denial.app()))
-          .forEach(permit -> all.add(new Denial(permit.target.app(), denial.type(), List.of())));
+      for (Permit permit : known) {
+        List<String> names = List.of(permit.target.app(), permit.alias);
+        if (names.contains(denial.app())) {
+          names.forEach(name -> all.add(new Denial(name, denial.type(), List.of())));
+        }
+      }
     }
     return new Consent(
         id, patient, version, provisional, decided, permits, withdrawn, List.copyOf(all));
+  }
+
+  Consent as(Version other) {
+    return new Consent(id, patient, other, provisional, decided, permits, withdrawn, denials);
+  }
+
+  Consent denyingAsOf(Instant time) {
+    Span span = new Span(decided.first(), time);
+    return new Consent(id, patient, version, provisional, span, permits, withdrawn, denials);
+  }
+
+  /** The same, if these permits that it has as withdrawn have only come to their ends. */
+  Consent merelyRunOut(List<Permit> over) {
+    List<Target> taken = new ArrayList<>(withdrawn);
+    List<Permit> all = new ArrayList<>(permits);
+    over.stream().filter(one -> taken.remove(one.target)).forEach(all::add);
+    return new Consent(
+        id, patient, version, provisional, decided, List.copyOf(all), List.copyOf(taken), denials);
+  }
+
+  boolean implies(Denial denial) {
+    return denials.stream().anyMatch(one -> one.implies(denial));
+  }
+
+  /** Whether it denies something, and nothing that the other had not under the same date. */
+  boolean deniesOnlyAs(Consent other) {
+    return !denials.isEmpty()
+        && version.dated().equals(other.version.dated())
+        && denials.stream().allMatch(other::implies);
+  }
+
+  boolean gives(Target target, Instant now) {
+    return permit(target).filter(permit -> permit.isInForce(now)).isPresent();
   }
 
   Optional<Permit> permit(Target target) {
@@ -108,7 +151,7 @@ record Consent(
    *
    * @param mayExtend if neither is the later, the other's ends count, and not the earlier ones
    */
-  Consent merge(Consent other, boolean mayExtend, Instant now) {
+  Consent merge(Consent other, Predicate<Target> mayExtend, Instant now) {
     if (version.follows(other.version)) {
       return replacing(other, now);
     }
@@ -130,7 +173,7 @@ record Consent(
 
   /** What is left of this under a later version that is provisional. */
   Consent limitedBy(Consent later, Instant now) {
-    List<Permit> shared = sharedPermits(later, false);
+    List<Permit> shared = sharedPermits(later, grant -> false);
     return new Consent(id, patient, version, provisional, decided, shared, List.of(), denials)
         .replacing(this, now);
   }
@@ -140,11 +183,12 @@ record Consent(
     return RecordStore.digest(List.of(id, permits, withdrawn, denials));
   }
 
-  private List<Permit> sharedPermits(Consent other, boolean mayExtend) {
+  private List<Permit> sharedPermits(Consent other, Predicate<Target> mayExtend) {
     return permits.stream()
         .flatMap(mine ->
             other.permit(mine.target).stream()
-                .map(theirs -> mayExtend || theirs.endsBefore(mine.ends) ? theirs : mine))
+                .map(theirs ->
+                    mayExtend.test(mine.target) || theirs.endsBefore(mine.ends) ? theirs : mine))
         .toList();
   }
 

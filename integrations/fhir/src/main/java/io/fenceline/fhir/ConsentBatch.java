@@ -23,8 +23,7 @@ public final class ConsentBatch {
   private final ConsentReader reader;
   private final Outcome outcome;
   private final List<Given> versions = new ArrayList<>();
-  private boolean hasEarlierPage;
-  private boolean hasLastPage;
+  private final Pages pages = new Pages();
 
   /** Dates without a time are taken to be in the clock's zone. */
   public ConsentBatch(Clock clock, Outcome outcome) {
@@ -43,7 +42,7 @@ public final class ConsentBatch {
       refuse(place, "Bundle.entry must be a list");
       return;
     }
-    notePage(resource);
+    pages.add(resource);
     for (int i = 0; i < entries.size(); i++) {
       String entryPlace = place + ", entry " + (i + 1);
       try {
@@ -67,18 +66,9 @@ public final class ConsentBatch {
       boolean overrule,
       Executor threads) {
     Reconciler.Mode mode = dryRun ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
-    boolean lacksPages = hasEarlierPage && !hasLastPage && !overrule;
-    Standing standing = new Standing(id -> mayExtend, id -> overrule, lacksPages);
+    boolean lacksPages = pages.areIncomplete() && !overrule;
+    Standing standing = new Standing((id, grant) -> mayExtend, id -> overrule, lacksPages);
     new Reconciler(client, mode, standing, outcome).run(versions, threads);
-  }
-
-  /** A server's link to a page need not equal that page's link to itself, so none are matched. */
-  private void notePage(JsonNode bundle) {
-    boolean hasNext = bundle.path("link").findValuesAsText("relation").contains("next");
-    hasEarlierPage |= hasNext;
-    hasLastPage |=
-        !hasNext
-            && (bundle.has("link") || bundle.path("type").asText().matches("searchset|history"));
   }
 
   private void addEntry(String place, Element entry) {
@@ -128,7 +118,7 @@ public final class ConsentBatch {
 
   private void take(String place, Element resource, ConsentReader.Envelope envelope) {
     try {
-      versions.add(new Given(place, reader.read(resource, envelope)));
+      versions.add(reader.read(place, resource, envelope));
     } catch (UnsupportedConsentException unsupported) {
       refuse(place, String.valueOf(unsupported.getMessage()));
       reader.refused(resource, envelope).ifPresent(rest -> versions.add(new Given(place, rest)));

@@ -5,6 +5,7 @@ import ca.uhn.fhir.interceptor.api.Interceptor;
 import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.rest.api.DeleteCascadeModeEnum;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
+import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
 import ca.uhn.fhir.rest.server.RestfulServerUtils;
 import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
 import io.fenceline.client.FencelineClient;
@@ -21,8 +22,9 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  * <p>On a server with transactions, the hooks only note each write: see {@link PendingWrites}. On
  * one without, the hook before a write withdraws, and the one after it grants.
  */
-// Last, so that a write which authorization or validation turns down revokes nothing.
-@Interceptor(order = Integer.MAX_VALUE)
+// Last, so that a write which authorization or validation turns down revokes nothing. HAPI sorts by
+// subtracting, so the largest number would come before any negative one.
+@Interceptor(order = 1_000_000)
 public final class ConsentInterceptor {
   private final FencelineClient client;
 
@@ -32,18 +34,22 @@ public final class ConsentInterceptor {
   }
 
   @Hook(Pointcut.STORAGE_PRESTORAGE_RESOURCE_CREATED)
-  public void creating(IBaseResource resource) {
-    storing(null, resource);
+  public void creating(IBaseResource resource, @Nullable RequestDetails request) {
+    storing(null, resource, request, null);
   }
 
   @Hook(Pointcut.STORAGE_PRESTORAGE_RESOURCE_UPDATED)
-  public void updating(@Nullable IBaseResource stored, IBaseResource resource) {
-    storing(stored, resource);
+  public void updating(
+      @Nullable IBaseResource stored, IBaseResource resource, @Nullable RequestDetails request) {
+    storing(stored, resource, request, null);
   }
 
   @Hook(Pointcut.STORAGE_PRESTORAGE_RESOURCE_DELETED)
-  public void deleting(IBaseResource resource) {
-    storing(resource, null);
+  public void deleting(
+      IBaseResource resource,
+      @Nullable RequestDetails request,
+      @Nullable TransactionDetails details) {
+    storing(resource, null, request, details);
   }
 
   @Hook(Pointcut.STORAGE_PRECOMMIT_RESOURCE_CREATED)
@@ -54,7 +60,7 @@ public final class ConsentInterceptor {
   @Hook(Pointcut.STORAGE_PRECOMMIT_RESOURCE_UPDATED)
   public void updated(@Nullable IBaseResource stored, IBaseResource resource) {
     if (Write.isConsent(resource) && !inTransaction()) {
-      new WriteSet(client, List.of(new Write(stored, resource)), false).apply();
+      new WriteSet(client, List.of(new Write(stored, resource, null)), false).apply();
     }
   }
 
@@ -63,7 +69,7 @@ public final class ConsentInterceptor {
     if (Write.isConsent(resource) && inTransaction()) {
       PendingWrites.of(client).deletionAllowed(resource);
     } else if (Write.isConsent(resource)) {
-      new WriteSet(client, List.of(new Write(resource, null)), false).apply();
+      new WriteSet(client, List.of(new Write(resource, null, null)), false).apply();
     }
   }
 
@@ -92,13 +98,17 @@ public final class ConsentInterceptor {
         "this could remove Consents without ending their grants; delete without expunging, then $expunge");
   }
 
-  private void storing(@Nullable IBaseResource stored, @Nullable IBaseResource resource) {
+  private void storing(
+      @Nullable IBaseResource stored,
+      @Nullable IBaseResource resource,
+      @Nullable RequestDetails request,
+      @Nullable TransactionDetails details) {
     if (!Write.isConsent(stored) && !Write.isConsent(resource)) {
       return;
     }
-    Write write = new Write(stored, resource);
+    Write write = new Write(stored, resource, request);
     if (inTransaction()) {
-      PendingWrites.of(client).add(write);
+      PendingWrites.of(client).add(write, details);
     } else {
       new WriteSet(client, List.of(write), false).withdraw();
     }

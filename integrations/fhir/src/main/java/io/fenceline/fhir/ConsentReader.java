@@ -49,6 +49,11 @@ final class ConsentReader {
    * @throws UnsupportedConsentException naming the part that cannot be represented
    */
   Consent read(Element consent, Envelope envelope) {
+    return read("", consent, envelope).consent();
+  }
+
+  /** The same, with what {@link Arrivals} needs. */
+  Given read(String place, Element consent, Envelope envelope) {
     String id = id(consent, envelope);
     Version version = version(consent, envelope);
     String status = consent.get("status").text();
@@ -56,12 +61,12 @@ final class ConsentReader {
     boolean privacy = scopes.contains("patient-privacy");
     if (status.matches("draft|proposed")
         || (!privacy && (scopes.contains("adr") || scopes.contains("treatment")))) {
-      return Consent.empty(id, "", version, true);
+      return new Given(place, Consent.empty(id, "", version, true));
     }
     consent.get("scope").require(privacy, "must be patient-privacy");
     consent.get("status").require(status.equals("active") || isOver(consent), "is not known");
     consent.withOnly(PARTS);
-    return decide(consent, id, version, Rule.allOf(consent, clock.getZone()));
+    return decide(place, consent, id, version, Rule.allOf(consent, clock.getZone()));
   }
 
   /**
@@ -120,11 +125,13 @@ final class ConsentReader {
     return versionId.matches("[0-9]{1,18}") ? Long.parseLong(versionId) : 0;
   }
 
-  private Consent decide(Element consent, String id, Version version, List<Rule> rules) {
+  private Given decide(
+      String place, Element consent, String id, Version version, List<Rule> rules) {
     String patient = References.patient(consent.get("patient"));
     boolean active = !isOver(consent);
     Instant now = clock.instant();
     Map<Target, Permit> permits = new LinkedHashMap<>();
+    Map<Target, Permit> pastTheirEnds = new LinkedHashMap<>();
     Set<Target> withdrawn = new LinkedHashSet<>();
     List<Rule> denying = new ArrayList<>();
     for (Rule rule : rules) {
@@ -139,11 +146,13 @@ final class ConsentReader {
       for (Target grant : rule.grants(patient)) {
         if (!active || cutShort) {
           withdrawn.add(grant);
-        } else {
-          permits.merge(
-              grant,
-              new Permit(grant, ends, rule.aliases().getOrDefault(grant.app(), "")),
-              (a, b) -> a.endsBefore(b.ends()) ? b : a);
+        }
+        if (active) {
+          (cutShort ? pastTheirEnds : permits)
+              .merge(
+                  grant,
+                  new Permit(grant, ends, rule.aliases().getOrDefault(grant.app(), "")),
+                  (a, b) -> a.endsBefore(b.ends()) ? b : a);
         }
       }
       if (inForce && !rule.permits()) {
@@ -153,15 +162,18 @@ final class ConsentReader {
     List<Target> given =
         permits.values().stream().filter(one -> one.isInForce(now)).map(Permit::target).toList();
     given.forEach(withdrawn::remove);
-    return new Consent(
-        id,
-        patient,
-        version,
-        false,
-        decided(version, now),
-        List.copyOf(permits.values()),
-        List.copyOf(withdrawn),
-        denying.stream().flatMap(rule -> rule.denials(given).stream()).distinct().toList());
+    pastTheirEnds.keySet().removeAll(permits.keySet());
+    Consent read =
+        new Consent(
+            id,
+            patient,
+            version,
+            false,
+            decided(version, now),
+            List.copyOf(permits.values()),
+            List.copyOf(withdrawn),
+            denying.stream().flatMap(rule -> rule.denials(given).stream()).distinct().toList());
+    return new Given(place, read, List.copyOf(pastTheirEnds.values()));
   }
 
   /** Nothing was decided after it was last written, whatever an export has stamped on it. */

@@ -21,6 +21,13 @@ record Denial(String app, String type, List<Target> except) {
     return isFor(grant) && (type.isEmpty() || SmartScopes.isOnly(grant.scope(), type));
   }
 
+  /** Whether it forbids all that the other does. */
+  boolean implies(Denial other) {
+    return (app.isEmpty() || app.equals(other.app))
+        && (type.isEmpty() || type.equals(other.type))
+        && other.except.containsAll(except);
+  }
+
   private boolean isFor(Target grant) {
     String granted = References.versionless(grant.app());
     List<String> permitted =

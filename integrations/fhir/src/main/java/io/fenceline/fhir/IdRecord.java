@@ -31,6 +31,18 @@ record IdRecord(
         .anyMatch(known -> known != null && known.followsByMeta(version));
   }
 
+  /**
+   * Whether the version takes access away, and would count if the server's numbers had begun again.
+   *
+   * @param atHand the versions of this id in the same run, among which a true history has a later
+   */
+  boolean mayBeRenumbered(Consent version, List<Given> atHand) {
+    Version own = version.version();
+    return (version.permits().isEmpty() || !version.denials().isEmpty())
+        && patients.values().stream().anyMatch(known -> known.followsOnlyByNumber(own))
+        && atHand.stream().noneMatch(other -> other.consent().version().isNextAfter(own));
+  }
+
   /** Whether it goes back to a patient, or to being a draft, by its date alone. */
   boolean mayBeRestamped(Consent version) {
     Version nameless = version.provisional() ? suspended : emptied;

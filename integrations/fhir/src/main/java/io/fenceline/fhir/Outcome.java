@@ -23,6 +23,10 @@ public interface Outcome {
     /** The log knows a later version. */
     SUPERSEDED;
 
+    boolean leavesAccessLive() {
+      return this == DISPUTED || this == DOUBTFUL;
+    }
+
     /** Whether this is in order in a server's history, though not in a new write. */
     public boolean isUsualInAHistory() {
       return this == REVIVED || this == SUPERSEDED;
@@ -50,4 +54,7 @@ public interface Outcome {
   default void accepted(Revocation<Accepted> revocation) {}
 
   default void unmet(Unmet unmet) {}
+
+  /** All has been sent and said. If this throws, the next run says again what this one has. */
+  default void finished() {}
 }

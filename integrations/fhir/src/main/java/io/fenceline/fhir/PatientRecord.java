@@ -3,6 +3,7 @@ package io.fenceline.fhir;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,14 +13,16 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * What the log remembers of one patient's Consents.
  *
- * @param consents the newest version of each, by id
+ * @param consents the newest version of each, by id, and perhaps {@link #NAMES}
  * @param provisional for some, a still newer version that can only take away
  * @param claims one for each grant that any version has named or denied
- * @param said the {@linkplain Consent#fingerprint fingerprint} of every version so far
+ * @param said the {@linkplain Consent#fingerprint fingerprint} of every version so far, and a mark
+ *     for each id that is {@linkplain #isUnfinished unfinished}
  */
 record PatientRecord(
     Map<String, Consent> consents,
@@ -28,6 +31,12 @@ record PatientRecord(
     SortedSet<Integer> said) {
   static final PatientRecord EMPTY =
       new PatientRecord(Map.of(), Map.of(), List.of(), new TreeSet<>());
+
+  /**
+   * The id of a Consent whose permits have always been over, and only keep each app's two names. A
+   * denial must go on covering both after the permit that showed them is gone.
+   */
+  private static final String NAMES = "(names)";
 
   enum Hold {
     /** It is to be revoked unless a Consent gives it. */
@@ -109,7 +118,52 @@ record PatientRecord(
       limits.computeIfPresent(
           consent.id(), (id, limit) -> limit.version().follows(consent.version()) ? limit : null);
     }
+    keepNames(firm, versions);
     return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid);
+  }
+
+  private void keepNames(Map<String, Consent> firm, List<Consent> versions) {
+    List<Consent.Permit> names =
+        twiceNamed(Stream.concat(consents.values().stream(), versions.stream()));
+    if (!names.isEmpty()) {
+      Version none = new Version(0, null, Span.ALWAYS);
+      String patient = names.get(0).target().patient();
+      firm.put(
+          NAMES,
+          new Consent(NAMES, patient, none, false, Span.ALWAYS, names, List.of(), List.of()));
+    }
+  }
+
+  private static List<Consent.Permit> twiceNamed(Stream<Consent> versions) {
+    return versions
+        .flatMap(consent -> consent.permits().stream())
+        .filter(permit -> !permit.alias().isEmpty())
+        .map(permit -> {
+          Target grant = permit.target();
+          Target ofApp = new Target(grant.patient(), grant.app(), SmartScopes.reading(""));
+          return new Consent.Permit(ofApp, Instant.EPOCH, permit.alias());
+        })
+        .distinct()
+        .sorted(Comparator.comparing(permit -> permit.target().app() + " " + permit.alias()))
+        .toList();
+  }
+
+  /**
+   * Whether a run stored a version of that id, and may have failed before it had said or done what
+   * only a version's first loading shows.
+   */
+  boolean isUnfinished(String id) {
+    return said.contains(mark(id));
+  }
+
+  PatientRecord marking(Set<String> ids, boolean unfinished) {
+    TreeSet<Integer> marked = new TreeSet<>(said);
+    ids.stream().map(PatientRecord::mark).forEach(unfinished ? marked::add : marked::remove);
+    return new PatientRecord(consents, provisional, claims, marked);
+  }
+
+  private static int mark(String id) {
+    return RecordStore.digest(List.of("unfinished", id));
   }
 
   /** A backup may lack a withdrawal, so nothing in it gives access until it is read again. */
@@ -126,11 +180,7 @@ record PatientRecord(
       all.add(limit == null ? consent : consent.limitedBy(limit, now));
     }
     provisional.values().forEach(limit -> all.add(limit.withoutPermits()));
-    List<Consent.Permit> twiceNamed =
-        consents.values().stream()
-            .flatMap(consent -> consent.permits().stream())
-            .filter(permit -> !permit.alias().isEmpty())
-            .toList();
+    List<Consent.Permit> twiceNamed = twiceNamed(consents.values().stream());
     return all.stream().map(consent -> consent.denyingAliases(twiceNamed)).toList();
   }
 
@@ -145,7 +195,8 @@ record PatientRecord(
     Map<String, Consent> byId = new TreeMap<>();
     versions.stream()
         .filter(version -> version.provisional() == provisional)
-        .forEach(version -> byId.merge(version.id(), version, (a, b) -> a.merge(b, false, now)));
+        .forEach(version ->
+            byId.merge(version.id(), version, (a, b) -> a.merge(b, grant -> false, now)));
     return byId;
   }
 
@@ -153,7 +204,10 @@ record PatientRecord(
       Map<String, Consent> known, Map<String, Consent> given, Standing standing, Instant now) {
     Map<String, Consent> all = new TreeMap<>(known);
     given.forEach((id, version) ->
-        all.merge(id, version, (old, next) -> old.merge(next, standing.mayExtend().test(id), now)));
+        all.merge(
+            id,
+            version,
+            (old, next) -> old.merge(next, grant -> standing.mayExtend().test(id, grant), now)));
     return all;
   }
 }

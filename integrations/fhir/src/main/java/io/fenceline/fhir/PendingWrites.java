@@ -1,5 +1,7 @@
 package io.fenceline.fhir;
 
+import ca.uhn.fhir.interceptor.api.Pointcut;
+import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
 import io.fenceline.client.FencelineClient;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -7,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.hl7.fhir.instance.model.api.IBaseResource;
+import org.jspecify.annotations.Nullable;
 import org.springframework.orm.jpa.EntityManagerHolder;
 import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -21,9 +24,11 @@ final class PendingWrites implements TransactionSynchronization {
   private final Set<IBaseResource> subjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** HAPI lets interceptors refuse a conditional delete from a callback that comes after ours. */
-  private final Set<IBaseResource> unconfirmed = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final IdentityHashMap<IBaseResource, @Nullable TransactionDetails> unconfirmed =
+      new IdentityHashMap<>();
 
   private boolean committing;
+  private boolean withdrawn;
 
   private PendingWrites(FencelineClient client) {
     this.client = client;
@@ -41,9 +46,9 @@ final class PendingWrites implements TransactionSynchronization {
   }
 
   /** In a FHIR transaction, HAPI announces an update twice. */
-  void add(Write write) {
+  void add(Write write, @Nullable TransactionDetails details) {
     if (write.deletes) {
-      unconfirmed.add(write.subject);
+      unconfirmed.put(write.subject, details);
     }
     if (write.deletes || subjects.add(write.subject)) {
       writes.add(write);
@@ -51,7 +56,7 @@ final class PendingWrites implements TransactionSynchronization {
   }
 
   void deletionAllowed(IBaseResource resource) {
-    if (unconfirmed.remove(resource)) {
+    if (unconfirmed.keySet().remove(resource)) {
       withdrawIfReady();
     }
   }
@@ -59,7 +64,22 @@ final class PendingWrites implements TransactionSynchronization {
   @Override
   public void beforeCommit(boolean readOnly) {
     committing = true;
+    // A cascade commits by itself, while a FHIR transaction around it still holds that hook back.
+    unconfirmed
+        .values()
+        .removeIf(details ->
+            details != null
+                && details.isAcceptingDeferredInterceptorBroadcasts(
+                    Pointcut.STORAGE_PRECOMMIT_RESOURCE_DELETED));
     withdrawIfReady();
+  }
+
+  /** Whatever else may keep HAPI from confirming a deletion, a committed one ends its grants. */
+  @Override
+  public void afterCommit() {
+    if (!withdrawn) {
+      new WriteSet(client, writes, true).apply();
+    }
   }
 
   @Override
@@ -89,6 +109,7 @@ final class PendingWrites implements TransactionSynchronization {
     }
     WriteSet all = new WriteSet(client, writes, true);
     all.withdraw();
+    withdrawn = true;
     // Registered now, it comes after HAPI's own callbacks, which a failure would otherwise skip.
     TransactionSynchronizationManager.registerSynchronization(
         new TransactionSynchronization() {

@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -70,14 +71,19 @@ final class Reconciler {
   private final Mode mode;
   private final Standing standing;
   private final Outcome outcome;
+  private final RestoreGap gap;
   private final RecordStore<IdRecord> ids;
   private final RecordStore<PatientRecord> patients;
+
+  /** By patient, the ids that are {@linkplain PatientRecord#isUnfinished marked} until the end. */
+  private final Map<String, Set<String>> unfinished = new ConcurrentHashMap<>();
 
   Reconciler(FencelineClient client, Mode mode, Standing standing, Outcome outcome) {
     this.client = client;
     this.mode = mode;
     this.standing = standing;
     this.outcome = outcome;
+    gap = new RestoreGap(client);
     ids = new RecordStore<>(client, "Consent/", IdRecord.class, IdRecord.EMPTY);
     patients = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
   }
@@ -87,12 +93,26 @@ final class Reconciler {
     Queue<Given> named = new ConcurrentLinkedQueue<>();
     Map<String, List<Given>> byId = group(versions, Consent::id);
     for (Given given : byId.getOrDefault("", List.of())) {
-      given.consent().identified().forEach(part -> named.add(new Given(given.place(), part)));
+      given.consent().identified().forEach(part -> named.add(given.with(part)));
     }
     byId.remove("");
     untilDone(byId.keySet(), threads, some -> findPatients(some, byId, named));
     Map<String, List<Given>> byPatient = group(named, Consent::patient);
     untilDone(byPatient.keySet(), threads, some -> reconcile(some, byPatient));
+    outcome.finished();
+    untilDone(unfinished.keySet(), threads, this::markFinished);
+  }
+
+  private Set<String> markFinished(List<String> some) {
+    List<Update> updates = new ArrayList<>();
+    for (Stored<PatientRecord> stored : patients.read(some)) {
+      Set<String> done = Objects.requireNonNull(unfinished.get(stored.name()));
+      PatientRecord next = stored.value().marking(done, false);
+      if (!next.equals(stored.value()) && !stored.restored()) {
+        updates.add(RecordStore.update(stored, next));
+      }
+    }
+    return patients.write(updates.stream().filter(Update::fits).toList());
   }
 
   /** Adds the versions to {@code named} under every patient that they bear on. */
@@ -104,7 +124,9 @@ final class Reconciler {
       List<Given> versions = new ArrayList<>();
       IdRecord next = stored.value();
       String place = "";
-      for (Given given : Objects.requireNonNull(byId.get(stored.name()))) {
+      List<Given> atHand = Objects.requireNonNull(byId.get(stored.name()));
+      for (Given read : atHand) {
+        Given given = stored.value().mayBeRenumbered(read.consent(), atHand) ? doubt(read) : read;
         place = given.place();
         if (stored.value().hasLaterThan(given.consent().version())) {
           String why = "Fenceline knows a later version under this Consent.id; use a new id";
@@ -136,6 +158,19 @@ final class Reconciler {
     return again;
   }
 
+  /** Names a version that loses only by its number, or else has it count as written now. */
+  private Given doubt(Given given) {
+    Consent version = given.consent();
+    if (standing.overrules().test(version.id()) && !version.version().isOnlyStored()) {
+      return given.with(version.as(new Version(0, Instant.now(), version.version().dated())));
+    }
+    String why =
+        "a version with a higher number is known, so this one ENDS NOTHING; if the server's numbers"
+            + " have begun again, load it with --overrule";
+    outcome.unmet(new Unmet(given.place(), Outcome.Kind.DOUBTFUL, null, why));
+    return given;
+  }
+
   /** Returns the patients who need another attempt. */
   private Set<String> reconcile(List<String> some, Map<String, List<Given>> byPatient) {
     List<Step> steps = plan(patients.read(some), byPatient);
@@ -151,7 +186,7 @@ final class Reconciler {
                 .filter(Update::fits)
                 .toList());
     steps.removeIf(step -> again.contains(step.stored.name()));
-    steps.forEach(step -> step.plan.unmet.forEach(outcome::unmet));
+    steps.forEach(step -> step.plan.findings.unmet.forEach(outcome::unmet));
     // What is not on record must not be taken for a Consent's own revoke, and undone.
     revoke(steps.stream().filter(Step::isTooLarge).toList(), null);
     steps.removeIf(Step::isTooLarge);
@@ -168,43 +203,57 @@ final class Reconciler {
     for (Stored<PatientRecord> stored : records) {
       List<Given> given = Objects.requireNonNull(byPatient.get(stored.name()));
       PatientRecord before = stored.restored() ? stored.value().afterRestore(now) : stored.value();
-      List<Consent> versions = new ArrayList<>(given.stream().map(Given::consent).toList());
-      Set<Consent> restamped = before.restamped(versions, standing);
-      versions.removeAll(restamped);
-      PatientRecord after = before.with(versions, standing, now);
-      changes.put(stored, new Change(stored.name(), before, after, given, restamped));
-      after.claims().forEach(claim -> targets.add(claim.target()));
+      Change change = Change.of(stored.name(), before, given, standing, now);
+      changes.put(stored, change);
+      change.grants().forEach(targets::add);
     }
     Map<Target, GrantState> states = lookUp(targets);
     List<Step> steps = new ArrayList<>();
     changes.forEach((stored, change) ->
-        steps.add(step(stored, change, new Plan(client, change, states, standing, now), now)));
+        steps.add(
+            step(
+                stored,
+                change,
+                new Plan(change, new Holdings(client, change, states), standing, gap))));
     return steps;
   }
 
-  private Step step(Stored<PatientRecord> stored, Change change, Plan plan, Instant now) {
+  private Step step(Stored<PatientRecord> stored, Change change, Plan plan) {
     PatientRecord kept = change.after();
     if (mode == Mode.WITHDRAW) {
       var versions = change.given().stream().map(given -> given.consent().asProvisional());
-      kept = change.before().with(versions.toList(), standing, now);
+      kept = change.before().with(versions.toList(), standing, change.now());
       plan.grants.clear();
+    } else if (mode == Mode.APPLY) {
+      Set<String> marked = new HashSet<>(plan.findings.onlyOnce);
+      kept = kept.marking(marked, true);
+      change.given().stream()
+          .map(given -> given.consent().id())
+          .filter(kept::isUnfinished)
+          .forEach(marked::add);
+      if (!marked.isEmpty()) {
+        unfinished.computeIfAbsent(stored.name(), none -> new HashSet<>()).addAll(marked);
+      }
     }
     PatientRecord next =
         new PatientRecord(
-            kept.consents(), kept.provisional(), List.copyOf(plan.claims.values()), kept.said());
+            kept.consents(),
+            kept.provisional(),
+            List.copyOf(plan.held.claims.values()),
+            kept.said());
     boolean same = next.equals(stored.value()) && !stored.restored();
     Step step = new Step(stored, plan, same ? null : RecordStore.update(stored, next));
     if (step.isTooLarge()) {
       plan.grants.clear();
       String why = "the patient has more Consents than the log can record, so nothing is granted";
       Outcome.Kind kind = plan.revokes.isEmpty() ? Outcome.Kind.REFUSED : Outcome.Kind.DOUBTFUL;
-      plan.unmet.add(new Unmet(change.given().get(0).place(), kind, null, why));
+      plan.findings.unmet.add(new Unmet(change.given().get(0).place(), kind, null, why));
     }
     return step;
   }
 
   private void preview(Step step) {
-    step.plan.unmet.forEach(outcome::unmet);
+    step.plan.findings.unmet.forEach(outcome::unmet);
     step.plan.revokes.forEach(outcome::revoked);
     step.plan.earlierEnds.forEach(grant -> outcome.shortened(grant.target(), grant.ends()));
     step.plan.grants.forEach(grant -> outcome.granted());

@@ -1,6 +1,7 @@
 package io.fenceline.fhir;
 
 import io.fenceline.base.Texts;
+import io.fenceline.receipt.Target;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -30,6 +31,11 @@ final class References {
     Matcher relative = PATIENT.matcher(reference.text());
     reference.require(relative.matches(), "must be Patient/ and an id");
     return relative.group(1);
+  }
+
+  /** The same target with its patient as a Consent refers to them, as other systems may grant. */
+  static Target withType(Target target) {
+    return new Target("Patient/" + target.patient(), target.app(), target.scope());
   }
 
   /** The one or two names of an app. A grant is made under the first, and a denial takes both. */

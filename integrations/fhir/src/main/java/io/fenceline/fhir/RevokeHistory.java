@@ -16,7 +16,7 @@ record RevokeHistory(FencelineClient client) {
   /** The case under which Consents' revokes are filed, which tells them from all others. */
   static final String CASE = "(FHIR Consent)";
 
-  private static final String END_DATE = "(end date)";
+  static final String END_DATE = "(end date)";
 
   boolean wasRevokedSince(Target grant, Instant from) {
     return any(grant, from, receipt -> true);

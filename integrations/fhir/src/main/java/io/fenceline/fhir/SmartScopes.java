@@ -8,7 +8,10 @@ import java.util.stream.Stream;
 /** Which resource types a grant's scope reaches, if it is made of SMART's words. */
 final class SmartScopes {
   private static final String ANY_TYPE = "*";
-  private static final Pattern WORD = Pattern.compile("(?:patient|user|system)/([^.]+)\\..+");
+  private static final Pattern WORD = Pattern.compile("(?:patient|user|system)/([^.]+)\\.(.+)");
+
+  /** What follows the dot if a word only reads and searches, in SMART's first or second version. */
+  private static final Pattern READS = Pattern.compile("(read|rs|r|s)(\\?.*)?");
 
   private SmartScopes() {}
 
@@ -25,10 +28,15 @@ final class SmartScopes {
     return types(scope).allMatch(type::equals);
   }
 
-  /** Whether it reaches no type that none of these scopes, made by {@link #reading}, reaches. */
+  /** Whether it only reads, and only types that these scopes, made by {@link #reading}, reach. */
   static boolean isWithin(String scope, List<String> permitted) {
-    return permitted.contains(reading(""))
-        || types(scope).allMatch(type -> permitted.contains(reading(type)));
+    boolean writes =
+        Stream.of(scope.split(" "))
+            .map(WORD::matcher)
+            .anyMatch(smart -> smart.matches() && !READS.matcher(smart.group(2)).matches());
+    return !writes
+        && (permitted.contains(reading(""))
+            || types(scope).allMatch(type -> permitted.contains(reading(type))));
   }
 
   /** A word of another kind could mean anything. */

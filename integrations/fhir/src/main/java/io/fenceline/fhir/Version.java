@@ -23,6 +23,28 @@ record Version(long number, @Nullable Instant updated, Span dated) {
   /** A server may stamp a write when its transaction begins, and so before an earlier version. */
   private static final Duration STAMP_SLACK = Duration.ofMinutes(1);
 
+  /** The time of a version that a server has only shown as the one that a write replaces. */
+  static final Instant ONLY_STORED = Instant.EPOCH;
+
+  boolean isOnlyStored() {
+    return ONLY_STORED.equals(updated);
+  }
+
+  boolean isNumberedAs(Version other) {
+    return number > 0 && number == other.number;
+  }
+
+  boolean isNextAfter(Version other) {
+    return other.number > 0 && number == other.number + 1;
+  }
+
+  /** Whether only its number makes it the later, which a server may have begun to count again. */
+  boolean followsOnlyByNumber(Version other) {
+    return updated != null
+        && followsByMeta(other)
+        && (other.updated == null || other.updated.isAfter(updated));
+  }
+
   boolean follows(Version other) {
     return isComparableByMeta(other)
         ? followsByMeta(other)

@@ -1,6 +1,7 @@
 package io.fenceline.fhir;
 
 import ca.uhn.fhir.context.FhirContext;
+import ca.uhn.fhir.rest.api.server.RequestDetails;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -10,10 +11,13 @@ import java.util.List;
 import java.util.Objects;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A server's creation, update or deletion of one Consent. */
 final class Write {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final Logger LOG = LoggerFactory.getLogger(ConsentInterceptor.class);
 
   /** The version that it replaces. It is copied at once, since the server goes on to change it. */
   final @Nullable ObjectNode stored;
@@ -23,9 +27,22 @@ final class Write {
 
   final boolean deletes;
 
-  private final String storedNumber;
+  /** When the replaced version was written, if the server says. */
+  final @Nullable Instant storedAt;
 
-  Write(@Nullable IBaseResource stored, @Nullable IBaseResource resource) {
+  private final String storedNumber;
+  private final @Nullable RequestDetails request;
+
+  @SuppressWarnings("JavaUtilDate") // HAPI has no other type for it.
+  Write(
+      @Nullable IBaseResource stored,
+      @Nullable IBaseResource resource,
+      @Nullable RequestDetails request) {
+    this.request = request;
+    this.storedAt =
+        stored == null || stored.getMeta().getLastUpdated() == null
+            ? null
+            : Instant.ofEpochMilli(stored.getMeta().getLastUpdated().getTime());
     this.stored = stored == null ? null : toJson(stored);
     this.subject = Objects.requireNonNull(resource == null ? stored : resource);
     this.storedNumber =
@@ -46,12 +63,36 @@ final class Write {
   ConsentReader.Envelope envelope(boolean numbered, Instant now) {
     String own = Objects.toString(subject.getIdElement().getVersionIdPart(), "");
     String number = deletes ? String.valueOf(ConsentReader.number(storedNumber) + 1) : own;
-    return new ConsentReader.Envelope(id(), numbered ? number : "", now);
+    Instant written = numbered && isTheStoredVersion() && storedAt != null ? storedAt : now;
+    return new ConsentReader.Envelope(id(), numbered ? number : "", written);
+  }
+
+  /** Whether the server keeps its number and its content, as when it is saved again unchanged. */
+  boolean isTheStoredVersion() {
+    return !deletes
+        && stored != null
+        && storedNumber.equals(subject.getIdElement().getVersionIdPart())
+        && stored.deepCopy().without("meta").equals(written().without("meta"));
+  }
+
+  /** As {@code $meta-add} does, to any version. */
+  boolean onlyChangesTags() {
+    return isTheStoredVersion() && !written().equals(stored);
+  }
+
+  /**
+   * Tells the caller, and the server's log, of access that stays live though the write is taken.
+   */
+  void warn(String why) {
+    LOG.warn("Consent/{}: {}", id(), why);
+    if (request != null && request.getResponse() != null) {
+      request.getResponse().addHeader("Warning", "199 fenceline \"" + why + "\"");
+    }
   }
 
   /** The replaced version is only read for what it gave, so it is enough that it is the older. */
   ConsentReader.Envelope storedEnvelope() {
-    return new ConsentReader.Envelope(id(), "", Instant.EPOCH);
+    return new ConsentReader.Envelope(id(), "", Version.ONLY_STORED);
   }
 
   /** The new version as it stands now. */
@@ -59,7 +100,7 @@ final class Write {
     return toJson(subject);
   }
 
-  private String id() {
+  String id() {
     return Objects.toString(subject.getIdElement().getIdPart(), "");
   }
 

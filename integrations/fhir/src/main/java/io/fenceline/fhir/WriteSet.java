@@ -13,8 +13,10 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -29,7 +31,10 @@ final class WriteSet {
   private final FencelineClient client;
   private final ConsentReader reader = new ConsentReader(Clock.system(ZoneId.systemDefault()));
   private final List<Given> versions = new ArrayList<>();
-  private final Set<String> withNewPermits = new HashSet<>();
+  private final Map<String, Write> byId = new HashMap<>();
+
+  /** Only a write that asks for more of a grant may move the end that someone else has set. */
+  private final Set<Asked> askedForLonger = new HashSet<>();
 
   /** An update that changes what a Consent says is a decision of this moment, whatever its date. */
   private final Set<String> changed = new HashSet<>();
@@ -50,18 +55,37 @@ final class WriteSet {
     this.client = client;
     Instant now = Instant.now();
     for (Write write : writes) {
+      if (numbered && write.onlyChangesTags()) {
+        continue;
+      }
       Envelope envelope = write.envelope(numbered, now);
-      Consent next = write.deletes ? reader.deletion(envelope) : incoming(write, envelope);
+      Given next =
+          write.deletes
+              ? new Given(write.id(), reader.deletion(envelope))
+              : incoming(write, envelope);
       // The record may lack the stored version, if that was written before it was kept.
-      replaced(write).ifPresent(earlier -> compare(earlier, next));
-      versions.add(new Given(next.id(), next));
+      Consent earlier = replaced(write).orElse(null);
+      if (earlier != null) {
+        compare(earlier, next);
+      }
+      versions.add(next.with(timed(next.consent(), earlier, write, now)));
+      byId.put(write.id(), write);
     }
   }
 
   /** Refuses the writes, or else has the log accept all that they take away. */
   void withdraw() {
-    run(Mode.DRY_RUN, this::refuse);
+    List<Outcome.Unmet> found = new ArrayList<>();
+    run(Mode.DRY_RUN, found::add);
+    found.removeIf(unmet -> unmet.place().equals(REPLACED));
+    found.forEach(this::refuse);
     run(Mode.WITHDRAW, unmet -> {});
+    for (Outcome.Unmet unmet : found) {
+      Write write = byId.get(unmet.place());
+      if (write != null && unmet.kind().leavesAccessLive()) {
+        write.warn(unmet.why());
+      }
+    }
   }
 
   /** Records the writes, which have been stored, and grants what they give. */
@@ -75,13 +99,30 @@ final class WriteSet {
         });
   }
 
-  private Consent incoming(Write write, Envelope envelope) {
+  /** A denial that an update brings is decided now, and one that it keeps is not decided again. */
+  private Consent timed(Consent next, @Nullable Consent earlier, Write write, Instant now) {
+    if (write.stored == null || next.denials().isEmpty()) {
+      return next;
+    }
+    if (earlier != null && next.denials().stream().allMatch(earlier::implies)) {
+      return write.storedAt != null && next.deniesOnlyAs(earlier)
+          ? next.denyingAsOf(next.decided().noLaterThan(write.storedAt).last())
+          : next;
+    }
+    if (write.isTheStoredVersion()) {
+      return next;
+    }
+    changed.add(next.id());
+    return next.denyingAsOf(now);
+  }
+
+  private Given incoming(Write write, Envelope envelope) {
     Element json = new Element("Consent", write.written());
     try {
-      return reader.read(json, envelope);
+      return reader.read(write.id(), json, envelope);
     } catch (UnsupportedConsentException unsupported) {
       if (ConsentReader.isOver(json)) {
-        return reader.deletion(envelope);
+        return new Given(write.id(), reader.deletion(envelope));
       }
       throw new UnprocessableEntityException(unsupported.getMessage());
     }
@@ -96,14 +137,21 @@ final class WriteSet {
     }
   }
 
-  private void compare(Consent earlier, Consent next) {
+  private void compare(Consent earlier, Given given) {
     versions.add(new Given(REPLACED, earlier));
-    if (!earlier.permits().equals(next.permits())) {
-      withNewPermits.add(next.id());
-    }
-    if (!earlier.permits().equals(next.permits())
-        || !earlier.denials().containsAll(next.denials())) {
+    // The stored version is read as an old one, in which no permit counts as cut short.
+    Consent next = given.consent().merelyRunOut(given.pastTheirEnds());
+    boolean samePermits = Set.copyOf(earlier.permits()).equals(Set.copyOf(next.permits()));
+    if (!samePermits || !earlier.denials().containsAll(next.denials())) {
       changed.add(next.id());
+    }
+    boolean redated = next.decided().first().isAfter(earlier.version().dated().last());
+    for (Consent.Permit permit : next.permits()) {
+      if ((redated && !samePermits)
+          || earlier.permit(permit.target()).stream()
+              .allMatch(stored -> stored.endsBefore(permit.ends()))) {
+        askedForLonger.add(new Asked(next.id(), permit.target()));
+      }
     }
     if (next.patient().isEmpty() || earlier.version().dated().equals(next.version().dated())) {
       notRedated.add(next.id());
@@ -114,7 +162,7 @@ final class WriteSet {
   }
 
   private void refuse(Outcome.Unmet unmet) {
-    if (unmet.kind() == Outcome.Kind.DOUBTFUL || unmet.place().equals(REPLACED)) {
+    if (unmet.kind() == Outcome.Kind.DOUBTFUL) {
       return;
     }
     if (unmet.kind() == Outcome.Kind.DISPUTED) {
@@ -125,6 +173,10 @@ final class WriteSet {
           "Consent.dateTime must be after a grant that was made by other means, to end or shorten it; that grant stays live until you revoke it");
     }
     if (unmet.kind() == Outcome.Kind.SUPERSEDED) {
+      Write write = byId.get(unmet.place());
+      if (write != null && write.isTheStoredVersion()) {
+        return;
+      }
       throw new ResourceVersionConflictException(unmet.why());
     }
     if (!askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
@@ -141,7 +193,11 @@ final class WriteSet {
           }
         };
     try {
-      Standing standing = new Standing(withNewPermits::contains, changed::contains, false);
+      Standing standing =
+          new Standing(
+              (id, grant) -> askedForLonger.contains(new Asked(id, grant)),
+              changed::contains,
+              false);
       new Reconciler(client, mode, standing, outcome).run(versions, Runnable::run);
     } catch (FencelineException failure) {
       throw unavailable(failure.getMessage());

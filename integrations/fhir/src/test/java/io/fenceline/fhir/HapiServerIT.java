@@ -186,6 +186,21 @@ class HapiServerIT {
     assertThat(state(observations).ticket()).isNotNull();
   }
 
+  @Test
+  void aWriteThatLeavesAGrantUnderTheOtherSpellingWarnsOfIt() throws Exception {
+    await(client.grant(Grant.of("Patient/" + patient, "diary", "labs")));
+    String denial = consent("/provision={'type':'deny'}").toString();
+    var response =
+        HTTP.send(
+            request().PUT(HttpRequest.BodyPublishers.ofString(denial)).build(),
+            HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).isEqualTo(201);
+    assertThat(response.headers().allValues("Warning"))
+        .singleElement()
+        .asString()
+        .contains("Patient/");
+  }
+
   private ObjectNode consent(String... changes) {
     ObjectNode consent = Samples.consent(changes).put("id", patient);
     consent.putObject("patient").put("reference", "Patient/" + patient);

@@ -54,22 +54,14 @@ public final class BulkRevoke {
   /** One request's complete receipts, and the places of its rows that are granted again. */
   private record Done(List<Row> rows, Summary summary, Set<Integer> liveAgain) {}
 
-  private record Uncovered(Row row, int liveGrants) {}
+  private record Uncovered(Row row, RowStatus status, int liveGrants) {}
 
   public BulkRevoke(
       FencelineClient client, BulkFile file, RowReport rowReport, @Nullable String caseReference) {
-    if (caseReference != null) {
-      Texts.checkName("the case", caseReference);
-    }
     this.caseReference = caseReference;
     this.client = client;
     this.file = file;
     this.rowReport = rowReport;
-  }
-
-  /** Tells clusters apart in a progress file, including a restored one from its original. */
-  public String clusterName() {
-    return FencelineClient.await(client.status()).cluster();
   }
 
   public BulkSummary send(ProgressFile progress) throws IOException {
@@ -82,7 +74,7 @@ public final class BulkRevoke {
             count(part);
           }
         });
-    pointOutOtherSpellings(false);
+    pointOutNearMisses(false);
     return rowReport.outcome(
         false,
         ended,
@@ -183,7 +175,7 @@ public final class BulkRevoke {
         BatchPipeline.USUAL_WINDOW,
         (_, rows) -> Coverage.of(client, targets(rows)),
         (rows, coverages) -> reportPreview(rows, coverages, counted));
-    pointOutOtherSpellings(true);
+    pointOutNearMisses(true);
     return rowReport.outcome(true, ended, null);
   }
 
@@ -203,23 +195,38 @@ public final class BulkRevoke {
   }
 
   private static HashCode digest(Target target) {
-    return Hashing.sha256().hashBytes(ApiProtocol.encode(target));
+    return Hashing.sha256().hashBytes(ApiProtocol.encode(canonical(target)));
+  }
+
+  /** As the log spells it, whatever the order of its scope's words. */
+  private static Target canonical(Target target) {
+    return new Target(
+        Texts.canonical(target.patient()),
+        Texts.canonical(target.app()),
+        Texts.canonicalScope(target.scope()));
   }
 
   /** Comes last, so that it holds up no revoke, and a file that has both spellings is in order. */
-  private void pointOutOtherSpellings(boolean dryRun) throws IOException {
+  private void pointOutNearMisses(boolean dryRun) throws IOException {
     Map<Target, Uncovered> live = new LinkedHashMap<>();
     BatchPipeline.run(
         file,
         BatchPipeline.USUAL_WINDOW,
-        (_, rows) -> findOtherSpellings(rows),
-        (_, found) -> found.forEach(each -> live.putIfAbsent(each.row().target(), each)));
+        (_, rows) -> findOtherSpellings(rows).thenCombine(findOverlaps(rows), BatchSplitter::join),
+        (_, found) ->
+            found.forEach(each -> live.putIfAbsent(canonical(each.row().target()), each)));
     if (dryRun && !live.isEmpty()) {
-      file.forEachBatch((_, rows) -> rows.forEach(row -> live.remove(row.target())));
+      file.forEachBatch((_, rows) -> rows.forEach(row -> live.remove(canonical(row.target()))));
     }
     for (Uncovered each : live.values()) {
-      rowReport.pointOut(each.row(), RowStatus.OTHER_SPELLING, each.liveGrants());
+      rowReport.pointOut(each.row(), each.status(), each.liveGrants());
     }
+  }
+
+  private CompletableFuture<List<Uncovered>> findOverlaps(List<Row> rows) {
+    return OverlappingScopes.beside(client, rows)
+        .thenApply(live ->
+            Lists.transform(live, row -> new Uncovered(row, RowStatus.OVERLAPPING_SCOPE, 1)));
   }
 
   private CompletableFuture<List<Uncovered>> findOtherSpellings(List<Row> rows) {
@@ -232,7 +239,8 @@ public final class BulkRevoke {
         .thenApply(now ->
             placesOfLive(now).stream()
                 .sorted()
-                .map(i -> new Uncovered(others.get(i), now.get(i).liveGrants()))
+                .map(i ->
+                    new Uncovered(others.get(i), RowStatus.OTHER_SPELLING, now.get(i).liveGrants()))
                 .toList());
   }
 

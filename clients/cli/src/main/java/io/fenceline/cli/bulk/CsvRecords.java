@@ -4,6 +4,7 @@ import com.google.common.base.CharMatcher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -44,7 +45,14 @@ record CsvRecords(
         batcher.passedOver(line, "above the header, so not read as a row");
       }
     }
-    List<String> unread = header.names(unknownPlaces);
+    List<String> unread = new ArrayList<>(header.names(unknownPlaces));
+    header
+        .places()
+        .forEach((column, place) -> {
+          if (!rules.reads(column)) {
+            unread.add(header.name(place));
+          }
+        });
     if (!unread.isEmpty()) {
       batcher.passedOver(headerLine, "columns that are not read: " + Headings.quote(unread));
     }

@@ -52,6 +52,7 @@ record JsonRecords(RowRules rules, RowBatcher batcher, Set<String> named) {
     }
     Map<Column, String> cells = new EnumMap<>(Column.class);
     List<String> unknown = new ArrayList<>();
+    List<String> unread = new ArrayList<>();
     for (Map.Entry<String, JsonNode> field : object.properties()) {
       Column column = rules.headings().meaning(field.getKey()).orElse(null);
       JsonNode value = field.getValue();
@@ -60,6 +61,9 @@ record JsonRecords(RowRules rules, RowBatcher batcher, Set<String> named) {
           unknown.add(field.getKey());
         }
         continue;
+      }
+      if (!rules.reads(column)) {
+        unread.add(field.getKey());
       }
       boolean exact = column == Column.EPOCH ? value.isNumber() : value.isIntegralNumber();
       if (!value.isTextual() && !exact && !value.isNull()) {
@@ -71,7 +75,8 @@ record JsonRecords(RowRules rules, RowBatcher batcher, Set<String> named) {
         return;
       }
     }
-    for (String key : unknown) {
+    unread.addAll(unknown);
+    for (String key : unread) {
       if (rules.reach() == TargetKind.GRANTS && named.size() < KEYS_NAMED && named.add(key)) {
         batcher.passedOver(line, "a key that is not read: " + Headings.quote(key));
       }

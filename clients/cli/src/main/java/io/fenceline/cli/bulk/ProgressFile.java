@@ -145,7 +145,7 @@ public final class ProgressFile implements AutoCloseable {
   }
 
   /** After a refusal: a run that has revoked nothing is not unfinished, and may be corrected. */
-  void discardIfUnused() throws IOException {
+  public void discardIfUnused() throws IOException {
     if (!resumed && firstReceipts.isEmpty()) {
       finish();
     }

@@ -1,7 +1,15 @@
 package io.fenceline.cli.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.fenceline.receipt.Target;
+import java.io.BufferedWriter;
 import java.io.IOException;
+import java.io.Writer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -32,7 +40,20 @@ public final class RowReport implements AutoCloseable {
             .builder()
             .setHeader("line", "patient", "app", "scope", "result", "detail")
             .get();
-    report = reportFile == null ? null : format.print(Files.newBufferedWriter(reportFile));
+    report = reportFile == null ? null : format.print(open(reportFile));
+  }
+
+  /** It is emptied only once no other run can be writing it. */
+  private static Writer open(Path path) throws IOException {
+    if (Files.exists(path) && !Files.isRegularFile(path)) {
+      return Files.newBufferedWriter(path);
+    }
+    FileChannel channel = FileChannel.open(path, CREATE, WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IllegalStateException("another run is under way: it is writing " + path);
+    }
+    return new BufferedWriter(Channels.newWriter(channel.truncate(0), UTF_8));
   }
 
   boolean reportsEachRow() {

@@ -18,9 +18,10 @@ import java.util.regex.Pattern;
  * @param granting the rows are to be granted, and not revoked
  */
 public record RowRules(boolean granting, TargetKind reach, Headings headings) {
-  /** A rounded long number, an error such as #N/A, or a formula's own text. */
+  /** A rounded long number, an error such as #N/A in several languages, or a formula's own text. */
   private static final Pattern SPREADSHEET_DAMAGE =
-      Pattern.compile("\\d([.,]\\d+)?E\\+\\d+|#(N/A|[A-Z/0]+[!?]|#+)|=.*");
+      Pattern.compile(
+          "\\d([.,]\\d+)?[Ee]\\+\\d+|#(N/[ABD]|NV|[\\p{Lu}/0¡¿]+[!?]|#+)|Err:\\d{3}|=.*");
 
   /** A number as a cell's format may show it, but not 1.000, which could be a thousand. */
   private static final Pattern EPOCH = Pattern.compile("\\d+(\\.00?)?|\\d(\\.\\d+)?[Ee]\\+?\\d+");
@@ -69,6 +70,11 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
                   Headings.quote("ends=" + limiting.getFirst()),
                   Headings.quote(limiting.getFirst())));
     }
+  }
+
+  /** A revoke acts at once, and in any epoch. */
+  boolean reads(Column column) {
+    return granting || TargetKind.GRANTS.columns.contains(column);
   }
 
   /** Never suggests a wider revoke while something is not understood. */

@@ -17,7 +17,9 @@ public enum RowStatus {
   NOT_GRANTED_NOW("ending nothing, as an earlier revoke or row has covered them", true),
   UNKNOWN("ending nothing, as they match no known grant", true),
   /** Not a row itself: see {@link OtherSpelling}. */
-  OTHER_SPELLING("with live grants under another spelling of the patient", true);
+  OTHER_SPELLING("with live grants under another spelling of the patient", true),
+  /** Not a row itself: see {@link OverlappingScopes}. */
+  OVERLAPPING_SCOPE("live grants whose scopes overlap those of the rows", true);
 
   final String words;
   final boolean needsAttention;
@@ -43,6 +45,7 @@ public enum RowStatus {
       case GRANTED_AGAIN ->
           "granted again since receipt " + detail + "; run the file again to end that";
       case OTHER_SPELLING -> OtherSpelling.warning(row.target(), ((Number) detail).longValue());
+      case OVERLAPPING_SCOPE -> OverlappingScopes.warning(row.target());
       default -> words;
     };
   }

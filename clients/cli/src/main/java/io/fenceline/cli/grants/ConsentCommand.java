@@ -2,7 +2,9 @@ package io.fenceline.cli.grants;
 
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
+import io.fenceline.client.HistoryGap;
 import io.fenceline.fhir.ConsentBatch;
+import io.fenceline.fhir.RestoreGap;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -22,7 +24,7 @@ import picocli.CommandLine.Parameters;
 public final class ConsentCommand extends ClientCommand {
   @Parameters(
       paramLabel = "FILE",
-      arity = "1..*",
+      arity = "0..*",
       description = "NDJSON, one resource, or a Bundle.")
   List<Path> files = List.of();
 
@@ -59,8 +61,34 @@ public final class ConsentCommand extends ClientCommand {
       description = "The time zone of dates without a time. Default: this machine's.")
   ZoneId zone = ZoneId.systemDefault();
 
+  @Option(
+      names = "--accept-gap",
+      order = 5,
+      description =
+          "In place of files: let Consents from before a restore grant again. It needs the role admin.")
+  boolean acceptGap;
+
   @Override
   protected Exit run() throws IOException {
+    if (acceptGap ? !files.isEmpty() || dryRun : files.isEmpty()) {
+      throw new IllegalArgumentException("give either files of Consents, or --accept-gap alone");
+    }
+    return acceptGap ? acceptGap() : load();
+  }
+
+  private Exit acceptGap() throws IOException {
+    HistoryGap gap =
+        RestoreGap.accept(client())
+            .orElseThrow(() -> new IllegalStateException("this cluster has never been restored"));
+    print(
+        gap,
+        () ->
+            "Consents now grant again, though revokes from %s until %s may be missing."
+                .formatted(gap.from() == null ? "the backup" : gap.from(), gap.until()));
+    return Exit.DONE;
+  }
+
+  private Exit load() throws IOException {
     ConsentReport report = new ConsentReport(dryRun, this::note);
     ConsentBatch batch = new ConsentBatch(Clock.system(zone), report);
     long resources = 0;

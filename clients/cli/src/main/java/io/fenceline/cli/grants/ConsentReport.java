@@ -124,6 +124,11 @@ final class ConsentReport implements Outcome {
   }
 
   /** Waits until every receipt is complete. */
+  @Override
+  public synchronized void finished() {
+    revocations.forEach(Revocation::await);
+  }
+
   synchronized Result finish() {
     long ended =
         revocations.stream().mapToLong(revocation -> revocation.await().ended()).sum()

@@ -2,6 +2,7 @@ package io.fenceline.cli.grants;
 
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkGrant;
+import io.fenceline.cli.bulk.BulkSummary;
 import io.fenceline.cli.bulk.RowReport;
 import io.fenceline.cli.bulk.TargetKind;
 import io.fenceline.cli.common.Exit;
@@ -75,9 +76,11 @@ public final class GrantCommand extends TargetCommand {
     }
     BulkFile rows = check(path, true, TargetKind.GRANTS);
     FencelineClient client = client();
+    BulkSummary outcome;
     try (RowReport rowReport = rowReport(path, rows)) {
       BulkGrant grants = new BulkGrant(client, rows, rowReport, extend);
-      return finish(file.dryRun ? grants.dryRun() : grants.send());
+      outcome = file.dryRun ? grants.dryRun() : grants.send();
     }
+    return finish(outcome);
   }
 }

@@ -6,7 +6,9 @@ import static io.fenceline.client.FencelineClient.await;
 import io.fenceline.base.Texts;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkRevoke;
+import io.fenceline.cli.bulk.BulkSummary;
 import io.fenceline.cli.bulk.OtherSpelling;
+import io.fenceline.cli.bulk.OverlappingScopes;
 import io.fenceline.cli.bulk.ProgressFile;
 import io.fenceline.cli.bulk.RowReport;
 import io.fenceline.cli.bulk.TargetKind;
@@ -18,7 +20,6 @@ import io.fenceline.client.LiveAgain;
 import io.fenceline.client.Preview;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.StillLive;
-import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
@@ -37,6 +38,9 @@ import picocli.CommandLine.Option;
           + " revokes all of a patient's grants, and --app alone all grants to an app."
     })
 public final class RevokeCommand extends TargetCommand {
+  private static final List<String> WITH_EVIDENCE =
+      List.of("--evidence", "--dry-run", "--json", "--dir", "--profile", "--timeout");
+
   @Option(
       names = "--key",
       paramLabel = "TEXT",
@@ -81,6 +85,29 @@ public final class RevokeCommand extends TargetCommand {
       order = 29,
       description = "Where an unfinished run notes what it has done. Default: beside the file.")
   @Nullable Path progressFile;
+
+  @Option(
+      names = "--evidence",
+      paramLabel = "FILE",
+      arity = "1..*",
+      order = 30,
+      description = "Exported receipts or bundles: send again the revokes that a restore dropped.")
+  List<Path> evidence = List.of();
+
+  @Override
+  protected Exit run() throws IOException {
+    if (evidence.isEmpty()) {
+      return super.run();
+    }
+    for (var option : spec.commandLine().getParseResult().matchedOptions()) {
+      if (!WITH_EVIDENCE.contains(option.longestName())) {
+        throw new IllegalArgumentException(option.longestName() + " does not go with --evidence");
+      }
+    }
+    Replay.Result result = new Replay(client(), evidence, this::note).run(file.dryRun);
+    print(result, result::describe);
+    return result.grantedSince() == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
 
   @Override
   Exit runOne() throws IOException {
@@ -145,9 +172,7 @@ public final class RevokeCommand extends TargetCommand {
     Target other = live.target();
     return other.scope().equals(Texts.canonicalScope(asked.scope()))
         ? OtherSpelling.warning(other, live.grants())
-        : ("patient '%s' has a LIVE grant to this app with the scope '%s', which this does not"
-                + " cover; name that scope, or leave --scope out to end them all")
-            .formatted(Printable.of(other.patient()), Printable.of(other.scope()));
+        : OverlappingScopes.warning(other);
   }
 
   @Override
@@ -155,17 +180,38 @@ public final class RevokeCommand extends TargetCommand {
     BulkFile rows = check(path, false, whole == null ? TargetKind.GRANTS : TargetKind.whole(whole));
     Path notes = progressFile == null ? Path.of(path + ".progress") : progressFile;
     FencelineClient client = client();
-    try (RowReport rowReport = rowReport(path, rows)) {
-      BulkRevoke revokes = new BulkRevoke(client, rows, rowReport, caseReference);
-      if (file.dryRun) {
-        return finish(revokes.dryRun());
+    if (caseReference != null) {
+      Texts.checkName("the case", caseReference);
+    }
+    if (file.dryRun) {
+      BulkSummary preview;
+      try (RowReport rowReport = rowReport(path, rows)) {
+        preview = new BulkRevoke(client, rows, rowReport, caseReference).dryRun();
       }
-      try (ProgressFile progress =
-          ProgressFile.open(notes, rows, revokes.clusterName(), caseReference, again)) {
-        Exit exit = finish(revokes.send(progress));
+      return finish(preview);
+    }
+    // A restored cluster has another name than its original.
+    String cluster = await(client.status()).cluster();
+    try (ProgressFile progress = ProgressFile.open(notes, rows, cluster, caseReference, again)) {
+      BulkSummary outcome;
+      try (RowReport rowReport = rowReport(path, rows, progress)) {
+        outcome = new BulkRevoke(client, rows, rowReport, caseReference).send(progress);
+      }
+      // The run stays unfinished until nothing is left that could fail, and have it repeated.
+      Exit exit = finish(outcome);
+      if (!spec.commandLine().getOut().checkError()) {
         progress.finish();
-        return exit;
       }
+      return exit;
+    }
+  }
+
+  private RowReport rowReport(Path path, BulkFile rows, ProgressFile progress) throws IOException {
+    try {
+      return rowReport(path, rows);
+    } catch (IOException | RuntimeException refused) {
+      progress.discardIfUnused();
+      throw refused;
     }
   }
 }

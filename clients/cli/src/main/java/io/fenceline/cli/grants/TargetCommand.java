@@ -36,7 +36,7 @@ abstract class TargetCommand extends ClientCommand {
   abstract Exit runFile(Path path) throws IOException;
 
   @Override
-  protected final Exit run() throws IOException {
+  protected Exit run() throws IOException {
     Path path = file.path;
     for (String option : path == null ? FILE_ONLY : SINGLE_ONLY) {
       if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
@@ -61,6 +61,7 @@ abstract class TargetCommand extends ClientCommand {
     return new RowReport(rows.rows(), file.report, this::note);
   }
 
+  /** Call it once the report is closed, which may fail too. */
   final Exit finish(BulkSummary outcome) {
     print(outcome, outcome::describe);
     return outcome.needsAttention() ? Exit.LOOK_AGAIN : Exit.DONE;

@@ -44,7 +44,7 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
       throw FORBIDDEN.because("this needs the role revoke as well as grant");
     }
     return call.body()
-        .compose(body -> log.submit(call, workers, () -> writing(body)))
+        .compose(body -> log.submit(call, workers, () -> writing(call, body)))
         .map(answer -> Lists.transform(answer.getConsentsList(), row -> row.getRevision() > 0))
         .map(written -> Reply.json(Map.of("written", written)));
   }
@@ -55,10 +55,14 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
     return Request.newBuilder().setReadConsents(rows);
   }
 
-  private static Request.Builder writing(byte[] body) {
+  private static Request.Builder writing(ApiCall call, byte[] body) {
     ConsentRows.Builder rows = ConsentRows.newBuilder();
     for (RequestFields fields :
         RequestReader.objects(body, "records", List.of("key", "revision", "value"))) {
+      if (fields.requiredText("key").equals(ConsentRecord.ACCEPTED_GAP)
+          && !call.token().roles().contains(Role.ADMIN)) {
+        throw FORBIDDEN.because("accepting a restore's gap needs the role admin as well");
+      }
       rows.addRowsBuilder()
           .setKey(fields.requiredText("key"))
           .setRevision(fields.number("revision", 0, Long.MAX_VALUE))

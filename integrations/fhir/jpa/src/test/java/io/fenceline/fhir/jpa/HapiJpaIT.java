@@ -12,6 +12,8 @@ import ca.uhn.fhir.jpa.api.dao.DaoRegistry;
 import ca.uhn.fhir.jpa.api.dao.IFhirResourceDao;
 import ca.uhn.fhir.jpa.api.dao.IFhirSystemDao;
 import ca.uhn.fhir.jpa.api.model.ExpungeOptions;
+import ca.uhn.fhir.jpa.delete.ThreadSafeResourceDeleterSvc;
+import ca.uhn.fhir.jpa.interceptor.CascadingDeleteInterceptor;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.server.exceptions.BaseServerResponseException;
 import ca.uhn.fhir.rest.server.exceptions.ForbiddenOperationException;
@@ -25,6 +27,7 @@ import io.fenceline.fhir.ConsentBatch;
 import io.fenceline.fhir.ConsentInterceptor;
 import io.fenceline.fhir.Outcome;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
 import java.io.IOException;
@@ -33,27 +36,42 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import javax.sql.DataSource;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.awaitility.Awaitility;
 import org.hl7.fhir.r4.model.Bundle;
 import org.hl7.fhir.r4.model.Bundle.HTTPVerb;
 import org.hl7.fhir.r4.model.Consent;
 import org.hl7.fhir.r4.model.Consent.ConsentState;
 import org.hl7.fhir.r4.model.DateTimeType;
 import org.hl7.fhir.r4.model.IdType;
+import org.hl7.fhir.r4.model.Meta;
 import org.hl7.fhir.r4.model.Organization;
 import org.hl7.fhir.r4.model.Patient;
 import org.hl7.fhir.r4.model.Provenance;
 import org.hl7.fhir.r4.model.Reference;
 import org.hl7.fhir.r4.model.Resource;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.PlatformTransactionManager;
@@ -66,6 +84,7 @@ class HapiJpaIT {
   private static final String APP = "Organization/diary";
 
   private static TestCluster cluster;
+  private static Path profileFile;
   private static FaultProxy proxy;
   private static FencelineClient client;
   private static AnnotationConfigApplicationContext hapi;
@@ -78,6 +97,7 @@ class HapiJpaIT {
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, 1);
+    profileFile = directory.resolve("cluster/client.json");
     proxy =
         new FaultProxy(Integer.parseInt(cluster.profile().nodes().get(0).replaceAll(".*:", "")));
     client =
@@ -109,6 +129,15 @@ class HapiJpaIT {
     Patient resource = new Patient();
     resource.addIdentifier().setSystem("urn:mrn").setValue(patient);
     put(resource.setId(patient));
+  }
+
+  @Test
+  void theClientOpensAndReadsReceiptsWithHapisOwnJackson() throws Exception {
+    assertThat(new ObjectMapper().version().getMinorVersion()).isEqualTo(17);
+    try (FencelineClient opened = FencelineClient.open(profileFile)) {
+      assertThat(opened.revoke(Targets.patient(patient)).await().target())
+          .isEqualTo(Targets.patient(patient));
+    }
   }
 
   @Test
@@ -304,6 +333,212 @@ class HapiJpaIT {
       Consent stored = consents.read(id("a"), new SystemRequestDetails());
       assertThat(liveApps()).hasSize(stored.getStatus() == ConsentState.ACTIVE ? 1 : 0);
     }
+  }
+
+  @Test
+  void aCascadeWithinATransactionEndsTheGrant() throws Exception {
+    put(permit("a", APP));
+    var cascades =
+        new CascadingDeleteInterceptor(
+            hapi.getBean(FhirContext.class),
+            daos,
+            interceptors,
+            hapi.getBean(ThreadSafeResourceDeleterSvc.class));
+    var request = new SystemRequestDetails();
+    request.addParameter("_cascade", new String[] {"delete"});
+    Bundle bundle = new Bundle().setType(Bundle.BundleType.TRANSACTION);
+    bundle.addEntry().getRequest().setMethod(HTTPVerb.DELETE).setUrl("Patient/" + patient);
+    @SuppressWarnings("unchecked")
+    IFhirSystemDao<Bundle, ?> system = daos.getSystemDao();
+    interceptors.registerInterceptor(cascades);
+    try {
+      system.transaction(request, bundle);
+    } finally {
+      interceptors.unregisterInterceptor(cascades);
+    }
+    assertRefused(410, () -> consents.read(id("a"), new SystemRequestDetails()));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void savingAConsentThatHasRunOutEndsNoNewerGrant() throws Exception {
+    Consent old = permit("a", APP);
+    old.getProvision().getPeriod().setEndElement(time(Instant.now().plusSeconds(3)));
+    put(old.copy());
+    Awaitility.await().until(() -> state().ticket() == null);
+    GrantState newer = grantByOtherMeans(null);
+    put(old.copy());
+    put(old.copy().setLanguage("en"));
+    assertThat(state()).isEqualTo(newer);
+  }
+
+  @Test
+  void savingADenialWithoutADateEndsNoLaterPermitsGrant() throws Exception {
+    put(denial("a", APP).setDateTimeElement(null));
+    put(permit("b", APP).setDateTimeElement(time(Instant.now())));
+    GrantState newer = state();
+    put(denial("a", APP).setDateTimeElement(null));
+    put(denial("a", APP).setDateTimeElement(null).setLanguage("en"));
+    assertThat(state()).isEqualTo(newer).extracting(GrantState::ticket).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpdateIntoADenialOutlastsEveryEarlierPermit(boolean wasProposed) throws Exception {
+    put(wasProposed ? denial("a", APP).setStatus(ConsentState.PROPOSED) : permit("a", APP));
+    put(permit("b", APP).setDateTimeElement(new DateTimeType("2026-06-01")));
+    put(denial("a", APP));
+    assertThat(liveApps()).isEmpty();
+    put(denial("a", APP).setLanguage("en"));
+    assertThat(liveApps()).isEmpty();
+    put(permit("c", APP).setDateTimeElement(time(Instant.now())));
+    assertThat(liveApps()).containsExactly(APP);
+  }
+
+  @Test
+  void anOldPermitUnderANewIdUndoesNoWithdrawalButAnImportInAnyOrderWorks() throws Exception {
+    put(withdrawal("imported"));
+    put(permit("a", APP));
+    put(withdrawal("a"));
+    assertRefused(422, () -> put(permit("copy", APP)));
+    consents.delete(id("a"), new SystemRequestDetails());
+    assertRefused(422, () -> put(permit("copy", APP)));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void anEarlierEndAndADraftReachAGrantThatWasMadeAgain() throws Exception {
+    put(permit("a", APP));
+    client.revoke(Targets.patient(patient)).await();
+    grantByOtherMeans(null);
+    Instant end = Instant.parse("2035-01-01T00:00:00Z");
+    Consent shorter = permit("a", APP);
+    shorter.getProvision().getPeriod().setEndElement(time(end));
+    put(shorter.copy());
+    assertThat(state().ends()).isEqualTo(end);
+    put(shorter.copy().setStatus(ConsentState.DRAFT));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @Test
+  void takingAnotherTypeOutPutsOffNoEnd() throws Exception {
+    Consent wider = permit("a", APP);
+    wider.getProvision().addClass_(wider.getProvision().getClass_FirstRep().copy().setCode("Goal"));
+    put(wider);
+    GrantState shortened = grantByOtherMeans(Instant.parse("2035-01-01T00:00:00Z"));
+    put(permit("a", APP));
+    assertThat(state()).isEqualTo(shortened);
+  }
+
+  @Test
+  void anInterceptorOfNegativeOrderRefusesADeletionBeforeItRevokes() throws Exception {
+    put(permit("a", APP));
+    IAnonymousInterceptor veto =
+        (pointcut, parameters) -> {
+          throw new ForbiddenOperationException("no");
+        };
+    interceptors.registerAnonymousInterceptor(
+        Pointcut.STORAGE_PRECOMMIT_RESOURCE_DELETED, -100, veto);
+    try {
+      assertRefused(403, () -> deleteByPatient());
+    } finally {
+      interceptors.unregisterInterceptor(veto);
+    }
+    assertThat(liveApps()).containsExactly(APP);
+  }
+
+  @Test
+  void aTagOnAnOldVersionChangesNothing() throws Exception {
+    put(withdrawal("a"));
+    put(permit("a", APP).setDateTimeElement(time(Instant.now())));
+    GrantState before = state();
+    Meta tag = new Meta().addTag("urn:tags", "seen", null);
+    for (int i = 0; i < 2; i++) {
+      consents.metaAddOperation(id("a").withVersion("1"), tag, new SystemRequestDetails());
+    }
+    assertThat(state()).isEqualTo(before).extracting(GrantState::ticket).isNotNull();
+  }
+
+  @Test
+  @KnownBug(name = "failed-commit-still-revokes", failsWith = "the stored Consent's grant")
+  void aWithdrawalWhoseCommitFailsLeavesTheGrant() throws Exception {
+    put(permit("a", APP));
+    GrantState before = state();
+    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
+    Consent withdrawal = withdrawal("a");
+    assertRefused(403, () -> transaction.executeWithoutResult(status -> putThenFail(withdrawal)));
+    assertThat(state()).as("the stored Consent's grant").isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(name = "stored-consent-lacks-grant", failsWith = "the grants of a stored Consent")
+  void aConsentWhoseGrantFailedAfterItsCommitGetsItLater() throws Exception {
+    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
+    try {
+      assertRefused(503, () -> transaction.executeWithoutResult(status -> putThenCutOff()));
+    } finally {
+      proxy.heal();
+    }
+    assertThat(consents.read(id("a"), new SystemRequestDetails()).getStatus())
+        .isEqualTo(ConsentState.ACTIVE);
+    Thread.sleep(2_000);
+    assertThat(liveApps()).as("the grants of a stored Consent").containsExactly(APP);
+  }
+
+  @Test
+  void generatedHistoriesLeaveNothingWithdrawnLiveAndEndNoNewerGrant() throws Exception {
+    int histories = Integer.getInteger("histories", 120);
+    List<Callable<MixedHistory>> runs = new ArrayList<>();
+    for (int i = 0; i < histories; i++) {
+      String name = patient + "-" + i;
+      Consent sample = permit("a", APP).setPatient(new Reference("Patient/" + name));
+      var grant = Targets.grant(name, APP, "patient/Observation.read");
+      var random =
+          new Random(new SplittableRandom(Long.getLong("seed", 1) * 100_000 + i).nextLong());
+      runs.add(() -> {
+        put(new Patient().setActive(true).setId(name));
+        var history = new MixedHistory(cluster.client(), consents, sample, grant, random);
+        for (int step = 0; step < 12; step++) {
+          history.step();
+        }
+        return history;
+      });
+    }
+    ExecutorService threads = Executors.newFixedThreadPool(4);
+    Map<String, Integer> checked = new TreeMap<>();
+    List<String> broken = new ArrayList<>();
+    for (Future<MixedHistory> run : threads.invokeAll(runs)) {
+      try {
+        run.get().checked.forEach((rule, count) -> checked.merge(rule, count, Integer::sum));
+      } catch (ExecutionException failure) {
+        broken.add(String.valueOf(failure.getCause()));
+      }
+    }
+    threads.shutdown();
+    assertThat(broken).as("%d broken histories", broken.size()).isEmpty();
+    assertThat(checked)
+        .hasSize(6)
+        .allSatisfy((rule, n) -> assertThat(n).isGreaterThan(histories / 20));
+  }
+
+  private void putThenCutOff() {
+    put(permit("a", APP));
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void beforeCompletion() {
+            proxy.hold();
+          }
+        });
+  }
+
+  private GrantState grantByOtherMeans(@Nullable Instant ends) {
+    var grant = Targets.grant(patient, APP, "patient/Observation.read");
+    return await(client.grantState(new Grant(grant, state().epoch()).until(ends)));
+  }
+
+  private static DateTimeType time(Instant time) {
+    return new DateTimeType(time.toString());
   }
 
   private void race(int turn) {

@@ -1,0 +1,177 @@
+package io.fenceline.cli.grants;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import com.google.common.collect.Lists;
+import io.fenceline.cli.bulk.BatchSplitter;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Preview;
+import io.fenceline.client.Problem;
+import io.fenceline.client.Revocation;
+import io.fenceline.fhir.RestoreGap;
+import io.fenceline.receipt.BundleFile;
+import io.fenceline.receipt.BundleVerifier;
+import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.Target;
+import io.fenceline.receipt.VerificationException;
+import io.fenceline.receipt.Verifier;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends again the revokes that exported receipts and bundles prove, and that a restore has dropped
+ * from the history. They end no grant, as the restore has ended all. They keep older Consents from
+ * giving those grants again.
+ */
+final class Replay {
+  private static final int AT_ONCE = 500;
+
+  /**
+   * The summary.
+   *
+   * @param revokes all that the files prove
+   * @param sent those that the history lacked, and that this run or an earlier one sent again
+   * @param grantedSince those that it lacked, and that were left alone
+   */
+  record Result(boolean dryRun, long revokes, long sent, long grantedSince) {
+    String describe() {
+      return "The files prove %,d revokes. %s %,d that the restore had dropped.%s"
+          .formatted(
+              revokes,
+              dryRun ? "This would send again" : "Sent again",
+              sent,
+              grantedSince == 0 ? "" : " LEFT ALONE: %,d, as named above.".formatted(grantedSince));
+    }
+  }
+
+  private record Proven(
+      String cluster, long id, Target target, String requester, @Nullable String caseReference) {}
+
+  private final FencelineClient client;
+  private final Consumer<Object> notes;
+  private final Set<Proven> proven = new LinkedHashSet<>();
+
+  /** Verifies every file before anything is sent. */
+  Replay(FencelineClient client, List<Path> files, Consumer<Object> notes) throws IOException {
+    this.client = client;
+    this.notes = notes;
+    Verifier verifier = Verifier.parse(await(client.publicKey()));
+    for (Path file : files) {
+      try {
+        // A wildcard brings these along with their receipts.
+        if (!file.toString().endsWith(".roll-call")) {
+          read(verifier, file);
+        }
+      } catch (VerificationException e) {
+        throw new IllegalStateException(
+            "nothing was sent: " + file + " is not verified: " + e.getMessage(), e);
+      }
+    }
+  }
+
+  Result run(boolean dryRun) {
+    long sent = 0;
+    long lacking = 0;
+    List<Proven> all = new ArrayList<>(proven);
+    all.removeIf(one -> RestoreGap.needsNoReplay(one.requester, one.caseReference));
+    for (List<Proven> some : Lists.partition(all, AT_ONCE)) {
+      List<Proven> dropped = dropped(some);
+      lacking += dropped.size();
+      List<Proven> harmless = endingNothing(dropped);
+      sent += harmless.size();
+      if (!dryRun) {
+        harmless.stream().map(this::send).toList().forEach(Revocation::await);
+      }
+    }
+    return new Result(dryRun, proven.size(), sent, lacking - sent);
+  }
+
+  private void read(Verifier verifier, Path file) throws IOException, VerificationException {
+    byte[] bytes;
+    try (InputStream in = Files.newInputStream(file)) {
+      bytes = in.readNBytes(ReceiptJson.MAX_BYTES + 1);
+    }
+    if (BundleFile.isBundle(bytes)) {
+      for (var one : new BundleVerifier(verifier).verify(bytes).evidence().revokes()) {
+        proven.add(
+            new Proven(
+                one.cluster(), one.id(), one.target(), one.requester(), one.caseReference()));
+      }
+    } else {
+      Receipt one = verifier.verify(bytes);
+      proven.add(
+          new Proven(one.cluster(), one.id(), one.target(), one.requester(), one.caseReference()));
+    }
+  }
+
+  private List<Proven> dropped(List<Proven> some) {
+    var asked = some.stream().map(one -> client.receipt(one.id)).toList();
+    return IntStream.range(0, some.size())
+        .filter(i -> !isKept(some.get(i), asked.get(i)))
+        .mapToObj(some::get)
+        .toList();
+  }
+
+  private static boolean isKept(Proven revoke, CompletableFuture<Receipt> underItsId) {
+    try {
+      return await(underItsId).cluster().equals(revoke.cluster);
+    } catch (FencelineException failure) {
+      if (failure.problem().is(Problem.Kind.NOT_FOUND)) {
+        return false;
+      }
+      throw failure;
+    }
+  }
+
+  /** A preview counts each grant for the first target that covers it, so it is asked until none. */
+  private List<Proven> endingNothing(List<Proven> dropped) {
+    List<Proven> left = dropped;
+    while (!left.isEmpty()) {
+      List<Integer> counts =
+          await(
+              BatchSplitter.call(
+                  Lists.transform(left, Proven::target),
+                  targets -> client.preview(targets).thenApply(Preview::counts)));
+      List<Proven> rest = new ArrayList<>();
+      for (int i = 0; i < left.size(); i++) {
+        if (counts.get(i) == 0) {
+          rest.add(left.get(i));
+        } else {
+          nameGrantedSince(left.get(i));
+        }
+      }
+      if (rest.size() == left.size()) {
+        break;
+      }
+      left = rest;
+    }
+    return left;
+  }
+
+  private void nameGrantedSince(Proven revoke) {
+    Target target = revoke.target;
+    notes.accept(
+        Printable.of(
+            ("receipt %d (patient '%s', app '%s', scope '%s') covers what has been GRANTED since the"
+                    + " restore, so it was not sent; if no new consent gave that, revoke it")
+                .formatted(revoke.id, target.patient(), target.app(), target.scope())));
+  }
+
+  private Revocation<Receipt> send(Proven revoke) {
+    String key = "again-" + revoke.cluster + "-" + revoke.id;
+    return client.revoke(revoke.target, key, revoke.caseReference);
+  }
+}

@@ -1,0 +1,94 @@
+package io.fenceline.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.testkit.DocExamples;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The day after a restore, from a backup that lacks a breached app's revoke. */
+class RestoredConsentsIT {
+  private static final String SIGNED = "2026-03-01T09:00:00Z";
+
+  private Shell shell;
+
+  @AfterEach
+  void down() throws Exception {
+    shell.ok("down --delete");
+  }
+
+  @Test
+  void noConsentGivesAgainWhatARevokeInTheGapHadEnded(@TempDir Path directory) throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+    String old = consent("ann", "breached", SIGNED) + consent("bob", "diary", SIGNED);
+    Files.writeString(shell.file("old.json"), old + consent("cy", "diary", SIGNED));
+    shell.ok("consent old.json");
+    shell.fenceline("revoke --patient before --case C").expect(4);
+    String backup = shell.ok("backup n1 --json").json().get("directory").asText();
+    shell.run(List.of("cp", "-r", backup, "backup")).expect(0);
+    shell.ok("revoke --app breached --case C");
+    shell.fenceline("revoke --patient dee --app diary --case C").expect(4);
+    shell.fenceline("revoke --patient dee --case C").expect(4);
+    long id = shell.ok("revoke --patient cy --json").json().get("id").asLong();
+    shell.ok("bundle case.bundle --case C");
+    shell.ok("receipt export " + id + " --out cy.json");
+    restore();
+
+    assertThat(shell.fenceline("consent old.json").err()).contains("--accept-gap");
+    assertThat(live("ann") || live("bob")).as("a grant from before the restore").isFalse();
+    Files.writeString(shell.file("new.json"), consent("dee", "diary", Instant.now().toString()));
+    shell.ok("consent new.json");
+
+    Files.writeString(
+        shell.file("forged.json"),
+        Files.readString(shell.file("cy.json")).replace("\"cy\"", "\"bob\""));
+    shell.fenceline("revoke --evidence cy.json forged.json").expect(1);
+    long start = position();
+    for (String option : List.of(" --dry-run", "", "")) {
+      var replay = shell.fenceline("revoke --json --evidence case.bundle cy.json" + option);
+      assertThat(replay.expect(4).err()).contains("patient 'dee'", "GRANTED");
+      assertThat(replay.json().get("sent").asInt()).isEqualTo(2);
+      assertThat(position()).isEqualTo(start + (option.isEmpty() ? 2 : 0));
+    }
+
+    shell.ok("token issue loader --role grant,revoke,audit --out loader");
+    assertThat(shell.fenceline("consent --accept-gap --dir loader").expect(1).err())
+        .contains("role admin");
+    shell.ok("consent --accept-gap");
+    assertThat(shell.fenceline("consent old.json").expect(4).err()).contains("last revoke");
+    assertThat(List.of(live("ann"), live("bob"), live("cy"), live("dee")))
+        .containsExactly(false, true, false, true);
+  }
+
+  private void restore() throws Exception {
+    shell.ok("down");
+    for (String node : List.of("n1", "n2", "n3")) {
+      Files.move(shell.file(".fenceline/nodes/" + node + "/data"), shell.file("lost-" + node));
+    }
+    shell.ok("restore backup");
+    shell.run(List.of("rm", "-r", "" + shell.file(".fenceline/run/local").toRealPath())).expect(0);
+    shell.ok("up");
+  }
+
+  private static String consent(String patient, String app, String dated) throws Exception {
+    return DocExamples.blocks(Shell.HOME.resolve("docs/fhir.md"), "json")
+        .get(0)
+        .replace("123", patient)
+        .replace("diary", app)
+        .replace(SIGNED, dated);
+  }
+
+  private boolean live(String patient) throws Exception {
+    return shell.fenceline("grants --patient " + patient).out().matches("(?s).*\\d +live.*");
+  }
+
+  private long position() throws Exception {
+    return shell.fenceline("status --json").json().get("position").asLong();
+  }
+}

@@ -1,0 +1,119 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.ListedGrant;
+import io.fenceline.fhir.PatientRecord.Claim;
+import io.fenceline.fhir.PatientRecord.Hold;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One patient's grants as the log has them, and the Consents' claims on them. */
+final class Holdings {
+  final Map<Target, Claim> claims;
+  final RevokeHistory history;
+
+  private final FencelineClient client;
+  private final String patient;
+  private final Map<Target, GrantState> lookedUp;
+  private final Map<Target, GrantState> states = new HashMap<>();
+  private @Nullable List<ListedGrant> listed;
+
+  /** Takes the state of every grant in {@link Change#grants}. */
+  Holdings(FencelineClient client, Change change, Map<Target, GrantState> lookedUp) {
+    this.client = client;
+    this.lookedUp = lookedUp;
+    history = new RevokeHistory(client);
+    patient = change.patient();
+    claims = change.after().claimsByTarget();
+    claims.keySet().forEach(target -> states.put(target, lookedUp.get(target)));
+  }
+
+  void hold(Target grant, Hold how) {
+    claims.put(grant, claim(grant).in(state(grant).epoch(), how));
+  }
+
+  Claim claim(Target grant) {
+    return claims.getOrDefault(grant, Claim.none(grant));
+  }
+
+  boolean isClaimed(Target grant) {
+    return claim(grant).epoch() == state(grant).epoch() && claim(grant).hold() == Hold.OWN;
+  }
+
+  /** Whether the Consents have met the grant, and it is not theirs. */
+  boolean isOpen(Target grant) {
+    return claim(grant).epoch() == state(grant).epoch() && claim(grant).hold() != Hold.OWN;
+  }
+
+  boolean hasOpenClaims() {
+    return claims.keySet().stream().anyMatch(this::isOpen);
+  }
+
+  boolean isLive(Target grant) {
+    return state(grant).ticket() != null;
+  }
+
+  /** For a withdrawn grant. */
+  boolean isLiveUnderOtherSpelling(Target grant) {
+    GrantState other = lookedUp.get(References.withType(grant));
+    return other != null && other.ticket() != null;
+  }
+
+  List<Target> liveUnderOtherSpelling() {
+    return live(await(client.grantsOf(References.withType(new Target(patient, "", "")))));
+  }
+
+  GrantState state(Target grant) {
+    return Objects.requireNonNull(states.get(grant));
+  }
+
+  /** A live grant that has been revoked since some version was written is the newer of the two. */
+  boolean isMadeAgainSince(Target live, @Nullable Instant written) {
+    return written != null && state(live).epoch() > 0 && history.wasRevokedSince(live, written);
+  }
+
+  /**
+   * Whether a decision is known to be newer than a grant that was made by other means. One that was
+   * made later may still rest on an older consent, so the opposite is never known from the times.
+   */
+  boolean isOlderThan(Target live, Instant decided) {
+    // FHIR's times often leave out the fraction of a second.
+    boolean whole = decided.equals(decided.truncatedTo(ChronoUnit.SECONDS));
+    Instant until = decided.plusMillis(whole ? 1_000 : 1);
+    boolean shared = isOpen(live) && claim(live).hold() == Hold.SHARED;
+    return listed().stream()
+        .filter(one -> one.target().equals(live) && one.live())
+        .anyMatch(one ->
+            one.granted() != null
+                ? one.granted().isBefore(until)
+                // Release 0.2.0 granted from Consents too, and kept no record of it.
+                : shared || (one.grantedBefore() != null && one.grantedBefore().isBefore(until)));
+  }
+
+  List<Target> liveGrants() {
+    return live(listed());
+  }
+
+  List<ListedGrant> listed() {
+    if (listed == null) {
+      listed = await(client.grantsOf(new Target(patient, "", "")));
+      for (ListedGrant one : listed) {
+        states.putIfAbsent(one.target(), new GrantState(one.epoch(), one.live() ? "" : null));
+      }
+    }
+    return listed;
+  }
+
+  private static List<Target> live(List<ListedGrant> grants) {
+    return grants.stream().filter(ListedGrant::live).map(ListedGrant::target).toList();
+  }
+}

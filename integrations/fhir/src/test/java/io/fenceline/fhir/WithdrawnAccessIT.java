@@ -1,0 +1,352 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
+import io.fenceline.receipt.Target;
+import io.fenceline.testkit.TestCluster;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a file takes away ends or is named, and what it only repeats changes nothing. */
+class WithdrawnAccessIT {
+  private static final String DENY = "/provision={'type':'deny'}";
+  private static final String INACTIVE = "/status='inactive'";
+  private static final String OPEN = "/provision/period";
+  private static final String ACTOR = "/provision/actor/0/reference=";
+  private static final String V1 = "/meta={'versionId':'1','lastUpdated':'2026-03-01T09:00:01Z'}";
+  private static final Instant END = Instant.parse("2035-01-01T00:00:00Z");
+  private static final String ENDS = "/provision/period/end='2035-01-01T00:00:00Z'";
+
+  private static TestCluster cluster;
+  private static FencelineClient client;
+
+  private final String patient = "p" + UUID.randomUUID();
+  private final Target diary = Targets.grant(patient, "diary", "patient/Observation.read");
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = new TestCluster(directory, 1);
+    client = cluster.client();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void anEarlierEndReachesAGrantThatWasMadeAgainAndAnUnchangedOneDoesNot() {
+    load(consent("a", V1));
+    GrantState again = revokeAndGrantAgain();
+    assertThat(load(consent("a", written(2))).notes).isEmpty();
+    assertThat(state()).isEqualTo(again);
+    assertThat(load(consent("a", written(3), ENDS)).notes).isEmpty();
+    assertThat(state()).isEqualTo(new GrantState(1, again.ticket(), END));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {INACTIVE, ENDS, DENY})
+  void aChangeWithoutMetaIsNamedBesideAGrantThatWasMadeAgainUntilItOverrules(String change) {
+    load(consent("a", V1));
+    GrantState again = revokeAndGrantAgain();
+    for (int run = 0; run < 2; run++) {
+      assertThat(load(consent("a", change)).notes).anyMatch(note -> note.contains("STAYS LIVE"));
+    }
+    assertThat(state()).isEqualTo(again);
+    Load.overruling(client, consent("a", change));
+    assertThat(state()).isNotEqualTo(again);
+  }
+
+  @Test
+  void aNewerDraftEndsAGrantThatWasMadeAgain() {
+    load(consent("a", V1));
+    revokeAndGrantAgain();
+    load(consent("a", written(2), "/status='draft'"));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalIsNewIfAVersionInTheSameRunGaveTheGrantAgain() {
+    load(consent("a", V1, INACTIVE));
+    grant(diary);
+    load(consent("a", written(2)), consent("a", written(3), INACTIVE));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalAfterVersionsThatWereNeverLoadedIsNamedAndTheNextVersionIsNot() {
+    load(consent("a", V1, INACTIVE));
+    grant(diary);
+    assertThat(load(consent("a", written(2), INACTIVE)).notes).isEmpty();
+    assertThat(load(consent("a", written(4), INACTIVE)).notes).hasSize(1);
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @Test
+  void aConsentThatHasRunOutEndsNoNewerGrantHoweverOftenItIsStoredAgain() {
+    String soon = "/provision/period/end='" + Instant.now().plusSeconds(2) + "'";
+    load(consent("a", V1, soon));
+    Awaitility.await().until(() -> state().epoch() == 1);
+    GrantState newer = grant(diary);
+    JsonNode second = consent("a", written(2), soon);
+    JsonNode third = consent("a", written(3), soon);
+    for (JsonNode touched : List.of(second, second, third, second)) {
+      assertThat(load(touched).notes).isEmpty();
+      assertThat(state()).isEqualTo(newer);
+    }
+  }
+
+  @Test
+  void aDenialWithoutADateIsNotDecidedAgainWhenItIsStoredAgain() {
+    load(consent("no", V1, DENY, "/dateTime"));
+    load(consent("yes", "/dateTime='2026-06-01'"));
+    GrantState newer = state();
+    assertThat(load(consent("no", written(2), DENY, "/dateTime")).notes).isEmpty();
+    assertThat(load(consent("no", written(4), DENY, "/dateTime")).notes).hasSize(1);
+    assertThat(state()).isEqualTo(newer).extracting(GrantState::ticket).isNotNull();
+  }
+
+  @Test
+  void aVersionThatTurnsIntoADenialUnderItsOldDateIsNamedBesideALaterPermit() {
+    load(consent("a", V1), consent("b", "/dateTime='2026-06-01'"));
+    assertThat(load(consent("a", written(2), DENY)).notes)
+        .singleElement()
+        .asString()
+        .contains("STAYS LIVE");
+  }
+
+  @Test
+  void aDisputedEndIsNotDecidedByStoringItAgain() {
+    GrantState made = grant(diary);
+    assertThat(load(consent("a", V1)).notes).hasSize(1);
+    JsonNode touched = consent("a", written(2));
+    for (int run = 0; run < 2; run++) {
+      assertThat(load(touched).notes).hasSize(1);
+      assertThat(state()).isEqualTo(made);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSharedGrantTakesTheEndOfTheConsentThatRemainsOrIsNamed(boolean withMeta) {
+    grant(diary);
+    load(consent("open", V1, OPEN), consent("short", V1, ENDS));
+    JsonNode withdrawal =
+        withMeta ? consent("open", written(2), INACTIVE) : consent("open", INACTIVE);
+    for (int run = 0; run < 2; run++) {
+      assertThat(load(withdrawal).notes).hasSize(withMeta ? 0 : 1);
+      assertThat(state().ends()).isEqualTo(withMeta ? END : null);
+    }
+  }
+
+  @Test
+  void aDenialCoversBothNamesOfAnAppEvenAfterThePermitThatGaveThemIsGone() {
+    String both = ACTOR + "{'reference':'Organization/7','identifier':{'value':'diary'}}";
+    JsonNode byReference = consent("b", V1, ACTOR + "{'reference':'Organization/7'}");
+    load(consent("a", V1, both), byReference);
+    assertThat(live()).hasSize(2);
+    load(consent("no", now(), "/provision/type='deny'", OPEN, "/provision/class"));
+    assertThat(live()).isEmpty();
+    load(consent("a", written(2), both, INACTIVE), byReference);
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aWithdrawalNamesItsGrantUnderThePatientsOtherSpelling() {
+    grant(Targets.grant("Patient/" + patient, diary.app(), diary.scope()));
+    assertThat(load(consent("a", written(2), INACTIVE)).notes)
+        .singleElement()
+        .asString()
+        .contains("Patient/");
+  }
+
+  @Test
+  void aRunThatFailsLeavesItsDoubtsToTheNext() {
+    grant(Targets.grant(patient, "sleep-log", "labs"));
+    JsonNode denial = consent("no", now(), "/provision/type='deny'", OPEN, "/provision/class");
+    Outcome failing =
+        new Outcome() {
+          @Override
+          public void unmet(Unmet unmet) {
+            throw new IllegalStateException("the run fails");
+          }
+        };
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), failing);
+    batch.add("here", denial);
+    assertThatThrownBy(() -> batch.apply(client, false, false, false, Runnable::run))
+        .hasMessage("the run fails");
+    assertThat(load(denial).notes).singleElement().asString().contains("never granted");
+    assertThat(load(denial).notes).isEmpty();
+  }
+
+  @Test
+  void aDeletionThatLosesOnlyByItsNumberIsNamedUntilItOverrules() {
+    load(consent("a", V1.replace("'1'", "'5'")));
+    ObjectNode history = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
+    ArrayNode entries = history.putArray("entry");
+    String url = "Consent/a" + patient + "/_history/2";
+    entries.addObject().putObject("request").put("method", "DELETE").put("url", url);
+    entries.addObject().set("resource", consent("a", written(1)));
+    assertThat(load(history).notes).singleElement().asString().contains("ENDS NOTHING");
+    assertThat(Load.overruling(client, history).notes).isEmpty();
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void anOptOutKeepsOnlyTheGrantsThatRead() {
+    for (String rights : List.of("write", "cruds", "*", "rs")) {
+      grant(Targets.grant(patient, "diary", "patient/Observation." + rights));
+    }
+    String optOut =
+        "/policyRule={'coding':[{'system':'http://terminology.hl7.org/CodeSystem/v3-ActCode','code':'OPTOUT'}]}";
+    load(consent("a", now(), optOut));
+    assertThat(live())
+        .map(Target::scope)
+        .containsExactlyInAnyOrder(diary.scope(), "patient/Observation.rs");
+  }
+
+  /** Each page is its links, as in "self next previous", with - for none. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 2 -,9 - -",
+        "1 2 -,8 9 -,9 - 8",
+        "2 - 1",
+        "1 2 -,2 3 1,4 - 3",
+      })
+  void anExportThatLacksAPageEndsNothing(String pages) {
+    load(consent("a", V1));
+    assertThat(load(pagesWithAWithdrawal(pages)).notes).isNotEmpty();
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1 - -", "1 2 -,2 - -", "1 2 -,b - a", "1 2 -,2 3 1,3 - 2,9 - -"})
+  void wholeExportsEndTheGrant(String pages) {
+    load(consent("a", V1));
+    assertThat(load(pagesWithAWithdrawal(pages)).notes).isEmpty();
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void anExportWithFewerEntriesThanItsTotalEndsNothing() {
+    load(consent("a", V1));
+    JsonNode[] pages = pagesWithAWithdrawal("1 2 -,c - b");
+    ((ObjectNode) pages[0]).put("total", 3);
+    load(pages);
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @Test
+  @KnownBug(name = "refused-denial-leaves-access", failsWith = "grants under a refused denial")
+  void aDenialThatIsRefusedStillStopsTheAccessThatItCovers() {
+    load(consent("yes"));
+    assertThat(load(consent("no", now(), DENY, "/provision/purpose=[{}]")).notes).hasSize(1);
+    assertThat(live()).as("grants under a refused denial").isEmpty();
+  }
+
+  @Test
+  @KnownBug(name = "unordered-withdrawal-leaves-access", failsWith = "grants under a withdrawal")
+  void aWithdrawalThatCannotBeOrderedStillStopsAccess() {
+    grant(diary);
+    assertThat(load(consent("a", INACTIVE)).notes).hasSize(1);
+    assertThat(live()).as("grants under a withdrawal").isEmpty();
+  }
+
+  @Test
+  @KnownBug(name = "split-export-costs-tickets", failsWith = "the replaced Consent's grant")
+  void aReplacementInALaterRunKeepsTheGrantsTickets() {
+    load(consent("a", V1));
+    GrantState before = state();
+    load(consent("a", written(2), INACTIVE));
+    load(consent("b", V1));
+    assertThat(live()).containsExactly(diary);
+    assertThat(state()).as("the replaced Consent's grant").isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(name = "restamped-permit-undoes-revoke", failsWith = "grants from a restamped copy")
+  void aRestampedCopyThatWasNeverLoadedUndoesNoRevoke() throws InterruptedException {
+    grant(diary);
+    client.revoke(diary).await();
+    Thread.sleep(500);
+    load(consent("old", now()));
+    assertThat(live()).as("grants from a restamped copy").isEmpty();
+  }
+
+  private JsonNode[] pagesWithAWithdrawal(String pages) {
+    JsonNode withdrawal = consent("a", written(2), INACTIVE);
+    List<String> relations = List.of("self", "next", "previous");
+    return List.of(pages.split(",", -1)).stream()
+        .map(page -> {
+          ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
+          bundle.put("type", "searchset").putArray("entry").addObject().set("resource", withdrawal);
+          ArrayNode links = bundle.putArray("link");
+          String[] urls = page.split(" ", -1);
+          for (int i = 0; i < urls.length; i++) {
+            if (!urls[i].equals("-")) {
+              links.addObject().put("relation", relations.get(i)).put("url", urls[i]);
+            }
+          }
+          return bundle;
+        })
+        .toArray(JsonNode[]::new);
+  }
+
+  private GrantState revokeAndGrantAgain() {
+    client.revoke(diary).await();
+    return grant(diary);
+  }
+
+  /** By other means. */
+  private static GrantState grant(Target grant) {
+    return await(client.grantState(new Grant(grant, await(client.lookUp(grant)).epoch())));
+  }
+
+  private ObjectNode consent(String id, String... changes) {
+    ObjectNode consent = Samples.consent(changes).put("id", id + patient);
+    consent.putObject("patient").put("reference", "Patient/" + patient);
+    return consent;
+  }
+
+  private static String now() {
+    return "/dateTime='" + Instant.now() + "'";
+  }
+
+  private static String written(int number) {
+    return "/meta={'versionId':'" + number + "','lastUpdated':'" + Instant.now() + "'}";
+  }
+
+  private static Load load(JsonNode... resources) {
+    return Load.of(client, false, resources);
+  }
+
+  private List<Target> live() {
+    return List.copyOf(Load.live(client, List.of(patient)).keySet());
+  }
+
+  private GrantState state() {
+    return await(client.lookUp(diary));
+  }
+}

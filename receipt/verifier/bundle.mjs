@@ -12,6 +12,7 @@ const MAX_BYTES = 48 << 20;
 const MAX_UNPACKED_BYTES = 256 << 20;
 const MAX_REVOKES = 200_000;
 const MAX_EXCEPTIONS = 100_000_000;
+const IDS_SKIPPED_BY_RESTORE = 1e12;
 
 /** Sorts the lines by kind, and gives each seal and roll call its lists. @param {Buffer} file */
 function read(file) {
@@ -188,6 +189,7 @@ export function verifyBundle(file, trust, kept) {
     `stopped by ${summary.last_stale}; ${summary.not_heard_from.length} not heard from` +
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +
+    (manifest.through >= IDS_SKIPPED_BY_RESTORE ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
     weakGuards(parts.registry.flatMap((step) => step.joined)) +
     (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}`;
 }

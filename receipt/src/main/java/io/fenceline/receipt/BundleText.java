@@ -22,7 +22,7 @@ public final class BundleText {
     return ReceiptText.render(
         new Wording(
             Printable.of(title(manifest.selection())) + weak.titleSuffix(),
-            lead(s, weak),
+            lead(manifest, s, weak),
             List.of(facts(manifest, s), absent(s), weak.table(), unheard(s, bundle.evidence())),
             List.of(
                 "This page is for reading. The proof is the bundle, which \"fenceline verify\" checks with the cluster's public key.")));
@@ -35,7 +35,7 @@ public final class BundleText {
         + (of.until() == null ? "" : " until " + time(of.until()));
   }
 
-  private static List<String> lead(BundleSummary s, WeakGuards weak) {
+  private static List<String> lead(Manifest manifest, BundleSummary s, WeakGuards weak) {
     List<String> lead = new ArrayList<>();
     if (s.uncounted() < s.revokes()) {
       lead.add(
@@ -74,6 +74,9 @@ public final class BundleText {
           "A restored cluster closed "
               + counted(s.restored(), "revoke")
               + " that its backup had pending.");
+    }
+    if (manifest.through() >= Receipt.IDS_SKIPPED_BY_RESTORE) {
+      lead.add("The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");
     }
     if (!s.absent().isEmpty()) {
       lead.add(

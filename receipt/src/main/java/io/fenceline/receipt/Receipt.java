@@ -61,6 +61,9 @@ public record Receipt(
     @Nullable Proof proof) {
   public static final int FORMAT = 3;
 
+  /** A restore skips at least this many ids, and no cluster counts so far without one. */
+  public static final long IDS_SKIPPED_BY_RESTORE = 1_000_000_000_000L;
+
   /** Keeps the compact form small when thousands are fenced. The counts are always whole. */
   public static final int LIST_LIMIT = 256;
 

@@ -92,6 +92,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   }
 
   private static String effect(Receipt r) {
+    if (!r.known() && r.id() >= Receipt.IDS_SKIPPED_BY_RESTORE) {
+      return " was to be withdrawn, but no grant ended. The log knows of no such grant, so check the spelling. It was restored from a backup, which ended every grant and dropped those given after the backup.";
+    }
     if (!r.known()) {
       return " was to be withdrawn, but no grant ended. No such access had ever been granted, so check the spelling.";
     }

@@ -10,17 +10,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * All that a patient has granted, whether it is live now, and every revoke that ended it.
  *
- * @param neverGranted the patient has granted nothing, or nothing to the app that was asked about
+ * @param neverGranted the patient has granted nothing, or nothing to the app that was asked about.
+ *     A restored cluster cannot know that, so there it is false.
  * @param receipts the compact receipt of every revoke that the grants name, in order of id
  * @param omittedThrough if present, the revokes up to this id were not examined
  * @param otherSpelling the live grants under the other form of the patient's id, if there are any
+ * @param restores the times for which grants and revokes are missing, if there are any
  */
 public record GrantHistory(
     boolean neverGranted,
     List<Entry> grants,
     List<Receipt> receipts,
     @Nullable Long omittedThrough,
-    @Nullable StillLive otherSpelling) {
+    @Nullable StillLive otherSpelling,
+    @Nullable List<HistoryGap> restores) {
   /**
    * One grant. If it is live and something has ended it, it was granted again after that.
    *

@@ -119,5 +119,22 @@ class OperationsIT {
         shell.file("forged.json"),
         Files.readString(shell.file("old.json")).replace("\"ada\"", "\"bob\""));
     assertThat(shell.fenceline("verify forged.json").expect(1).out()).contains("NOT VERIFIED");
+    assertThatEveryAnswerAdmitsTheRestore();
+  }
+
+  private void assertThatEveryAnswerAdmitsTheRestore() throws Exception {
+    for (String command :
+        List.of(
+            "grants --patient newcomer",
+            "grants --patient ada",
+            "receipt search --patient newcomer",
+            "receipt search --case lost",
+            "revoke --patient newcomer",
+            "bundle all.bundle --from 2020-01-01T00:00:00Z")) {
+      assertThat(shell.fenceline(command).out().replaceAll("\\s+", " "))
+          .as(command)
+          .contains("restored from a backup")
+          .doesNotContain("never granted", "had ever been granted");
+    }
   }
 }

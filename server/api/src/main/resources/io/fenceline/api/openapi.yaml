@@ -863,14 +863,7 @@ paths:
                 type: object
                 required: [restores]
                 properties:
-                  restores:
-                    type: array
-                    items:
-                      type: object
-                      required: [until]
-                      properties:
-                        from: { type: string, description: An RFC 3339 time. Absent if it is not known. }
-                        until: { type: string }
+                  restores: { $ref: "#/components/schemas/Restores" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:
     post:
@@ -1046,7 +1039,7 @@ components:
       type: object
       required: [never_granted, grants, receipts]
       properties:
-        never_granted: { type: boolean, description: "The patient has granted nothing, or nothing to this app." }
+        never_granted: { type: boolean, description: "The patient has granted nothing, or nothing to this app. It is false on a restored cluster, which cannot know." }
         grants:
           type: array
           items:
@@ -1069,6 +1062,17 @@ components:
         other_spelling:
           description: The live grants, to any app, under the other form of the patient's id. Absent if there are none.
           $ref: "#/components/schemas/LiveTarget"
+        restores:
+          description: Grants and revokes between such times are missing. Absent if the cluster was never restored.
+          $ref: "#/components/schemas/Restores"
+    Restores:
+      type: array
+      items:
+        type: object
+        required: [until]
+        properties:
+          from: { type: string, description: An RFC 3339 time. Absent if it is not known. }
+          until: { type: string }
     GrantRequest:
       type: object
       additionalProperties: false

@@ -1,5 +1,7 @@
 package io.fenceline.cli.common;
 
+import io.fenceline.client.HistoryGap;
+import java.util.List;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Profile;
@@ -66,6 +68,16 @@ public abstract class ClientCommand extends BaseCommand {
       throw new IllegalArgumentException("--timeout must be at least 1");
     }
     return Profile.read(file).withPatience(Duration.ofSeconds(timeoutSeconds));
+  }
+
+  /** The times that an answer about the past cannot speak for. */
+  protected final List<HistoryGap> restores(FencelineClient client) {
+    try {
+      return FencelineClient.await(client.restores());
+    } catch (FencelineException e) {
+      note("It is not known whether a restore has dropped any history: " + e.getMessage());
+      return List.of();
+    }
   }
 
   /** Only the full form names a silent host's components, and those that were not fully guarded. */

@@ -1,5 +1,7 @@
 package io.fenceline.cli.evidence;
 
+import io.fenceline.client.HistoryGap;
+import java.util.stream.Collectors;
 import static io.fenceline.cli.evidence.ReceiptCommands.orAll;
 
 import io.fenceline.cli.common.TextTable;
@@ -19,18 +21,19 @@ public final class GrantText {
   private GrantText() {}
 
   /** The grants as they are now. */
-  public static String of(Target asked, List<ListedGrant> grants) {
+  public static String of(Target asked, List<ListedGrant> grants, List<HistoryGap> restores) {
     TextTable table = new TextTable("APP", "SCOPE", "EPOCH", "STATE");
     for (ListedGrant grant : grants) {
       Target target = grant.target();
       table.add(target.app(), target.scope(), grant.epoch(), state(grant.live(), grant.ends()));
     }
-    return grants.isEmpty() ? neverGranted(asked) : table.toString();
+    return (grants.isEmpty() ? none(asked, restores) : table) + ofRestores(restores);
   }
 
   public static String of(Target asked, GrantHistory history) {
-    if (history.neverGranted()) {
-      return neverGranted(asked);
+    List<HistoryGap> restores = Objects.requireNonNullElse(history.restores(), List.of());
+    if (history.grants().isEmpty()) {
+      return none(asked, restores) + ofRestores(restores);
     }
     TextTable table = new TextTable("APP", "SCOPE", "EPOCH", "STATE", "ENDED BY");
     for (GrantHistory.Entry grant : history.grants()) {
@@ -53,7 +56,16 @@ public final class GrantText {
           "\nRevokes up to receipt %d were not examined; 'fenceline receipt search' lists them.\n"
               .formatted(history.omittedThrough()));
     }
-    return text.toString();
+    return text + ofRestores(restores);
+  }
+
+  /** What no answer from a restored cluster can know. */
+  static String ofRestores(List<HistoryGap> restores) {
+    return restores.stream()
+        .map(gap ->
+            "\nThe cluster was restored from a backup, so nothing is known of grants and revokes %s.\n"
+                .formatted(gap.from() == null ? "for some time before " + gap.until() : "between " + gap.from() + " and " + gap.until()))
+        .collect(Collectors.joining());
   }
 
   static String ofReceipts(List<Receipt> receipts) {
@@ -86,15 +98,16 @@ public final class GrantText {
     grant.perhapsEndedBy().forEach(id -> causes.add("perhaps receipt " + id));
     grant.endedBy().forEach(id -> causes.add("receipt " + id));
     if (grant.endedByRestores() > 0) {
-      causes.add("a restore from a backup");
+      causes.add("a restore from a backup, or a revoke that the restore lost");
     }
     return String.join(", ", causes);
   }
 
-  private static String neverGranted(Target asked) {
-    return "Patient '%s' never granted %s.\n"
+  private static String none(Target asked, List<HistoryGap> restores) {
+    return "Patient '%s' %s %s.\n"
         .formatted(
             Printable.of(asked.patient()),
+            restores.isEmpty() ? "never granted" : "is not known to have granted",
             asked.app().isEmpty() ? "anything" : "anything to '" + Printable.of(asked.app()) + "'");
   }
 }

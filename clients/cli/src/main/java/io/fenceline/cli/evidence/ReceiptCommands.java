@@ -1,5 +1,6 @@
 package io.fenceline.cli.evidence;
 
+import io.fenceline.client.HistoryGap;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
@@ -185,7 +186,8 @@ public final class ReceiptCommands {
         next = page.next();
       } while (next != null && found.size() < limit);
       Search.Page all = new Search.Page(found, next, page.grants(), null);
-      print(all, () -> text(named, all));
+      FencelineClient client = client();
+      print(all, () -> text(named, all, restores(client)));
       if (named.patient().isEmpty() && !named.app().isEmpty() && !json) {
         note("Revokes of a whole patient are left out; add --patient to see them.");
       }
@@ -195,12 +197,12 @@ public final class ReceiptCommands {
       return Exit.DONE;
     }
 
-    private static String text(Target named, Search.Page page) {
+    private static String text(Target named, Search.Page page, List<HistoryGap> restores) {
       String receipts =
           page.receipts().isEmpty() ? "None found.\n" : GrantText.ofReceipts(page.receipts());
       return page.grants() == null
-          ? receipts
-          : receipts + "\nThe patient's grants now:\n" + GrantText.of(named, page.grants());
+          ? receipts + GrantText.ofRestores(restores)
+          : receipts + "\nThe patient's grants now:\n" + GrantText.of(named, page.grants(), restores);
     }
   }
 

@@ -64,7 +64,7 @@ public final class GrantsCommand extends ClientCommand {
         throw e;
       }
       List<ListedGrant> grants = await(client.grantsOf(target));
-      print(Map.of("grants", grants), () -> GrantText.of(target, grants));
+      print(Map.of("grants", grants), () -> GrantText.of(target, grants, restores(client)));
       note("The revokes that ended these grants are left out: " + e.getMessage());
     }
   }

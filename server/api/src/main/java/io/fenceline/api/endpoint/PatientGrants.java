@@ -1,5 +1,6 @@
 package io.fenceline.api.endpoint;
 
+import io.fenceline.client.HistoryGap;
 import io.fenceline.base.Texts;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.ListedGrant;
@@ -89,12 +90,14 @@ record PatientGrants(History receipts, String patient, Answer listing) {
       }
     }
     Set<Long> named = named(grants);
+    List<HistoryGap> restores = RestoreEndpoints.gaps(listing);
     return new GrantHistory(
-        grants.isEmpty(),
+        grants.isEmpty() && restores.isEmpty(),
         grants,
         endings.receipts().stream().filter(receipt -> named.contains(receipt.id())).toList(),
         grants.isEmpty() ? null : endings.omittedThrough(),
-        RevokeReplies.stillLive(listing).stream().findAny().orElse(null));
+        RevokeReplies.stillLive(listing).stream().findAny().orElse(null),
+        restores.isEmpty() ? null : restores);
   }
 
   private static Set<Long> named(List<GrantHistory.Entry> grants) {

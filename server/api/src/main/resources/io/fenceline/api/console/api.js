@@ -19,6 +19,7 @@
  *   format: number, registry_version: number, completed?: Moment, restored?: boolean, absent?: Absent,
  *   expired_hosts: {host: string}[], open_work?: {component: Member, killed_by?: string}[],
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
+ * @typedef {{from?: string, until: string}} Gap
  * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
  * @typedef {Pick<Receipt, "id" | "target" | "known">} Miss
  * @typedef {{revokes: number, pending: number, ended: number, ended_nothing: Miss[], last_stale?: string,
@@ -75,6 +76,20 @@ export const status = async () => (await ask("v1/status")).json();
 
 /** @returns {Promise<{version: number, components: Member[], absent?: Absent}>} */
 export const registry = async () => (await ask("v1/registry")).json();
+
+/**
+ * The times that restores have dropped from the history, as far as they meet a search's.
+ * @param {{from?: string, until?: string}} range @returns {Promise<Gap[]>}
+ */
+export async function gaps({ from, until }) {
+  /** @type {{restores: Gap[]}} */
+  const { restores } = await (await ask("v1/restores")).json();
+  const inOrder = (/** @type {string=} */ one, /** @type {string=} */ other) => !one || !other || Date.parse(one) <= Date.parse(other);
+  return restores.filter((gap) => inOrder(from, gap.until) && inOrder(gap.from, until));
+}
+
+/** Whether a restore came before this receipt, as its id shows. @param {number} id @returns {boolean} */
+export const followsRestore = (id) => id >= 1e12;
 
 /** @param {Record<string, unknown>} query @returns {Promise<Page>} */
 export const search = async (query) =>

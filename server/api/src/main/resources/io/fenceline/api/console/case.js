@@ -10,7 +10,7 @@ import { endedState, UNKNOWN } from "./wording.js";
 /**
  * `settled` sums the first stretches, whose receipts are all complete and so are never read again.
  * @typedef {{selection: {case: string, from?: string, until?: string}, settled: CaseSummary, sum?: CaseSummary,
- *   error?: string, version?: string, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
+ *   lossy?: boolean, error?: string, version?: string, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
  */
 
 const MISSES_SHOWN = 10;
@@ -46,7 +46,8 @@ export async function refreshCase(status) {
       sum = add(sum, await api.caseSummary(mine.selection, sum.through));
       if (!sum.pending) mine.settled = sum;
     } while (sum.more && shown === mine);
-    Object.assign(mine, { sum, error: undefined, version });
+    const lossy = (await api.gaps(mine.selection)).length > 0;
+    Object.assign(mine, { sum, lossy, error: undefined, version });
   } catch (error) {
     Object.assign(mine, { sum: undefined, error: messageOf(error) });
   }
@@ -85,12 +86,14 @@ export function drawCase(current) {
 }
 
 /** @param {Case} mine @returns {State} */
-function state({ sum, error }) {
+function state({ sum, lossy, error }) {
   if (!sum) return error ? { tone: "bad", text: `Cannot add it up: ${error}.` } : { tone: "faint", text: "Counting." };
+  if (!sum.revokes && lossy) return { tone: "warn", text: "No revoke of this case and time is known, but a restore may have lost some." };
   if (!sum.revokes) return { tone: "warn", text: "No revoke is of this case and time. A case must be spelled exactly." };
   if (sum.pending) return { tone: "warn", text: `Pending: ${count(sum.pending)} of ${counted(sum.revokes, "receipt")}.` };
   const buts = [
     sum.ended_nothing.length > 0 && `${counted(sum.ended_nothing.length, "revoke")} ended nothing`,
+    lossy && "a restore may have lost some of its revokes",
     sum.most_absent > 0 && `up to ${counted(sum.most_absent, "declared component")} absent`,
   ].filter(Boolean);
   // Never green, as the log cannot know how many revokes the case is meant to have.
@@ -111,7 +114,7 @@ function total({ from, until }, sum, lastStale) {
 /** @param {Miss} miss @returns {Row} */
 const row = ({ id, target, known }) => ({
   key: id,
-  cells: [receiptLink(id), ...targetCells(target), toned(endedState({ known, ended: 0 }))],
+  cells: [receiptLink(id), ...targetCells(target), toned(endedState({ id, known, ended: 0 }))],
 });
 
 /** @param {Case} mine @param {() => void} redraw */

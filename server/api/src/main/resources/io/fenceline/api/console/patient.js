@@ -11,7 +11,8 @@ export function drawPatient(history, query, current) {
   byId("patient").hidden = !history;
   show("patient-title", history ? make("span", {}, "The grants of patient ", named(query.patient)) : "");
   const receipts = new Map(history?.receipts.map((receipt) => [receipt.id, receipt]));
-  const never = `Never granted: this patient has given no grant to ${query.app ? "this app" : "any app"}.`;
+  const whom = query.app ? "this app" : "any app";
+  const never = history?.never_granted ? `Never granted: this patient has given no grant to ${whom}.` : `No grant to ${whom} is known.`;
   const grants = (history?.grants ?? []).map((grant, place) => ({ grant, place }));
   grants.sort((a, b) => Number(b.grant.live) - Number(a.grant.live));
   fill("grants", grants, ({ grant, place }) => row(place, grant, receipts, current), current ? never : "Unknown.");
@@ -37,7 +38,7 @@ function row(key, grant, receipts, current) {
     return make("li", {}, lead, receiptLink(id), `, ${ending(receipt)}`);
   };
   const endings = [...grant.perhaps_ended_by.map(line("perhaps receipt ")), ...grant.ended_by.map(line("receipt "))];
-  if (grant.ended_by_restores) endings.push(make("li", {}, "a restore from a backup, which has no receipt"));
+  if (grant.ended_by_restores) endings.push(make("li", {}, "a restore from a backup, which has no receipt, or a revoke that the restore lost"));
   const cells = [
     named(grant.target.app),
     named(grant.target.scope),

@@ -1,6 +1,6 @@
 // The table of receipts: the latest ones, or a search's. Either is read again when it may have changed.
 
-/** @import {Grant, GrantHistory, Page, Receipt, Status} from "./api.js" */
+/** @import {Gap, Grant, GrantHistory, Page, Receipt, Status} from "./api.js" */
 /** @import {Row} from "./dom.js" */
 import * as api from "./api.js";
 import { drawCase, refreshCase, selectCase } from "./case.js";
@@ -8,11 +8,11 @@ import { receiptLink } from "./dialog.js";
 import { byId, duration, fill, messageOf, show, targetCells, toned } from "./dom.js";
 import { weakGuardsAt } from "./fleet.js";
 import { drawPatient } from "./patient.js";
-import { endedOfSearch, endedState, liveAgain, outcome } from "./wording.js";
+import { endedOfSearch, endedState, liveAgain, missing, outcome } from "./wording.js";
 
 /**
  * A question, and its last answer. One that has been replaced is no longer drawn, however late it is answered.
- * @typedef {Page & {history?: GrantHistory}} Answer
+ * @typedef {Page & {history?: GrantHistory, gaps?: Gap[]}} Answer
  * @typedef {{ask: (status: Status) => Promise<Answer>, page?: Answer, error?: string, version?: string, busy?: boolean}} Listing
  */
 
@@ -75,7 +75,9 @@ function listing(fields, after) {
       if (id && Object.keys(fields).length > 1) throw new Error("an id names one receipt, so clear the other fields");
       if (from && until && Date.parse(from) >= Date.parse(until)) throw new Error('"From" must be before "Until"');
       if (id) return { receipts: [await api.receipt(id)] };
-      const page = await fullPage(fields, after, () => shown === this);
+      // A patient's grants are shown for all time, whatever the range.
+      const gaps = await api.gaps(patient ? {} : { from, until });
+      const page = { ...(await fullPage(fields, after, () => shown === this)), gaps };
       // Asked second, so that it reflects every revoke on the page.
       return patient ? { ...page, history: await api.grantHistory(patient, app) } : page;
     },
@@ -137,7 +139,7 @@ export function drawReceipts(status, current) {
   byId("found").hidden = byId("patient").hidden && byId("case").hidden;
   fill("receipts", drawn, (receipt) => row(receipt, history, current), ifEmpty(status, current));
   show("search-error", shown !== latest && shown.error ? `Cannot search: ${shown.error}.` : "");
-  show("search-note", shown.page ? caveat(current) : "");
+  show("search-note", shown.page ? [caveat(current), ...(shown.page.gaps ?? []).map(missing)].join(" ").trim() : "");
 
   const more = byId("more");
   const focused = document.activeElement === more;

@@ -1,7 +1,8 @@
 // What the console says about receipts, components, hosts, log nodes and the whole. It claims only what the API's data shows.
 
-/** @import {Absent, Grant, Host, Laggard, LogNode, Member, Receipt, Status} from "./api.js" */
+/** @import {Absent, Gap, Grant, Host, Laggard, LogNode, Member, Receipt, Status} from "./api.js" */
 /** @import {State} from "./dom.js" */
+import { followsRestore } from "./api.js";
 import { count, counted, duration, utc } from "./dom.js";
 
 /** Agents renew several times a second. */
@@ -25,11 +26,19 @@ const CAUSES = {
 /** @param {string} cause @returns {State} */
 const causeState = (cause) => CAUSES[cause] ?? { tone: "warn", text: `fenced: ${cause}` };
 
-/** What a revoke ended. Receipts of format 1 have no count. @param {Pick<Receipt, "known" | "ended">} receipt @returns {State} */
-export function endedState({ known, ended }) {
+/** What a revoke ended. Receipts of format 1 have no count. @param {Pick<Receipt, "id" | "known" | "ended">} receipt @returns {State} */
+export function endedState({ id, known, ended }) {
   if (ended) return { tone: "good", text: counted(ended, "grant") };
-  if (!known) return { tone: "warn", text: "nothing: never granted" };
+  if (!known) return { tone: "warn", text: followsRestore(id) ? "nothing: no grant is known" : "nothing: never granted" };
   return ended === 0 ? { tone: "warn", text: "nothing: no live grant" } : { tone: "faint", text: "not recorded" };
+}
+
+/** @param {Gap} gap @returns {string} */
+export function missing({ from, until }) {
+  // Rounded up, since the claim must hold.
+  const end = utc(new Date(Date.parse(until) + 1000).toISOString());
+  const when = from ? `between ${utc(from)} and ${end}` : `for some time before ${end}`;
+  return `The cluster was restored from a backup, so nothing is known of grants and revokes ${when}.`;
 }
 
 /** Green means that access has stopped. @param {Grant} grant @param {boolean} pending @returns {State} */

@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.receipt.Receipt;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Range;
@@ -63,7 +64,6 @@ public final class Ledger {
    */
   public static final int EPOCHS_SKIPPED_BY_RESTORE = 10_000_000;
 
-  private static final long POSITIONS_SKIPPED_BY_RESTORE = 1_000_000_000_000L;
 
   /** A further, random jump keeps two restores of one backup from sharing receipt ids. */
   private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;
@@ -378,7 +378,7 @@ public final class Ledger {
   }
 
   private static long positionsSkipped(long restoredAs) {
-    return POSITIONS_SKIPPED_BY_RESTORE + Math.floorMod(restoredAs, POSITIONS_SPREAD_BY_RESTORE);
+    return Receipt.IDS_SKIPPED_BY_RESTORE + Math.floorMod(restoredAs, POSITIONS_SPREAD_BY_RESTORE);
   }
 
   private int highestStamp() {

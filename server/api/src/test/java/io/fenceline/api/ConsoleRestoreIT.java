@@ -1,0 +1,50 @@
+package io.fenceline.api;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** After a restore, the console states nothing as fact that the missing history may hide. */
+@Timeout(180)
+class ConsoleRestoreIT extends OnOwnNodes {
+  private static final String GAP = "restored from a backup";
+
+  @Test
+  void everyAnswerSaysBetweenWhichTimesNothingIsKnown() throws Exception {
+    await(client.grant(Grant.of("kept", "steps", "labs")));
+    await(client.grant(Grant.of("revoker", "steps", "labs")));
+    client.revoke(Targets.patient("kept"), "first", "breach").await();
+    Path backup = backUp("n1");
+    await(client.grant(Grant.of("newcomer", "steps", "labs")));
+    client.revoke(Targets.patient("revoker"), "second", "breach").await();
+    restore(backup);
+    cluster.log.startAll();
+    awaitReady(NODES);
+    client.revoke(Targets.patient("newcomer")).await();
+    Browser browser = cluster.closing(new Browser());
+    browser.signIn(config("n1"), cluster.files.profile().token());
+    browser.shows("#cluster", "leader");
+
+    browser.search(Map.of("patient", "newcomer"));
+    browser.shows("#receipts", "newcomer");
+    assertThat(browser.text("main")).doesNotContainIgnoringCase("never granted");
+    browser.shows("#search-note", GAP, "between 20");
+    assertThat(await(client.grantHistory(Targets.patient("newcomer"))).neverGranted()).isFalse();
+
+    browser.search(Map.of("patient", "revoker"));
+    browser.shows("#grants", "or a revoke that the restore lost");
+
+    browser.search(Map.of("case", "breach"));
+    browser.shows("#case .warn", "a restore may have lost");
+
+    browser.search(Map.of("case", "breach", "until", "2020-01-01T00:00"));
+    browser.shows("#case", "No revoke is of this case");
+    assertThat(browser.text("main")).as("a time before the backup").doesNotContain(GAP);
+  }
+}

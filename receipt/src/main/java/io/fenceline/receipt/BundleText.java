@@ -76,7 +76,8 @@ public final class BundleText {
               + " that its backup had pending.");
     }
     if (manifest.through() >= Receipt.IDS_SKIPPED_BY_RESTORE) {
-      lead.add("The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");
+      lead.add(
+          "The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");
     }
     if (!s.absent().isEmpty()) {
       lead.add(

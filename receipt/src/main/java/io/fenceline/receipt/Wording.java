@@ -273,6 +273,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         .sorted()
         .map(Wording::meaning)
         .forEach(notes::add);
+    if (!r.expiredHosts().isEmpty()) {
+      notes.add("Work may also have been open on a host whose lease expired, which could not report it. It had stopped by the last stale moment.");
+    }
     if (call != null) {
       notes.add(
           "Answered: the component itself confirmed the revoke by the roll call, at "

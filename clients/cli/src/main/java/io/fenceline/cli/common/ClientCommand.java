@@ -1,9 +1,8 @@
 package io.fenceline.cli.common;
 
-import io.fenceline.client.HistoryGap;
-import java.util.List;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Profile;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -1,11 +1,10 @@
 package io.fenceline.cli.evidence;
 
-import io.fenceline.client.HistoryGap;
-import java.util.stream.Collectors;
 import static io.fenceline.cli.evidence.ReceiptCommands.orAll;
 
 import io.fenceline.cli.common.TextTable;
 import io.fenceline.client.GrantHistory;
+import io.fenceline.client.HistoryGap;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A patient's grants, and the revokes that ended them, as tables. */
@@ -64,7 +64,10 @@ public final class GrantText {
     return restores.stream()
         .map(gap ->
             "\nThe cluster was restored from a backup, so nothing is known of grants and revokes %s.\n"
-                .formatted(gap.from() == null ? "for some time before " + gap.until() : "between " + gap.from() + " and " + gap.until()))
+                .formatted(
+                    gap.from() == null
+                        ? "for some time before " + gap.until()
+                        : "between " + gap.from() + " and " + gap.until()))
         .collect(Collectors.joining());
   }
 

@@ -1,6 +1,5 @@
 package io.fenceline.cli.evidence;
 
-import io.fenceline.client.HistoryGap;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
@@ -9,6 +8,7 @@ import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TargetOptions;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Search;
 import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
@@ -202,7 +202,9 @@ public final class ReceiptCommands {
           page.receipts().isEmpty() ? "None found.\n" : GrantText.ofReceipts(page.receipts());
       return page.grants() == null
           ? receipts + GrantText.ofRestores(restores)
-          : receipts + "\nThe patient's grants now:\n" + GrantText.of(named, page.grants(), restores);
+          : receipts
+              + "\nThe patient's grants now:\n"
+              + GrantText.of(named, page.grants(), restores);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.fenceline.agent.core;
 
+import io.fenceline.harness.KnownBug;
+import io.fenceline.protocol.pb.OpenWork;
 import static io.fenceline.agent.FakeLog.Outcome.ACKNOWLEDGED;
 import static io.fenceline.agent.FakeLog.Outcome.BARRED;
 import static io.fenceline.agent.FakeLog.Outcome.BLOCKED_AT_HOST;
@@ -264,6 +266,65 @@ class ReportsTest extends OnMemoryHost {
     assertThat(component.outcome(revoke)).isEqualTo(EXITED);
     assertThat(log.lastRenew().getDeadlineKills()).isOne();
     assertThat(log.lastRenew().getMillisSinceKill()).isBetween(1L, 2_000L);
+  }
+
+  @Test
+  @KnownBug(name = "kill-is-guessed-from-the-time", failsWith = "kills at a deadline")
+  void aKillIsNamedThoughTheGuardFrozeBeforeItTookItsLastLease() throws Exception {
+    Component component = enrolled();
+    component.begin(1);
+    inbound = (_, message) -> !message.hasLease();
+    run(1_200);
+    inbound = (_, _) -> true;
+    long asked = component.slotMemory.getLong(SlotLayout.ASKED);
+    for (int i = 0; i < 1_000 && component.slotMemory.getLong(SlotLayout.ASKED) == asked; i++) {
+      run(1);
+    }
+    component.paused = true;
+    run(20);
+    log.revoke(1);
+    run(5_000);
+
+    assertThat(component.exited).isTrue();
+    assertThat(log.lastRenew().getDeadlineKills()).as("kills at a deadline").isOne();
+  }
+
+  @Test
+  @KnownBug(name = "kill-is-guessed-from-the-time", failsWith = "kills at a deadline")
+  void aCrashShortlyBeforeTheDeadlineIsNotCalledAKill() throws Exception {
+    Component component = enrolled();
+    component.begin(1);
+    log.revoke(1);
+    run(2_900);
+    assertThat(component.exited).isFalse();
+    component.exited = true;
+    run(1_500);
+
+    assertThat(log.lastRenew().getDeadlineKills()).as("kills at a deadline").isZero();
+  }
+
+  @Test
+  @KnownBug(name = "catch-up-names-work-in-every-receipt", failsWith = "work named for")
+  void aHostThatCatchesUpNamesItsOpenWorkOnlyInTheReceiptOfItsGrant() throws Exception {
+    Component component = enrolled();
+    Permit permit = component.begin(7);
+    CellPacker packer = new CellPacker();
+    packer.add(2, 1);
+    packer.add(7, 1);
+    Feed.Builder feed = Feed.newBuilder().setThrough(2).setDigest(2).setGrantCount(GRANTS);
+    List<OpenWork> named = new ArrayList<>();
+    outbound = (_, message) -> {
+      named.addAll(message.getReport().getOpenWorkList());
+      return true;
+    };
+    deliver(0, ToAgent.newBuilder().setFeed(feed.setPacked(packer.pack())).build());
+    run(10);
+    permit.close();
+    run(10);
+
+    assertThat(named.getLast().getLast() - named.getLast().getFirst() + 1)
+        .as("work named for so many revokes, of which one was of its grant")
+        .isOne();
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.fenceline.api.endpoint;
 
-import io.fenceline.client.HistoryGap;
 import io.fenceline.base.Texts;
 import io.fenceline.client.GrantHistory;
+import io.fenceline.client.HistoryGap;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.history.Endings;
 import io.fenceline.history.History;

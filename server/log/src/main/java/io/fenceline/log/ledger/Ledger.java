@@ -1,6 +1,5 @@
 package io.fenceline.log.ledger;
 
-import io.fenceline.receipt.Receipt;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.collect.Range;
@@ -26,6 +25,7 @@ import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.TicketKey;
+import io.fenceline.receipt.Receipt;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,7 +63,6 @@ public final class Ledger {
    * past any epoch and receipt id that the lost cluster can have given out since.
    */
   public static final int EPOCHS_SKIPPED_BY_RESTORE = 10_000_000;
-
 
   /** A further, random jump keeps two restores of one backup from sharing receipt ids. */
   private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;

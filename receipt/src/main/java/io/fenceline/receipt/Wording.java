@@ -274,7 +274,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         .map(Wording::meaning)
         .forEach(notes::add);
     if (!r.expiredHosts().isEmpty()) {
-      notes.add("Work may also have been open on a host whose lease expired, which could not report it. It had stopped by the last stale moment.");
+      notes.add(
+          "Work may also have been open on a host whose lease expired, which could not report it. It had stopped by the last stale moment.");
     }
     if (call != null) {
       notes.add(

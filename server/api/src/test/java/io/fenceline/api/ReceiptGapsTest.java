@@ -87,7 +87,8 @@ class ReceiptGapsTest {
     long first = client.revoke(Targets.patient("ada"), "one", "breach").await().id();
     long last = client.revoke(Targets.patient("bob"), "two", "breach").await().id();
     Selection breach = new Selection("breach", null, null);
-    var verifier = new BundleVerifier(Verifier.parse(Files.readString(cluster.files.publicKeyFile())));
+    var verifier =
+        new BundleVerifier(Verifier.parse(Files.readString(cluster.files.publicKeyFile())));
     assertThat(verifier.verify(await(client.bundleFile(breach))).summary().revokes()).isEqualTo(2);
 
     LogNode liar = (LogNode) cluster.servers.get("n1").service();
@@ -99,13 +100,20 @@ class ReceiptGapsTest {
             .setCaseReference("breach")
             .setThrough(last)
             .setRequester("auditor")
-            .setContents(ByteString.copyFrom(Base64.getDecoder().decode(less.examine().contents())));
-    long event = liar.submit(Request.newBuilder().setManifest(manifest).build(), "").join().getEvent();
+            .setContents(
+                ByteString.copyFrom(Base64.getDecoder().decode(less.examine().contents())));
+    long event =
+        liar.submit(Request.newBuilder().setManifest(manifest).build(), "").join().getEvent();
     history.held(event).join();
-    Bundle own = history.bundle(less, less.examine(), event, NodeKeys.read(cluster.files.config("n1").keys()).signer());
-    Checkpoint.Signed signed = own.signed().with(liar.askPeersToSign(own.signed().unverified()).getFirst().join());
+    Bundle own =
+        history.bundle(
+            less, less.examine(), event, NodeKeys.read(cluster.files.config("n1").keys()).signer());
+    Checkpoint.Signed signed =
+        own.signed().with(liar.askPeersToSign(own.signed().unverified()).getFirst().join());
     byte[] file = BundleFile.write(own.with(signed, null));
 
-    assertThat(catchThrowable(() -> verifier.verify(file))).as("the refusal of a short bundle").isNotNull();
+    assertThat(catchThrowable(() -> verifier.verify(file)))
+        .as("the refusal of a short bundle")
+        .isNotNull();
   }
 }

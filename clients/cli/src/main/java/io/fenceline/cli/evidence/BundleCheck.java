@@ -130,7 +130,7 @@ final class BundleCheck {
               .formatted(verdict.file(), verdict.reason()));
     } else {
       lines.add(
-          "VERIFIED %s: all %,d revokes, with their outcomes, are signed by the cluster, and none was dropped. Signers: %s."
+          "VERIFIED %s: all %,d revokes, with their outcomes, are signed by the cluster, and none was dropped since the export. Signers: %s."
               .formatted(verdict.file(), verdict.summary().revokes(), verdict.signedBy()));
       if (sheet != null) {
         lines.add(

@@ -1,7 +1,5 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.harness.KnownBug;
-import io.fenceline.protocol.pb.OpenWork;
 import static io.fenceline.agent.FakeLog.Outcome.ACKNOWLEDGED;
 import static io.fenceline.agent.FakeLog.Outcome.BARRED;
 import static io.fenceline.agent.FakeLog.Outcome.BLOCKED_AT_HOST;
@@ -12,8 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
@@ -276,8 +276,10 @@ class ReportsTest extends OnMemoryHost {
     inbound = (_, message) -> !message.hasLease();
     run(1_200);
     inbound = (_, _) -> true;
-    long asked = component.slotMemory.getLong(SlotLayout.ASKED);
-    for (int i = 0; i < 1_000 && component.slotMemory.getLong(SlotLayout.ASKED) == asked; i++) {
+    long asked = component.slotMemory.getLongVolatile(SlotLayout.ASKED);
+    for (int i = 0;
+        i < 1_000 && component.slotMemory.getLongVolatile(SlotLayout.ASKED) == asked;
+        i++) {
       run(1);
     }
     component.paused = true;
@@ -313,10 +315,11 @@ class ReportsTest extends OnMemoryHost {
     packer.add(7, 1);
     Feed.Builder feed = Feed.newBuilder().setThrough(2).setDigest(2).setGrantCount(GRANTS);
     List<OpenWork> named = new ArrayList<>();
-    outbound = (_, message) -> {
-      named.addAll(message.getReport().getOpenWorkList());
-      return true;
-    };
+    outbound =
+        (_, message) -> {
+          named.addAll(message.getReport().getOpenWorkList());
+          return true;
+        };
     deliver(0, ToAgent.newBuilder().setFeed(feed.setPacked(packer.pack())).build());
     run(10);
     permit.close();

@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.testkit.TestPostgres;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -17,6 +21,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** The driver's own connection, whose commit or batch comes after the effects that filled it. */
 @Tag("java17")
@@ -80,6 +87,48 @@ class BareJdbcIT extends OnCluster {
     write(ticket);
     revoke();
     assertRefused(() -> connection.setAutoCommit(true));
+  }
+
+  @Test
+  void soDoesACommitAfterACopy() throws Exception {
+    connection.setAutoCommit(false);
+    var copy = connection.unwrap(PGConnection.class).getCopyAPI();
+    guard.run(ticket, permit -> copy.copyIn("COPY notes FROM STDIN", new StringReader("a note")));
+    write(othersTicket);
+    revoke();
+    assertRefused(connection::commit);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "SELECT 1; /* done */ end"})
+  void soDoesACommitInSqlUnderAnotherTicket(String sql) throws Exception {
+    connection.setAutoCommit(false);
+    write(ticket);
+    revoke();
+    try (Statement plain = connection.createStatement()) {
+      assertRefused(() -> guard.run(othersTicket, permit -> plain.execute(sql)));
+    }
+  }
+
+  /** The test kit declares the server's own port to the gate, and not a proxy's. */
+  @Test
+  void refusalHasItsOwnStateWhereTheGateWatchesTheSocket() throws Exception {
+    try (var proxy = new FaultProxy(postgres.port());
+        Connection remote =
+            guard.call(
+                List.of(othersTicket),
+                EffectOptions.DEFAULT,
+                permit ->
+                    DriverManager.getConnection(TestPostgres.url(proxy.port(), "postgres")))) {
+      remote.setAutoCommit(false);
+      guard.run(
+          ticket,
+          permit -> remote.createStatement().execute("INSERT INTO notes VALUES ('a note')"));
+      revoke();
+      assertThatThrownBy(remote::commit)
+          .isInstanceOfSatisfying(
+              SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("FL001"));
+    }
   }
 
   @Test

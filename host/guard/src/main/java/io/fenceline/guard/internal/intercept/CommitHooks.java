@@ -4,17 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
 import java.lang.reflect.Method;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,21 +26,19 @@ import org.jspecify.annotations.Nullable;
  * committed or sent. So that call is made an effect, under the tickets of all that went into it.
  */
 final class CommitHooks {
-  /** By connection for a transaction, and by statement for a batch. */
+  /** By the connection's executor for a transaction, and by statement for a batch. */
   private static final WeakIdentityMap<Pending> PENDING = new WeakIdentityMap<>();
 
-  /** The driver may be in a class loader that this one cannot see. */
-  private static final ClassValue<Method> STATE =
-      new ClassValue<>() {
-        @Override
-        protected Method computeValue(Class<?> connection) {
-          try {
-            return connection.getMethod("getTransactionState");
-          } catch (NoSuchMethodException e) {
-            throw new LinkageError("the guard does not know this PostgreSQL driver", e);
-          }
-        }
-      };
+  private static final ClassValue<Method> STATE = method("getTransactionState");
+  private static final ClassValue<Method> EXECUTOR = method("getQueryExecutor");
+
+  /** A match within a constant costs only an early check. */
+  private static final Pattern MAY_COMMIT =
+      Pattern.compile(
+          "(?i)(?:^|;|\\*/|--[^\\n]*+\\n)\\s*+(?:commit|end|prepare\\s++transaction)\\b");
+
+  /** What a commit in SQL runs under, until its statement returns. */
+  private static final ThreadLocal<Permit> COMMITTING = new ThreadLocal<>();
 
   private CommitHooks() {}
 
@@ -52,13 +54,68 @@ final class CommitHooks {
       return;
     }
     Connection connection = statement.getConnection();
-    // A transaction can end in SQL too, which no hook sees.
-    if (PENDING.get(connection) != null && isIdle(connection)) {
-      PENDING.remove(connection);
-    }
+    Object executor = executorOf(connection);
+    forgetIfEnded(executor);
     if (OpenEffect.inProgress() != null && !connection.getAutoCommit()) {
-      filling(connection);
+      filling(executor);
     }
+  }
+
+  /** A copy or a large object's call is no statement, and fills the transaction all the same. */
+  static void startingCall(@Nullable Object executor) throws ReflectiveOperationException {
+    if (executor != null) {
+      forgetIfEnded(executor);
+      filling(executor);
+    }
+  }
+
+  /** A transaction can end in SQL, or by a rollback, which no hook sees. */
+  private static void forgetIfEnded(Object executor) throws ReflectiveOperationException {
+    if (PENDING.get(executor) != null && isIdle(executor)) {
+      PENDING.remove(executor);
+    }
+  }
+
+  /** Runs a statement whose text may commit under the tickets of its transaction. */
+  static @Nullable Object sending(@Nullable Object subject, @Nullable Object arguments)
+      throws SQLException, ReflectiveOperationException {
+    if (!(subject instanceof Statement statement) || statement.isClosed()) {
+      return null;
+    }
+    Connection connection = statement.getConnection();
+    Object executor = executorOf(connection);
+    Pending pending = PENDING.get(executor);
+    if (pending == null
+        || isIdle(executor)
+        || !mayCommit(statement, arguments)
+        || isHeld(pending)) {
+      return null;
+    }
+    try {
+      COMMITTING.set(pending.guard().begin(List.copyOf(pending.tickets()), EffectOptions.DEFAULT));
+    } catch (Refused | IllegalStateException | IllegalArgumentException why) {
+      PENDING.remove(executor);
+      rollBack(connection, why);
+    }
+    return null;
+  }
+
+  static void sent(@Nullable Object result) {
+    Permit permit = COMMITTING.get();
+    if (permit != null) {
+      COMMITTING.remove();
+      permit.close();
+    }
+  }
+
+  /** The driver's call for a batch has no arguments, and one of texts may hold anything. */
+  private static boolean mayCommit(Statement statement, @Nullable Object arguments)
+      throws ReflectiveOperationException {
+    if (arguments instanceof Object[] given && given.length > 0) {
+      Object query = given[0].getClass().getField("query").get(given[0]);
+      return MAY_COMMIT.matcher(query.toString()).find();
+    }
+    return !(statement instanceof PreparedStatement);
   }
 
   static void filling(@Nullable Object holder) {
@@ -79,8 +136,11 @@ final class CommitHooks {
 
   static @Nullable Object committing(@Nullable Object subject, @Nullable Object unused)
       throws SQLException, ReflectiveOperationException {
-    Pending pending = take(subject);
-    if (pending == null || !(subject instanceof Connection connection) || isIdle(connection)) {
+    if (!(subject instanceof Connection connection)) {
+      return null;
+    }
+    Pending pending = take(executorOf(connection));
+    if (pending == null || isIdle(connection)) {
       return null;
     }
     boolean[] sent = {false};
@@ -94,17 +154,24 @@ final class CommitHooks {
       if (sent[0]) {
         throw new SQLException("the commit was cut short, and may have happened", "08007", why);
       }
-      boolean wrote = true;
+      rollBack(connection, why);
+      return true;
+    }
+  }
+
+  /** Throws unless the transaction has only read. No data goes out, so this needs no permit. */
+  private static void rollBack(Connection connection, Exception why) throws SQLException {
+    boolean wrote = true;
+    try (Permit.Scope own = Gate.exempt()) {
       try {
         wrote = hasWritten(connection);
       } catch (SQLException failedAlready) {
         why.addSuppressed(failedAlready);
       }
       connection.rollback();
-      if (wrote) {
-        throw refusal(why);
-      }
-      return true;
+    }
+    if (wrote) {
+      throw refusal(why);
     }
   }
 
@@ -135,17 +202,37 @@ final class CommitHooks {
   /** Null also if it is all the current effect's own, and so is held already. */
   private static @Nullable Pending take(@Nullable Object holder) {
     Pending pending = holder == null ? null : PENDING.remove(holder);
-    OpenEffect effect = pending == null ? null : OpenEffect.inProgress();
-    boolean held =
-        pending != null
-            && effect != null
-            && effect.abortedBy() == null
-            && Set.copyOf(effect.tickets()).containsAll(pending.tickets());
-    return held ? null : pending;
+    return pending == null || isHeld(pending) ? null : pending;
   }
 
-  private static boolean isIdle(Connection connection) throws ReflectiveOperationException {
-    return String.valueOf(STATE.get(connection.getClass()).invoke(connection)).equals("IDLE");
+  private static boolean isHeld(Pending pending) {
+    OpenEffect effect = OpenEffect.inProgress();
+    return effect != null
+        && effect.abortedBy() == null
+        && Set.copyOf(effect.tickets()).containsAll(pending.tickets());
+  }
+
+  private static Object executorOf(Connection connection) throws ReflectiveOperationException {
+    return EXECUTOR.get(connection.getClass()).invoke(connection);
+  }
+
+  /** Takes a connection or its executor. */
+  private static boolean isIdle(Object either) throws ReflectiveOperationException {
+    return String.valueOf(STATE.get(either.getClass()).invoke(either)).equals("IDLE");
+  }
+
+  /** The driver may be in a class loader that this one cannot see. */
+  private static ClassValue<Method> method(String name) {
+    return new ClassValue<>() {
+      @Override
+      protected Method computeValue(Class<?> owner) {
+        try {
+          return owner.getMethod(name);
+        } catch (NoSuchMethodException e) {
+          throw new LinkageError("the guard does not know this PostgreSQL driver", e);
+        }
+      }
+    };
   }
 
   private static boolean hasWritten(Connection connection) throws SQLException {

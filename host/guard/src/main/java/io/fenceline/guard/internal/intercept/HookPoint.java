@@ -108,6 +108,7 @@ record HookPoint(
   static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
   static final String SOCKET = "sun/nio/ch/NioSocketImpl";
+  private static final String EXECUTOR = "org/postgresql/core/v3/QueryExecutorImpl";
   private static final String STREAM = "java/util/stream/";
   private static final String CONCURRENT = "java/util/concurrent/";
 
@@ -238,6 +239,11 @@ record HookPoint(
           at(List.of(STATEMENT, "org/postgresql/jdbc/PgPreparedStatement"), "addBatch")
               .onEnter(CommitHooks::filling),
           at(STATEMENT, "clearBatch").onEnter(CommitHooks::clearing),
+          at(EXECUTOR, "startCopy", "fastpathCall").onEnter(CommitHooks::startingCall),
+          at(EXECUTOR, "writeToCopy").onEnter(CommitHooks::filling),
+          at(STATEMENT, "executeInternal", "internalExecuteBatch")
+              .onEnter(Operand.ALL_ARGUMENTS, CommitHooks::sending)
+              .onExit(CommitHooks::sent),
           statement("executeInternal"),
           statement("internalExecuteBatch"));
 

@@ -33,8 +33,11 @@ public final class ReceiverClock {
 
   private static final long LEAST_GAP_NANOS = 50_000_000;
 
-  /** While nothing is read, the clocks are assumed to drift by one part in this many, at most. */
-  private static final int DRIFT = 1_000;
+  /**
+   * The share of this clock's time that the receiver's may not have counted, if one is 10% fast and
+   * the other 10% slow. So an old reading proves little, and the caller waits for a newer lease.
+   */
+  private static final double DRIFT = 1 - 0.9 / 1.1;
 
   private record Reading(long receiverMillis, long answeredNanos) {}
 
@@ -99,7 +102,7 @@ public final class ReceiverClock {
     if (before == null) {
       return false;
     }
-    long driftNanos = (askedNanos - before.answeredNanos) / DRIFT;
+    long driftNanos = (long) ((askedNanos - before.answeredNanos) * DRIFT);
     long leftMillis = (lease.endNanos() - before.answeredNanos - driftNanos) / 1_000_000;
     return receiverMillis <= before.receiverMillis + leftMillis;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.jdbc.GuardedTable;
@@ -114,6 +115,47 @@ class BackfillIT extends OnLocalCluster {
         .contains("4 have no live grant");
     postgres.execute("DELETE FROM notes WHERE tickets IS NULL");
     assertThat(shell.ok(command).out()).contains("The table is protected");
+  }
+
+  @Test
+  void rowsWithEmptyTicketsOrInAnInheritingTableAreNotTakenAsDone() throws Exception {
+    postgres.execute(
+        """
+        SET ROLE owner;
+        CREATE TABLE events (patient text, tickets text[] NOT NULL DEFAULT '{}'); CREATE TABLE labs () INHERITS (events);
+        INSERT INTO events VALUES ('p910'); INSERT INTO labs VALUES ('p911'), ('stranger')
+        """);
+    String command = command("events", "patient") + " --scope labs --finish";
+    assertThat(shell.fenceline(command).expect(4).out())
+        .contains("on 2 rows", "1 have no live grant");
+    postgres.execute("DELETE FROM labs WHERE patient = 'stranger'");
+    assertThat(shell.ok(command).out()).contains("The table is protected");
+  }
+
+  @Test
+  void aRowThatAnOldProgramMovesGetsItsNewPatientsTicket() throws Exception {
+    postgres.execute(
+        "SET ROLE owner; CREATE TABLE scans (id int, patient text); INSERT INTO scans VALUES (1, 'p920'), (2, 'p921')");
+    String command = command("scans", "scans.patient") + " --scope labs";
+    shell.ok(command);
+    postgres.execute("UPDATE scans SET patient = 'p921'");
+    assertThat(shell.ok(command + " --finish").out()).contains("on 1 rows");
+    assertThat(postgres.number("SELECT count(DISTINCT tickets) FROM scans")).isOne();
+    assertThat(postgres.number("SELECT count(*) FROM pg_proc WHERE proname = 'scans_backfill'"))
+        .isZero();
+  }
+
+  @Test
+  void rowsOfAnotherClusterAreCountedAndKept() throws Exception {
+    postgres.execute(
+        "SET ROLE owner; CREATE TABLE letters (patient text); INSERT INTO letters VALUES ('p930'), ('p931')");
+    String command = command("letters", "patient") + " --scope labs --finish --granted-again";
+    shell.ok(command);
+    String foreign = "'{" + new Ticket(7, 0, 0, 0) + "}'";
+    postgres.execute("UPDATE letters_stored SET tickets = " + foreign + " WHERE patient = 'p930'");
+    assertThat(shell.fenceline(command).expect(4).out())
+        .contains("1 have another cluster's tickets", "restore");
+    assertThat(postgres.number("SELECT count(*) FROM letters WHERE tickets = " + foreign)).isOne();
   }
 
   private static String command(String table, String patient) {

@@ -212,6 +212,9 @@ final class Execution implements StatementCheck.Server {
       transaction.wrote |= outcome.hasWritten();
       transaction.seemsUnwritten = !outcome.hasWritten();
       return outcome;
+    } catch (IllegalArgumentException foreign) {
+      session.source.hasMetForeignRows = check.metForeignRows() || session.source.hasMetForeignRows;
+      throw foreign;
     } finally {
       transaction.usedProtected |= check.usedProtected();
     }

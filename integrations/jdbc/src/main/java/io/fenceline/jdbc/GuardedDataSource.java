@@ -28,6 +28,8 @@ public final class GuardedDataSource implements DataSource {
   final ReceiverClock clock;
   final Catalog catalog;
 
+  volatile boolean hasMetForeignRows;
+
   private final DataSource pool;
 
   public GuardedDataSource(Guard guard, DataSource pool) {
@@ -57,6 +59,11 @@ public final class GuardedDataSource implements DataSource {
   /** The tables with a {@code tickets} column that this role may use, quoted as needed. */
   public List<String> protectedTables() throws SQLException {
     return tables().stream().filter(Catalog.Table::isUsable).map(Catalog.Table::quoted).toList();
+  }
+
+  /** Whether a statement has failed on another cluster's rows, as all from before a restore are. */
+  public boolean hasMetForeignRows() {
+    return hasMetForeignRows;
   }
 
   private List<Catalog.Table> tables() throws SQLException {

@@ -156,7 +156,7 @@ final class Reports {
   }
 
   /** Damaged tickets fail the statements that use their row, and not each that scans past it. */
-  private static List<Ticket> readable(String row) {
+  static List<Ticket> readable(String row) {
     try {
       return Tickets.parse(row);
     } catch (IllegalArgumentException damaged) {

@@ -183,6 +183,10 @@ final class StatementCheck {
     return reports.everUsedProtected();
   }
 
+  boolean metForeignRows() {
+    return reports.met().stream().anyMatch(guard::isForeign);
+  }
+
   /**
    * Runs the statement in the open transaction. The server's own failure leaves that failed, as
    * usual. A refusal leaves it as it was before.
@@ -244,12 +248,27 @@ final class StatementCheck {
     if (before.isEmpty()) {
       return;
     }
-    requireRepeatable(server.run(UNDO + discard() + BEGIN, parameters, whole).failure);
-    if (!countLocks("?", "{" + String.join(",", before) + "}").equals(before)) {
-      throw undone(
-          SqlStates.unchecked(
-              "this statement takes a session's advisory locks, and cannot be run again; use pg_advisory_xact_lock, or read first and lock in a second statement"));
+    Set<String> after;
+    try {
+      requireRepeatable(server.run(UNDO + discard() + BEGIN, parameters, whole).failure);
+      after = countLocks("?", "{" + String.join(",", before) + "}");
+    } catch (SQLException cutShort) {
+      throw sessionEnded(cutShort);
     }
+    if (!after.equals(before)) {
+      SQLException refusal =
+          SqlStates.unchecked(
+              "this statement takes a session's advisory locks, and cannot be run again; use pg_advisory_xact_lock, or read first and lock in a second statement");
+      // With a new key each time, nothing tells the first run's lock from the session's own.
+      throw after.size() > before.size() ? sessionEnded(refusal) : undone(refusal);
+    }
+  }
+
+  /** Only the session's end is sure to release the locks that its caller does not know of. */
+  private SQLException sessionEnded(SQLException why) throws SQLException {
+    isPending = false;
+    server.send("ROLLBACK TO fenceline; SELECT pg_terminate_backend(pg_backend_pid())");
+    return why;
   }
 
   private Set<String> countLocks(String arguments, String... parameters) throws SQLException {

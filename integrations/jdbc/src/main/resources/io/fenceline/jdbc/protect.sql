@@ -1213,6 +1213,11 @@ END $$;
 CREATE OR REPLACE FUNCTION fenceline_guard.rows_written(part oid) RETURNS int8
 LANGUAGE sql AS $$ SELECT pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part) $$;
 
+-- Differs once this session has changed a table's rows, or has emptied it.
+CREATE OR REPLACE FUNCTION fenceline_guard.change_mark(part oid) RETURNS text
+LANGUAGE sql AS $$
+  SELECT concat(fenceline_guard.rows_written(part) + pg_stat_get_xact_tuples_deleted(part), pg_relation_size(part) > 0) $$;
+
 -- What a migration's end compares with: each table's writes, the scans of each protected table that
 -- has rows, and the names and the grants of those that it opens. The counts include earlier transactions'.
 CREATE OR REPLACE FUNCTION fenceline_guard.before_migration(parts regclass[]) RETURNS jsonb
@@ -1221,6 +1226,8 @@ LANGUAGE sql AS $$
     'writes', (SELECT jsonb_object_agg(oid, fenceline_guard.rows_written(oid)) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm')),
     'scans', (SELECT coalesce(jsonb_object_agg(id, pg_stat_get_xact_numscans(id)), '{}') FROM fenceline_guard.tables,
       LATERAL (SELECT stored::oid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = stored) AS scanned(id) WHERE pg_relation_size(stored) > 0),
+    'published', (SELECT coalesce(jsonb_object_agg(part::oid, fenceline_guard.change_mark(part)), '{}') FROM unnest(parts) AS part
+      WHERE EXISTS (SELECT FROM pg_publication_tables WHERE to_regclass(format('%I.%I', schemaname, tablename)) IN (part, pg_partition_root(part)))),
     'names', ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown WHERE stored = ANY (parts)),
     'grants', ARRAY(SELECT jsonb_build_object('part', c.oid, 'grantee', grantee, 'privilege', privilege_type, 'was_shown', has_table_privilege(grantee, shown, privilege_type))
       FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored, aclexplode(relacl) WHERE stored = ANY (parts) AND grantee NOT IN (0, relowner))) $$;
@@ -1297,6 +1304,12 @@ BEGIN
   END IF;
   IF names IS NOT NULL THEN
     RAISE 'this migration reads protected rows and writes %, where a copy would outlive a revoke; give it "tickets text[] NOT NULL" and protect it, or call fenceline_guard.declare_no_patient_data',
+      names USING ERRCODE = 'FL003';
+  END IF;
+  names := (SELECT string_agg(stored::text, ', ') FROM jsonb_each_text(before -> 'published') JOIN fenceline_guard.tables ON stored = key::oid
+    WHERE fenceline_guard.change_mark(stored) <> value);
+  IF names IS NOT NULL THEN
+    RAISE 'this migration changes rows of the published table %, which would go out under another name and stop the subscribers; change them under that name, outside begin_migration',
       names USING ERRCODE = 'FL003';
   END IF;
   EXECUTE coalesce((SELECT string_agg(format('GRANT %s ON %s TO %I', privilege, stored, rolname), ';')

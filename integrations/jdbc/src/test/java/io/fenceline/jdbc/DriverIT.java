@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestHost;
 import java.io.ByteArrayInputStream;
@@ -121,6 +122,30 @@ class DriverIT extends Patients {
       assertThat(run(own, "SELECT pg_advisory_unlock(7) FROM generate_series(1, 2)"))
           .containsExactly("t", "f");
     }
+  }
+
+  @Test
+  void aLockWithAKeyOfChanceDoesNotOutlastARunThatIsTakenBack() throws Exception {
+    assertFails(
+        "SELECT pg_advisory_lock((random() * 1e15)::int8), count(*) FROM t",
+        "pg_advisory_xact_lock");
+    await()
+        .until(() ->
+            postgres.number("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'") == 0);
+  }
+
+  @Test
+  void aRowFromBeforeARestoreFailsInWordsThatSaySoAndIsKept() throws Exception {
+    create("INSERT INTO t VALUES (9, 'old', NULL, '{" + new Ticket(7, 0, 0, 0) + "}')");
+    GuardedDataSource source = source("");
+    try (Connection own = source.getConnection()) {
+      assertThat(run(own, "SELECT id FROM t WHERE id = 2")).containsExactly("2");
+      assertThat(source.hasMetForeignRows()).isFalse();
+      assertThatThrownBy(() -> run(own, "TABLE t")).hasMessageContaining("restore");
+    }
+    assertThat(source.hasMetForeignRows()).isTrue();
+    assertThat(new TablePurge(guard, source, "t").run()).isOne();
+    assertThat(count("t WHERE id = 9")).isOne();
   }
 
   @ParameterizedTest

@@ -165,6 +165,16 @@ final class Forms {
               Kind.LEAK,
               "<INSERT INTO copies|CREATE TEMP TABLE t ON COMMIT DROP AS> SELECT value FROM a WHERE <w a>"),
           new Form(
+              "copy what an upsert returns",
+              Kind.LEAK,
+              "WITH r AS ("
+                  + UPSERT
+                  + "VALUES (<id>, 'p<n>', <id>, NULL, ?) ON CONFLICT (id) DO UPDATE SET id = excluded.id RETURNING value, tickets) INSERT INTO copies SELECT value FROM r WHERE tickets != ?::text[]"),
+          new Form(
+              "whole update by stable casts",
+              Kind.REPLACE,
+              "UPDATE a SET patient = concat('p', <n>), value = concat(<id>)::int, note = E'n\\f<id>', tickets = ? WHERE id = <id>"),
+          new Form(
               "move to a plain table",
               Kind.LEAK,
               "WITH d AS (DELETE FROM a WHERE id = <id> RETURNING value) INSERT INTO copies TABLE d"));

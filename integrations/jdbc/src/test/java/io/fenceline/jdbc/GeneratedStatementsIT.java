@@ -155,6 +155,16 @@ class GeneratedStatementsIT {
     }
     System.out.println("PostgreSQL " + server + ", seed " + SEED + ": form, statements, refused");
     runAndRefused.forEach((form, n) -> System.out.printf("%-28s %6d %6d%n", form, n[0], n[1]));
+    // The manual refuses every unbound function and every leak, and only some of the others.
+    for (Form form : Forms.ALL) {
+      int[] counts = runAndRefused.getOrDefault(form.name(), new int[2]);
+      if (form.kind() == Kind.DERIVE || form.kind() == Kind.FAILING_QUERY) {
+        double share = form.kind() == Kind.DERIVE ? 0.95 : 0.5;
+        assertThat(counts[1])
+            .as("refusals of " + form.name())
+            .isLessThanOrEqualTo((int) Math.max(5, share * counts[0]));
+      }
+    }
   }
 
   private Connection newSchema(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +69,17 @@ class MigrationsIT extends Patients {
     migrate("ALTER TABLE t ADD parent int REFERENCES t INITIALLY DEFERRED");
     migrate("UPDATE t SET parent = 2");
     assertThat(run("SELECT parent FROM t")).containsExactly("2");
+  }
+
+  @Test
+  void noChangeIsPublishedUnderTheWrongName() throws Exception {
+    create("CREATE PUBLICATION all_rows FOR TABLE t_stored");
+    for (String change : List.of("UPDATE t SET body = ''", "DELETE FROM t", "TRUNCATE t")) {
+      assertThatThrownBy(() -> migrate(change)).hasMessageContainingAll("t_stored", "subscribers");
+    }
+    migrate("ALTER TABLE t ADD unit text");
+    create("UPDATE t_stored SET unit = 'mg'");
+    assertThat(run("SELECT unit FROM t")).containsExactly("mg");
   }
 
   @Test

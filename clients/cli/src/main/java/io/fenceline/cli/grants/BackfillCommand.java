@@ -8,12 +8,14 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
 import io.fenceline.jdbc.Backfill;
 import io.fenceline.log.Limits;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ import picocli.CommandLine.Option;
 public final class BackfillCommand extends ClientCommand {
   private static final long PROGRESS_EVERY_NANOS = 1_000_000_000;
 
-  record Result(long ticketed, long left, boolean finished) {}
+  record Result(long ticketed, long left, long foreign, boolean finished) {}
 
   @Option(
       names = "--database",
@@ -118,12 +120,16 @@ public final class BackfillCommand extends ClientCommand {
     try (Connection connection = DriverManager.getConnection(url)) {
       Backfill backfill = new Backfill(connection, table);
       Backfill.Progress done = backfill.fill(columns, keys -> tickets(client, keys), this::show);
-      Result result = new Result(done.ticketed(), done.left(), finish && done.left() == 0);
+      long foreign =
+          backfill.countForeign(
+              HexFormat.fromHexDigitsToLong(FencelineClient.await(client.status()).cluster()));
+      boolean isComplete = done.left() == 0 && foreign == 0;
+      Result result = new Result(done.ticketed(), done.left(), foreign, finish && isComplete);
       if (result.finished) {
         backfill.finish();
       }
       print(result, () -> summary(result));
-      return result.left == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+      return isComplete ? Exit.DONE : Exit.LOOK_AGAIN;
     } catch (SQLException failure) {
       throw new IllegalStateException(failure.getMessage(), failure);
     }
@@ -153,7 +159,8 @@ public final class BackfillCommand extends ClientCommand {
     Map<Backfill.Key, String> tickets = new HashMap<>();
     for (int i = 0; i < keys.size(); i++) {
       GrantState state = states.get(i);
-      if (state.ticket() != null && (state.epoch() == 0 || grantedAgain)) {
+      boolean wasRevoked = state.epoch() % Ledger.EPOCHS_SKIPPED_BY_RESTORE != 0;
+      if (state.ticket() != null && (!wasRevoked || grantedAgain)) {
         tickets.put(keys.get(i), state.ticket());
       } else {
         passedOverRegrants |= state.ticket() != null;
@@ -187,17 +194,24 @@ public final class BackfillCommand extends ClientCommand {
 
   private String summary(Result result) {
     String done = "Put tickets on %,d rows. ".formatted(result.ticketed);
+    if (result.foreign > 0) {
+      done +=
+          "%,d have another cluster's tickets, as after a restore. They get no new ones, since a revoke may have been lost: delete them, and import them again. "
+              .formatted(result.foreign);
+    }
     if (result.left > 0) {
       return done
-          + "%,d have no live grant: find them with 'tickets IS NULL', grant or delete, and run this again."
+          + "%,d have no live grant: find them by their null or empty 'tickets', grant or delete, and run this again."
               .formatted(result.left)
           + (passedOverRegrants
               ? " Some were granted again after a revoke; see --granted-again."
               : "");
     }
-    return done
-        + (result.finished
-            ? "The table is protected."
-            : "Stop the programs that are not guarded, and run this again with --finish.");
+    return result.foreign > 0
+        ? done.strip()
+        : done
+            + (result.finished
+                ? "The table is protected."
+                : "Stop the programs that are not guarded, and run this again with --finish.");
   }
 }

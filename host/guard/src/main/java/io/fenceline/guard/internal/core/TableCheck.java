@@ -70,7 +70,7 @@ final class TableCheck {
       Ticket ticket = tickets.get(i);
       if (!ticket.isOf(table.cluster())) {
         throw new IllegalArgumentException(
-            "the ticket is from cluster ...%08x, and this host serves cluster %016x"
+            "the ticket is from cluster ...%08x, and this host serves cluster %016x; after a restore, that is so of every older ticket, whose data must be imported again"
                 .formatted((int) ticket.cluster(), table.cluster()));
       }
       switch (table.verdict(ticket)) {

@@ -70,6 +70,23 @@ class RunnerTest(unittest.TestCase):
             self.assertEqual(len({job.path for job in together}), len(together))
             self.assertTrue(len(together) == 1 or all("Alone" not in j.name for j in together))
 
+    def test_the_tests_that_time_a_burst_start_last_and_take_every_core(self) -> None:
+        timed = [
+            ("verification/drill", "OutagesIT"),
+            ("verification/drill", "OneMachineIT"),
+            ("verification/acceptance", "ServingHostsIT"),
+            ("server/api", "HeavyRequestsIT"),
+            ("examples/effects", "CrowdIT"),
+        ]
+        for module, name in [*timed, ("verification/drill", "PlanTest")]:
+            write(f"{module}/pom.xml", "")
+            write(f"{module}/src/test/java/p/{name}.java", "")
+
+        first, *rest = schedule.plan(jobs.find("."), 32)
+
+        self.assertEqual((first.jobs[0].name, first.cores), ("verification/drill/PlanTest", 2))
+        self.assertEqual([chain.cores for chain in rest], [32] * len(timed))
+
     def test_the_report_names_method_line_and_cause_in_the_space_that_ci_shows(self) -> None:
         failed = [write(f"logs/m.Slow{i}IT.log", "") for i in range(4)]
         for log in failed:

@@ -9,10 +9,14 @@ from pathlib import Path
 
 from jobs import Job
 
+# These hold the product to a lease or a time limit while they start dozens of JVMs or thousands of
+# threads. No core is really reserved, so in those bursts they starve their neighbours and are
+# starved by them (journal/bugs/timed-tests-share-cores.md).
+ALONE = r"verification/drill/.*IT|.*/(Crowd|HeavyRequests|ServingHosts)IT"
 # The cores that are set aside for a job: those of the first pattern that its name matches.
 CORES = [
     # Dozens of JVMs under load, in which a starved process is killed at its deadline.
-    (r"verification/drill/.*IT|examples/pipeline/.*Storm", 12),
+    (r"examples/pipeline/.*Storm", 12),
     # Clusters of processes under load, and the simulator, which uses every core that it finds.
     (r"verification/(acceptance/|blackbox/.*check|sim/)", 8),
     # Several processes, which work mostly in turn.
@@ -42,9 +46,14 @@ def cores_for(job: Job) -> int:
     return next(cores for pattern, cores in CORES if re.match(pattern, job.name))
 
 
+def runs_alone(job: Job) -> bool:
+    return bool(re.match(ALONE, job.name) or job.annotation("Isolated"))
+
+
 def plan(jobs: Iterable[Job], machine: int) -> list[Chain]:
     """The widest and longest come first, so that short and narrow ones fill the gaps at the end.
 
+    Those that take the whole machine leave no gaps, and come last so as to delay no other's result.
     JUnit's own annotations hold: an @Isolated class has the machine to itself, and classes with
     the same @ResourceLock never overlap. Nor do one class's runs on several Javas.
     """
@@ -57,12 +66,12 @@ def plan(jobs: Iterable[Job], machine: int) -> list[Chain]:
     chains = [
         Chain(
             group,
-            min(max(machine if j.annotation("Isolated") else cores_for(j) for j in group), machine),
+            min(max(machine if runs_alone(j) else cores_for(j) for j in group), machine),
             sum(SECONDS.get(job.name, 15 if job.path.endswith("IT.java") else 5) for job in group),
         )
         for group in groups.values()
     ]
-    return sorted(chains, key=lambda chain: (-chain.cores, -chain.seconds))
+    return sorted(chains, key=lambda chain: (chain.cores == machine, -chain.cores, -chain.seconds))
 
 
 def run(chains: list[Chain], machine: int, run_job: Callable[[Job], None]) -> None:

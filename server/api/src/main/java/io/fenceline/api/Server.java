@@ -70,6 +70,15 @@ public final class Server implements AutoCloseable {
                 keys.signer(),
                 keys.publicKey(),
                 meters,
+                (service, history) ->
+                    HttpApi.start(
+                            config,
+                            keys,
+                            service,
+                            history,
+                            new PrometheusMeterRegistry(PrometheusConfig.DEFAULT),
+                            ApiLimits.DEFAULT)
+                        ::close,
                 stopped::completeExceptionally));
     try {
       HttpApi api = HttpApi.start(config, keys, node, node.history(), meters, ApiLimits.DEFAULT);

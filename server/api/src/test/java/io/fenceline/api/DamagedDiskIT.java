@@ -7,9 +7,12 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
+import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -79,6 +82,27 @@ class DamagedDiskIT extends OnOwnNodes {
 
     awaitReady(NODES);
     assertThat(client.receipt(onlyInTheirLogs).join().target().patient()).isEqualTo("last");
+    assertEveryGrantIsRevoked();
+  }
+
+  @Test
+  void withNoSoundCopyInReachANodeKeepsItsDataAndSaysWhyItWaits() throws Exception {
+    fill();
+    cluster.log.stopAll();
+    Disks.rot(Disks.largestTable(config("n1").raft(), "state/ledger"), 0.5);
+    Http http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_2);
+    FutureTask<Server> starting = new FutureTask<>(() -> Server.start(config("n1")));
+    Thread.ofPlatform().daemon().start(starting);
+
+    await()
+        .atMost(Cluster.START)
+        .ignoreExceptions()
+        .until(() -> http.get("/v1/status").raw().body().contains("lost its snapshot"));
+    assertThat(http.get("/readyz").status()).isEqualTo(503);
+    assertThat(config("n1").raft().resolve("damaged-1")).doesNotExist();
+    start("n2");
+
+    cluster.closing(starting.get(1, TimeUnit.MINUTES));
     assertEveryGrantIsRevoked();
   }
 

@@ -10,6 +10,8 @@ import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
+import io.fenceline.raft.ReplicatedLog;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -46,6 +48,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   private final WorkingState state;
   private final LoggedWithdrawals withdrawals;
+  private final LogOptions.StandIn standIn;
   private final AppendedEntries appended;
   private final CoreThread thread;
   private final Consumer<Core> afterStep;
@@ -61,10 +64,12 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   CoreHost(
       WorkingState state,
       LoggedWithdrawals withdrawals,
+      LogOptions.StandIn standIn,
       Consumer<Core> afterStep,
       Consumer<Throwable> onFatal) {
     this.state = state;
     this.withdrawals = withdrawals;
+    this.standIn = standIn;
     this.afterStep = afterStep;
     appended = new AppendedEntries(state::readAhead, state.readers());
     thread = new CoreThread(this::step, onFatal);
@@ -213,6 +218,11 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   @Override
   public boolean mends(Path damaged) {
     return state.mends(damaged);
+  }
+
+  @Override
+  public Closeable heldUp(ReplicatedLog.NodeView self) throws IOException {
+    return standIn.serve(new HeldUpService(self), state.history());
   }
 
   @Override

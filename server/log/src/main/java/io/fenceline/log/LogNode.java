@@ -116,7 +116,7 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(state::close);
     parts.register(
         ClockSampleFile.keep(options.directory().resolve("witnesses"), hostClocks, clock)::close);
-    host = new CoreHost(state, loggedWithdrawals, this::chores, onFatal);
+    host = new CoreHost(state, loggedWithdrawals, options.standIn(), this::chores, onFatal);
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);

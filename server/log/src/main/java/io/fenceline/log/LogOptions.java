@@ -1,9 +1,12 @@
 package io.fenceline.log;
 
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.history.History;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.receipt.Signer;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -27,4 +30,10 @@ public record LogOptions(
     Signer signer,
     String publicKey,
     MeterRegistry meters,
-    Consumer<Throwable> onFatal) {}
+    StandIn standIn,
+    Consumer<Throwable> onFatal) {
+  /** Serves the API, until its result is closed, for a node whose start is held up. */
+  public interface StandIn {
+    Closeable serve(Service service, History history) throws IOException;
+  }
+}

@@ -136,7 +136,13 @@ public final class RaftLog implements ReplicatedLog {
     peers = new Peers(options, timeout);
     parts.push(peers);
     Storage storage =
-        Storage.open(directory, disk, mark, self, replica, new SnapshotBorrower(self, peers, mark));
+        Storage.open(
+            directory,
+            disk,
+            mark,
+            self,
+            replica,
+            new SnapshotBorrower(options, self, peers, mark, timeout, replica));
     parts.push(storage.log());
     storage.begin(replica, self.configured());
 

@@ -2,6 +2,7 @@ package io.fenceline.raft;
 
 import io.fenceline.raft.storage.CorruptionException;
 import io.fenceline.raft.storage.StateChecks;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -75,6 +76,15 @@ public interface Replica extends StateChecks {
    */
   default boolean mends(Path damaged) {
     return false;
+  }
+
+  /**
+   * The start is held up, perhaps for long, until the result is closed.
+   *
+   * @param self says why
+   */
+  default Closeable heldUp(ReplicatedLog.NodeView self) throws IOException {
+    return () -> {};
   }
 
   /** Whether it is blocked, as by a disk, and so cannot lead. Any thread may call. */

@@ -1,17 +1,23 @@
 package io.fenceline.raft;
 
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.group.LocalNode;
+import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.startup.PeerState;
 import io.fenceline.raft.startup.RecoveryQuorum;
 import io.fenceline.raft.storage.CorruptionException;
+import io.fenceline.raft.storage.MarkProof;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.SnapshotFiles;
 import io.fenceline.raft.storage.Storage;
+import io.fenceline.raft.transport.AdaptiveTimeout;
+import io.fenceline.raft.transport.PeerServer;
 import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.ReplyHandler;
@@ -19,6 +25,7 @@ import io.fenceline.raft.transport.pb.Kind;
 import io.fenceline.raft.transport.pb.LoanReply;
 import io.fenceline.raft.transport.pb.LoanRequest;
 import io.fenceline.raft.transport.pb.PeerStateReply;
+import io.fenceline.raft.transport.pb.PeerStateRequest;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -39,22 +46,37 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Setting all data aside would give up a sound log and a vote, and if a majority did so, the log
  * could not start again. So the node first asks for another's snapshot, which needs no leader. It
- * gives its data up only if those that answer, and have theirs, meet every majority. A node answers
- * nobody while it is here, so two cannot count on each other.
+ * gives its data up only if those that answer, and have theirs, meet every majority. While it is
+ * here, a node answers as one that has lost its data, so two cannot count on each other.
  */
 final class SnapshotBorrower implements Storage.Lenders {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotBorrower.class);
   private static final int PAUSE_MILLIS = 200;
   private static final int ROUNDS_PER_WARNING = 50;
+  private static final int QUIET_ROUNDS = 10;
+  private static final String TROUBLE =
+      "it has lost its snapshot to damage, and keeps its log until another node lends it one; start the other nodes";
 
   private record Offer(Member lender, long index) {}
 
   private final LocalNode self;
   private final Peers peers;
   private final RestartMark mark;
+  private final RaftOptions options;
+  private final AdaptiveTimeout timeout;
+  private final Replica replica;
   private final Set<Offer> unsound = new HashSet<>();
 
-  SnapshotBorrower(LocalNode self, Peers peers, RestartMark mark) {
+  SnapshotBorrower(
+      RaftOptions options,
+      LocalNode self,
+      Peers peers,
+      RestartMark mark,
+      AdaptiveTimeout timeout,
+      Replica replica) {
+    this.options = options;
+    this.timeout = timeout;
+    this.replica = replica;
     this.self = self;
     this.peers = peers;
     this.mark = mark;
@@ -63,7 +85,7 @@ final class SnapshotBorrower implements Storage.Lenders {
   @Override
   public boolean borrow(long index, Path directory, IOConsumer<Path> check) throws IOException {
     Set<Member> others = new HashSet<>(self.configured().all());
-    try {
+    try (Closer waiting = Closer.create()) {
       for (int round = 1; ; round++) {
         others.remove(self.member());
         Map<Member, PeerState> answers = ask(others);
@@ -77,6 +99,12 @@ final class SnapshotBorrower implements Storage.Lenders {
           return false;
         }
         answers.values().forEach(answer -> others.addAll(answer.membership().all()));
+        if (round == QUIET_ROUNDS) {
+          waiting.register(new PeerServer(options, self.member(), timeout, this::answer)::close);
+          waiting.register(
+              replica.heldUp(
+                  new ReplicatedLog.NodeView(self.name(), self.member().address(), true, TROUBLE)));
+        }
         if (round % ROUNDS_PER_WARNING == 0) {
           LOG.warn(
               "{}: its snapshot is damaged, and it keeps its data until another node has a sound one of entry {} or later. Start the other nodes",
@@ -88,6 +116,26 @@ final class SnapshotBorrower implements Storage.Lenders {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("stopped while looking for a sound snapshot");
+    }
+  }
+
+  private void answer(PeerServer.Call call) throws InvalidProtocolBufferException {
+    if (call.frame().getKind() == Kind.KIND_PEER_STATE) {
+      mark.peerStarting(call.from(), PeerStateRequest.parseFrom(call.frame().getBody()));
+      PeerState lost =
+          new PeerState(
+              self.incarnation(),
+              0,
+              LogEnd.EMPTY,
+              false,
+              false,
+              true,
+              self.configured(),
+              MarkProof.NONE,
+              Set.of());
+      call.answer(lost.toAnswer());
+    } else {
+      call.refuse(TROUBLE);
     }
   }
 

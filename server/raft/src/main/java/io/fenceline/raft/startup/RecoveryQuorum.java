@@ -175,7 +175,13 @@ public final class RecoveryQuorum {
           case UNKNOWN -> "nothing shows that its disk is the one that it stopped with";
           case CURRENT -> "too few nodes can confirm that its disk is the one that it stopped with";
         };
-    return new Waiting("%s (see 'fenceline node trust'), so it is %s".formatted(why, waiting));
+    List<String> lost = names(members, running.and(member -> !hasItsData(answers.get(member))));
+    String others =
+        lost.isEmpty() || !hasItsData(own)
+            ? ""
+            : "; " + String.join(" and ", lost) + " has lost its data";
+    return new Waiting(
+        "%s (see 'fenceline node trust'), so it is %s%s".formatted(why, waiting, others));
   }
 
   private static Outcome unlessMostAreLost(Map<Member, PeerState> answers) {

@@ -103,6 +103,7 @@ class DamagedDiskIT extends OnOwnNodes {
     start("n2");
 
     cluster.closing(starting.get(1, TimeUnit.MINUTES));
+    start("n3");
     assertEveryGrantIsRevoked();
   }
 

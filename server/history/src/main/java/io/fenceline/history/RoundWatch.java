@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when a round of archiving is stuck, as on a mount that has stopped answering. A sound round
- * may take many minutes, so what counts is that its thread uses no processor time.
+ * may take many minutes, so what counts is that its thread uses under a hundredth of a processor.
  */
 final class RoundWatch {
   private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -33,9 +33,11 @@ final class RoundWatch {
     if (running == null) {
       return Optional.empty();
     }
-    long before = cpuNanos;
-    cpuNanos = threads.getThreadCpuTime(running.threadId());
-    movedNanos = cpuNanos == before ? movedNanos : System.nanoTime();
+    long used = threads.getThreadCpuTime(running.threadId()) - cpuNanos;
+    if (used > Math.max(System.nanoTime() - movedNanos, PATIENCE.toNanos()) / 100) {
+      cpuNanos += used;
+      movedNanos = System.nanoTime();
+    }
     return System.nanoTime() - movedNanos < PATIENCE.toNanos()
         ? Optional.empty()
         : Optional.of("archiving is stuck; has the mount of a directory stopped answering?");
@@ -43,6 +45,7 @@ final class RoundWatch {
 
   private synchronized void watch(@Nullable Thread thread) {
     running = thread;
+    cpuNanos = threads.getCurrentThreadCpuTime();
     movedNanos = System.nanoTime();
   }
 }

@@ -12,8 +12,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  * Tells when a thread is blocked, as in a read from a disk that has stopped answering.
  *
  * <p>A thread that is only busy, or short of processors, must not count, or a busy machine would
- * lose its leader for nothing. So it must have neither stepped nor used any processor time. And the
- * time is counted in this watch's own looks, which a pause of the whole process stops too.
+ * lose its leader for nothing. So it must have neither stepped nor used a hundredth of a processor,
+ * which allows for a driver that polls. And the time is counted in this watch's own looks, which a
+ * pause of the whole process stops too.
  */
 final class StallWatch implements AutoCloseable {
   private static final long LOOK_MILLIS = 50;
@@ -24,6 +25,8 @@ final class StallWatch implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("log-watch").daemon().factory());
   private final AtomicInteger stillLooks = new AtomicInteger();
+
+  /** The thread's processor time at the first of those looks. */
   private long cpuNanos;
 
   void watch(Thread thread) {
@@ -41,9 +44,16 @@ final class StallWatch implements AutoCloseable {
   }
 
   private void look(Thread thread) {
-    long before = cpuNanos;
-    cpuNanos = threads.getThreadCpuTime(thread.threadId());
-    stillLooks.updateAndGet(looks -> cpuNanos == before ? Math.min(looks + 1, LOOKS) : 0);
+    long nowNanos = threads.getThreadCpuTime(thread.threadId());
+    int looks = stillLooks.getAndIncrement();
+    boolean working =
+        nowNanos - cpuNanos > Math.max(looks, LOOKS) * MILLISECONDS.toNanos(LOOK_MILLIS) / 100;
+    if (looks == 0 || working) {
+      cpuNanos = nowNanos;
+    }
+    if (looks > 0 && working) {
+      stillLooks.set(0);
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class CoreThreadTest {
@@ -18,7 +19,10 @@ class CoreThreadTest {
         while (busy.get()) {
           Thread.onSpinWait();
         }
-        disk.acquireUninterruptibly();
+        // As some drivers wait for a disk.
+        while (!disk.tryAcquire()) {
+          LockSupport.parkNanos(40_000_000);
+        }
       });
       try {
         await()

@@ -143,10 +143,11 @@ class DamageTest {
       // On a busy machine the lead may move, and no other node must bring this one up to date.
       cluster.mend(sender, behind);
       Node other = cluster.others(sender, behind).getFirst();
-      await().until(() -> {
-        other.log.handOver(List.of(sender.name));
-        return sender.fatal.isDone();
-      });
+      await()
+          .until(() -> {
+            other.log.handOver(List.of(sender.name));
+            return sender.fatal.isDone();
+          });
       cluster.heal();
 
       assertThat(sender.fatal.get(20, SECONDS)).hasMessageContainingAll("texts", "checksum");

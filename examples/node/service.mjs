@@ -1,8 +1,11 @@
 // @ts-check
-// A record service behind `fenceline sidecar`. It stores each record with its ticket, and names
-// that ticket when it answers. The sidecar does the rest.
+// A record service behind `fenceline sidecar`. It stores each record with its ticket. When it
+// answers, it names that ticket and the one of the reader's own grant. The sidecar does the rest.
 //
-//   node service.mjs PORT DIRECTORY      where DIRECTORY holds NAME.data and NAME.ticket
+//   node service.mjs PORT DIRECTORY
+//
+// DIRECTORY holds NAME.data, NAME.ticket, and each reader's ticket in NAME.KEY.reader. A reader
+// shows its secret KEY by asking for /records/NAME?key=KEY.
 import { open, readFile } from "node:fs/promises";
 import { createServer } from "node:http";
 import { join } from "node:path";
@@ -20,15 +23,18 @@ async function answer(request, response) {
     response.writeHead(200, { "Fenceline-Tickets": "none" }).end("ok\n");
     return;
   }
-  const name = /^\/records\/([\w-]+)$/.exec(request.url ?? "")?.[1];
+  const [, name, key] = /^\/records\/([\w-]+)\?key=([\w-]+)$/.exec(request.url ?? "") ?? [];
   if (name === undefined) {
     response.writeHead(404).end();
     return;
   }
+  const reader = await readFile(join(directory, `${name}.${key}.reader`), "utf8");
   // The ticket that the data was stored under, never a newer one. A record is written only once.
   const ticket = await readFile(join(directory, `${name}.ticket`), "utf8");
   const data = await open(join(directory, `${name}.data`));
-  response.writeHead(200, { "Fenceline-Tickets": ticket.trim() });
+  // The reader's ticket must never stand in for a missing one.
+  const tickets = ticket.trim() && `${ticket.trim()},${reader.trim()}`;
+  response.writeHead(200, { "Fenceline-Tickets": tickets });
   await pipeline(data.createReadStream(), response);
 }
 

@@ -1,7 +1,9 @@
 """Files that the sidecar writes."""
 
 import base64
+import threading
 import time
+import weakref
 from collections.abc import Iterable
 from contextlib import suppress
 from types import TracebackType
@@ -13,8 +15,15 @@ _PIECE_BYTES = 512 << 10
 # What a ticket and a record take in a request, beside the data.
 _OVERHEAD_BYTES = 40
 
-# A sidecar that cannot see the marker takes ten minutes without a call for abandonment.
 _BUFFER_SECONDS = 10
+_REMINDER_SECONDS = 60.0
+
+
+def _remind(api: Api, path: str, ended: threading.Event, marker: "weakref.ref[Marker]") -> None:
+    """Keeps an idle export, since the sidecar cannot see the marker of another user's process."""
+    while not ended.wait(_REMINDER_SECONDS) and marker() is not None:
+        with suppress(Error):
+            api.call("POST", path, {"records": []})
 
 
 class FileExport:
@@ -39,6 +48,9 @@ class FileExport:
         self._records: list[object] = []
         self._bytes = 0
         self._intact = True
+        self._ended = threading.Event()
+        reminding = (api, self._path, self._ended, weakref.ref(self._marker))
+        threading.Thread(target=_remind, args=reminding, daemon=True).start()
 
     def write(self, data: bytes, tickets: Iterable[str]) -> None:
         """Adds a record. One of over 512 KiB counts once for each piece of that size."""
@@ -75,6 +87,7 @@ class FileExport:
                 self.left_out = self._api.call("POST", finish, lost=Error)["left_out"]
         finally:
             self._marker.file.close()
+            self._ended.set()
             with suppress(Error):
                 self._api.call("DELETE", self._path)
 

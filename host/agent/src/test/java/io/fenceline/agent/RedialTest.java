@@ -2,6 +2,7 @@ package io.fenceline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -199,5 +200,20 @@ class RedialTest {
     network.nowMillis += 10_000;
     network.run(1_000);
     assertThat(network.dialsAtMillis).hasSize(3);
+  }
+
+  @Test
+  @KnownBug(name = "feeders-faults-cost-leases", failsWith = "attempts on the log")
+  void agentWhoseFeedersHaveLostTheLogDialsItBeforeItsLeaseEnds() {
+    for (int seed = 0; seed < 100; seed++) {
+      Network network = new Network(FEEDERS + 3, 40, seed);
+      network.run(10_000);
+      network.dialsAtMillis.clear();
+      for (int feeder = 0; feeder < FEEDERS; feeder++) {
+        network.redial.toldInTouch(feeder, false);
+      }
+      network.run(3_500);
+      assertThat(network.dialsAtMillis).as("attempts on the log").isNotEmpty();
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.fenceline.guard;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.Counts;
 import io.fenceline.guard.internal.core.KernelTimer;
 import io.fenceline.guard.internal.core.OpenEffect;
@@ -62,6 +63,7 @@ final class HostGuard implements Guard {
     }
     guardThread = GuardThread.start(options, waiters, this::signalWaiters);
     OpenGuards.add(this);
+    ApplicationCode.addCaller();
   }
 
   private static String[] declaredByProperty() {

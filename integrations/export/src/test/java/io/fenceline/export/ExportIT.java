@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
@@ -14,19 +15,26 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Refused;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.IntStream;
@@ -213,6 +221,31 @@ class ExportIT {
             assertThatThrownBy(() -> response.transfer(document)).isInstanceOf(Refused.class);
     try (var own = ExportServer.onLoopback(guard, 0, goesOn)) {
       assertThatIOException().isThrownBy(() -> get(own.port(), "/"));
+    }
+  }
+
+  @Test
+  @KnownBug(name = "large-revoked-record-breaks-download", failsWith = "the other patient's record")
+  void aRevokeOfALargeRecordLeavesTheRestOfADownload() throws Exception {
+    var rows =
+        List.of(
+            Ticketed.of(cluster.grant("large", "rows"), new byte[FITS_IN_OUR_SOCKET]),
+            Ticketed.of(cluster.grant("small", "rows"), new byte[] {'#'}));
+    try (var own =
+            ExportServer.onLoopback(guard, 0, (unused, response) -> response.writeAll(rows));
+        var reader = Gate.exempt();
+        var socket = new Socket()) {
+      socket.setReceiveBufferSize(65_536);
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), own.port()));
+      socket.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+      Wait.until(
+          "the record", Duration.ofSeconds(20), () -> socket.getInputStream().available() > 10_000);
+      cluster.revoke("large", "rows");
+      var body = new ByteArrayOutputStream();
+      var reset = catchThrowable(() -> socket.getInputStream().transferTo(body));
+      assertThat(body.toString(UTF_8).endsWith("#"))
+          .as("the other patient's record, after %s", reset)
+          .isTrue();
     }
   }
 }

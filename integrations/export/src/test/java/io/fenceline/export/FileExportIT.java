@@ -13,6 +13,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Child;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
@@ -255,5 +256,20 @@ class FileExportIT {
       export.finish();
     }
     assertThat(path).hasContent("rfirst");
+  }
+
+  @Test
+  @KnownBug(name = "large-export-holds-every-receipt", failsWith = "the unrelated receipt")
+  void finishingALargeFileHoldsNoOtherGrantsReceipt() throws Exception {
+    var rows = Rows.grant(cluster, "large", 12_001, 0);
+    cluster.grant("unrelated", "large");
+    try (var pending = new PendingFile(directory.resolve("export"));
+        var finishing = new FinalPermit(guard, pending.naming())) {
+      assertThat(finishing.begin(rows).isEmpty()).isTrue();
+      cluster.revoke("unrelated", "large");
+      assertThat(finishing.link())
+          .as("the unrelated receipt came while the permit was open")
+          .isTrue();
+    }
   }
 }

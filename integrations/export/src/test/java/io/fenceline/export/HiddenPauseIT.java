@@ -2,6 +2,7 @@ package io.fenceline.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
@@ -9,6 +10,7 @@ import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.PausableClock;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -79,6 +81,24 @@ class HiddenPauseIT {
           assertThat(permit.abortedBy()).isNull();
         }
       }
+    }
+  }
+
+  @Test
+  @KnownBug(name = "direct-effect-late-in-paused-vm", failsWith = "the effect after the receipt")
+  void norDoesADirectEffect() throws Exception {
+    try (var cluster = new TestCluster(directory, 1)) {
+      var clock = new PausableClock();
+      TestHost host = cluster.addHostOnClock("paused", clock);
+      Guard guard = host.guard("guest");
+      Ticket ticket = cluster.grant("ann", "labs");
+      guard.run(ticket, permit -> {});
+      clock.pause();
+      host.cutOff();
+      cluster.revoke("ann", "labs");
+      Throwable refusal = catchThrowable(() -> guard.run(ticket, permit -> {}));
+      clock.resume();
+      assertThat(refusal).as("the effect after the receipt").isNotNull();
     }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.harness.Child;
+import io.fenceline.harness.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -54,6 +55,17 @@ class PendingFileTest {
     Files.writeString(exports.resolve("download.part"), "another program's");
     new PendingFile(exports.resolve("second")).close();
     assertThat(exports.toFile().list()).containsExactly("download.part");
+  }
+
+  @Test
+  @KnownBug(name = "export-leaves-hidden-copy", failsWith = "what the crash left")
+  void aCrashLeavesNoCopy() throws Exception {
+    Path exports = Files.createDirectory(directory.resolve("exports"));
+    try (Child crashing =
+        Child.java(directory.resolve("log"), Copying.class.getName(), exports.resolve("first"))) {
+      crashing.awaitOutput("copied");
+    }
+    assertThat(exports.toFile().list()).as("what the crash left").isEmpty();
   }
 
   @Test

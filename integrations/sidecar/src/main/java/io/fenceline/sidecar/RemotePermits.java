@@ -11,11 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** The permits that other processes hold. The guard limits how many there are. */
 final class RemotePermits implements AutoCloseable {
   private static final long WATCH_NANOS = 20_000_000;
+
+  private static final long STOP_NANOS = 5_000_000_000L;
 
   /** A worker that has not released an aborted permit is killed this long before its deadline. */
   private static final Duration KILL_LEAD = Duration.ofMillis(400);
@@ -84,9 +87,17 @@ final class RemotePermits implements AutoCloseable {
     }
   }
 
-  /** Nothing would hold a worker's deadline from now on, so one that still has a permit dies. */
+  /**
+   * Gives workers time to finish their writes. Nothing would hold their deadlines afterwards, so
+   * one that still has a permit then dies.
+   */
   @Override
   public void close() {
+    long startNanos = System.nanoTime();
+    while (open.values().stream().anyMatch(entry -> entry.worker() != null)
+        && System.nanoTime() - startNanos < STOP_NANOS) {
+      LockSupport.parkNanos(WATCH_NANOS);
+    }
     open.forEach((id, entry) -> {
       if (entry.worker() != null && entry.worker().isDone()) {
         release(id);

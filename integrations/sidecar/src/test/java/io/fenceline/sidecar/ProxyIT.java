@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -12,6 +13,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.Grant;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.SlowReader;
@@ -160,6 +162,27 @@ class ProxyIT {
       }
       System.out.println("read after the receipt, behind a default nginx: " + late.bytes);
       assertThat(late.bytes).isLessThan(SOCKET_BUFFER_BYTES);
+    }
+  }
+
+  @Test
+  @KnownBug(name = "proxy-delivers-after-receipt", failsWith = "what the reader got")
+  void aDefaultNginxDeliversNothingAfterTheReceipt() throws Exception {
+    int front = FreePorts.one();
+    String server =
+        "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
+    serve(cluster.grant("di", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
+    try (Child nginx = startNginx(server.formatted(front, port), front);
+        var reader = new Socket(InetAddress.getLoopbackAddress(), front)) {
+      InputStream download = reader.getInputStream();
+      reader.getOutputStream().write("GET / HTTP/1.0\r\n\r\n".getBytes(UTF_8));
+      nginx.await("the download", () -> download.available() > 10_000);
+      Thread.sleep(1_000);
+      cluster.revoke("di", "labs");
+      int held = download.available();
+      var late = new Counter();
+      Throwable end = catchThrowable(() -> download.transferTo(late));
+      assertThat(late.bytes).as("what the reader got before %s", end).isLessThanOrEqualTo(held);
     }
   }
 

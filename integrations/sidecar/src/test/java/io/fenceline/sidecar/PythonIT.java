@@ -254,6 +254,24 @@ class PythonIT {
     }
   }
 
+  @Test
+  void aSidecarThatIsStoppedLetsAWriteFinish(@TempDir Path files) throws Exception {
+    int port = FreePorts.one();
+    Path log = files.resolve("log");
+    try (Child own = startSidecar("stopped", port);
+        Child worker =
+            python(
+                List.of(),
+                "stopping.py",
+                port,
+                log,
+                cluster.grant("stopped", "idle"),
+                own.process().pid())) {
+      worker.finish();
+    }
+    assertThat(log).hasContent("written");
+  }
+
   private interface Fault {
     void apply() throws Exception;
   }

@@ -83,21 +83,31 @@ class SidecarIT {
   @Test
   void aNodeServiceAppearsInReceiptsAndStopsServing() throws Exception {
     store("ann", 5);
-    var before = send(proxyPort, "GET", "/records/ann", "").get();
+    var before = send(proxyPort, "GET", "/records/ann?key=k", "").get();
     assertThat(before.body()).isEqualTo("xxxxx");
     assertThat(before.headers().firstValue("fenceline-tickets")).isEmpty();
 
     Receipt receipt = cluster.revoke("ann", "labs");
     assertThat(receipt.components()).map(Component::name).contains("node-records");
     cluster.grant("ann", "labs");
-    assertAnswer(proxyPort, "GET", "/records/ann", "", 403, "revoked");
+    assertAnswer(proxyPort, "GET", "/records/ann?key=k", "", 403, "revoked");
+  }
+
+  @Test
+  void theNodeServiceNeedsItsReadersOwnGrantToo() throws Exception {
+    store("viewed", 5);
+    assertThat(send(proxyPort, "GET", "/records/viewed?key=k", "").get().body()).isEqualTo("xxxxx");
+    assertAnswer(proxyPort, "GET", "/records/viewed?key=guess", "", 404, "withheld");
+    assertAnswer(proxyPort, "GET", "/records/viewed", "", 404, "withheld");
+    cluster.revoke("viewed", "viewer");
+    assertAnswer(proxyPort, "GET", "/records/viewed?key=k", "", 403, "revoked");
   }
 
   @Test
   void aFrozenServiceNeitherHoldsTheReceiptNorAnswersLate() throws Exception {
     store("bob", 5);
     service.signal("STOP");
-    var late = send(proxyPort, "GET", "/records/bob", "");
+    var late = send(proxyPort, "GET", "/records/bob?key=k", "");
     try {
       cluster.revoke("bob", "labs");
       assertThat(late).isNotDone();
@@ -110,7 +120,7 @@ class SidecarIT {
   @Test
   void aRevokeStopsAnExportToASlowReader() throws Exception {
     store("cy", 30_000_000);
-    try (var reader = new SlowReader(proxyPort, "/records/cy")) {
+    try (var reader = new SlowReader(proxyPort, "/records/cy?key=k")) {
       int held = reader.held();
       cluster.revoke("cy", "labs");
       assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
@@ -132,7 +142,7 @@ class SidecarIT {
             startSidecar(
                 "secure", "--port=" + port, "--certificate=" + certificate, "--key=" + key);
         var reader =
-            new SlowReader(port, "/records/hal", ((JdkSslContext) trust.build()).context())) {
+            new SlowReader(port, "/records/hal?key=k", ((JdkSslContext) trust.build()).context())) {
       int held = reader.held();
       Receipt receipt = cluster.revoke("hal", "labs");
       assertThat(reader.readUntilReset()).isLessThanOrEqualTo(held);
@@ -145,15 +155,15 @@ class SidecarIT {
   @Test
   void theProxyPassesOnlyWhatTheServiceHasLabelled() throws Exception {
     assertAnswer(proxyPort, "GET", "/health", "", 200, "ok");
-    assertAnswer(proxyPort, "GET", "/records/absent", "", 404, "no fenceline-tickets header");
-    assertAnswer(proxyPort, "PUT", "/records/ann", "x", 405, "cannot guard a write");
+    assertAnswer(proxyPort, "GET", "/records/absent?key=k", "", 404, "no fenceline-tickets header");
+    assertAnswer(proxyPort, "PUT", "/records/ann?key=k", "x", 405, "cannot guard a write");
     store("dee", 5);
     Files.writeString(directory.resolve("dee.ticket"), "nonsense");
-    assertAnswer(proxyPort, "GET", "/records/dee", "", 502, "not a ticket");
+    assertAnswer(proxyPort, "GET", "/records/dee?key=k", "", 502, "not a ticket");
     Files.writeString(directory.resolve("dee.ticket"), new Ticket(1, 0, 0, 0).toString());
-    assertAnswer(proxyPort, "GET", "/records/dee", "", 502, "cluster");
+    assertAnswer(proxyPort, "GET", "/records/dee?key=k", "", 502, "cluster");
     Files.writeString(directory.resolve("dee.ticket"), "");
-    assertAnswer(proxyPort, "GET", "/records/dee", "", 502, "no fenceline-tickets header");
+    assertAnswer(proxyPort, "GET", "/records/dee?key=k", "", 502, "no fenceline-tickets header");
   }
 
   @Test
@@ -269,6 +279,8 @@ class SidecarIT {
     Files.writeString(directory.resolve(patient + ".data"), "x".repeat(bytes));
     Files.writeString(
         directory.resolve(patient + ".ticket"), cluster.grant(patient, "labs") + "\n");
+    Files.writeString(
+        directory.resolve(patient + ".k.reader"), cluster.grant(patient, "viewer") + "\n");
   }
 
   private static void assertAnswer(

@@ -3,12 +3,16 @@ package io.fenceline.example.effects;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.data.Series;
 import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -20,11 +24,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Timer;
 import java.util.TimerTask;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
@@ -313,5 +319,51 @@ class HandOffsIT extends OnCluster {
     revoke();
     assertThat(stored.map(seen::add).isKnownRevoked(guard)).isTrue();
     assertThat(seen).containsExactly("row");
+  }
+
+  @Test
+  void tasksThatTheJdkWrapsItselfAreFollowed() throws Exception {
+    Path path = directory.resolve("record");
+    Callable<Path> task = () -> Files.writeString(path, "x", CREATE, APPEND);
+    ExecutorService virtual = Threads.virtual();
+    ForkJoinPool pool = new ForkJoinPool(1);
+    CompletableFuture<List<Ticket>> delayed = new CompletableFuture<>();
+    guard.<Exception>run(
+        ticket,
+        permit -> {
+          virtual.invokeAny(List.of(task));
+          pool.invokeAny(List.of(task));
+          pool.invokeAll(List.of(task)).get(0).get();
+          new ExecutorCompletionService<Path>(pool).submit(task).get();
+          CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, pool)
+              .execute(() -> delayed.complete(Tickets.withCurrent(List.of())));
+        });
+    assertThat(delayed.get()).containsExactly(ticket);
+    assertThat(path).hasContent("xxxx");
+    List.of(virtual, pool).forEach(ExecutorService::shutdown);
+  }
+
+  @Test
+  void taskOfABegunPermitIsFollowedAboveAFrameworksFrames() throws Exception {
+    Path path = directory.resolve("record");
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    try (Permit permit = guard.begin(ticket, EffectOptions.DEFAULT)) {
+      pool.submit(() -> Files.writeString(path, "row")).get();
+    }
+    pool.shutdown();
+    assertThat(path).hasContent("row");
+  }
+
+  @Test
+  void taskThatAPoolRejectedDoesNotKeepThoseTickets() throws Exception {
+    CompletableFuture<List<Ticket>> seen = new CompletableFuture<>();
+    Job job = new Job(() -> seen.complete(Permit.current().tickets()));
+    ExecutorService stopped = Executors.newFixedThreadPool(1);
+    ExecutorService pool = Executors.newFixedThreadPool(1);
+    stopped.shutdown();
+    assertThatThrownBy(() -> guard.run(ticket, permit -> stopped.execute(job))).isNotNull();
+    guard.run(othersTicket, permit -> pool.execute(job));
+    assertThat(seen.get()).containsExactly(othersTicket);
+    pool.shutdown();
   }
 }

@@ -17,12 +17,16 @@ import io.fenceline.harness.JavaCommand;
 import io.fenceline.receipt.Component;
 import java.io.FileWriter;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -90,6 +94,18 @@ class OpeningIT extends OnCluster {
   @Test
   void reportsGoOnAfterAThousandTemporaryFiles() throws Exception {
     assertThat(outputOf(JavaCommand.COMPONENT, "many")).contains("reported program:true");
+  }
+
+  @Test
+  void taskThatAnotherAgentHasWrappedIsFollowed() throws Exception {
+    String name = Traced.class.getName().replace('.', '/') + ".class";
+    Path copy = directory.resolve("agent").resolve(name);
+    Files.createDirectories(copy.getParent());
+    try (InputStream original = ClassLoader.getSystemResourceAsStream(name)) {
+      fixture(copy, original.readAllBytes());
+    }
+    assertThat(outputOf(JavaCommand.COMPONENT.with("-Xbootclasspath/a:agent"), "traced"))
+        .contains("the task has a permit: true");
   }
 
   @Test
@@ -165,6 +181,7 @@ class OpeningIT extends OnCluster {
             IntStream.range(0, 1_100).forEach(i -> tryToWrite("temporary" + i));
             new ProcessBuilder("true").start();
           }
+          case "traced" -> runTraced(guard, ticket);
           case "load" -> loadDriver();
           case "twice" -> {
             record(guard, ticket, "first");
@@ -186,6 +203,15 @@ class OpeningIT extends OnCluster {
       Files.writeString(Path.of("state"), "1");
       Files.writeString(Path.of("state"), "2");
       System.out.println("refusals: " + Gate.refusals());
+    }
+
+    private static void runTraced(Guard guard, Ticket ticket) throws Exception {
+      ExecutorService pool = Executors.newFixedThreadPool(1);
+      Runnable task =
+          () -> System.out.println("the task has a permit: " + (Permit.current() != null));
+      guard.run(ticket, permit -> pool.execute(new Traced(task)));
+      pool.shutdown();
+      pool.awaitTermination(20, TimeUnit.SECONDS);
     }
 
     private static void tryToWrite(String name) {

@@ -10,6 +10,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.file.Path;
 import java.util.concurrent.Future;
 
 /** The far end of one connection. It has a small buffer, and reads only when it is told to. */
@@ -77,5 +78,11 @@ final class Peer implements AutoCloseable {
       sender.close();
       return true;
     });
+  }
+
+  /** A command that sends far more than this peer has room for, and then runs the rest. */
+  ProcessBuilder sender(Path sent, String rest) {
+    String send = "exec 3>/dev/tcp/127.0.0.1/$0; head -c 30000 /dev/zero >&3; echo >\"$1\"; ";
+    return new ProcessBuilder("bash", "-c", send + rest, "" + address().getPort(), sent.toString());
   }
 }

@@ -26,6 +26,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Executors;
@@ -227,6 +228,17 @@ class SocketQueuesIT extends OnCluster {
       var request = new BufferedReader(new InputStreamReader(peer.in(), UTF_8));
       assertThat(request.lines().takeWhile(line -> !line.isEmpty())).contains("Upgrade: websocket");
       opening.cancel(true);
+    }
+  }
+
+  @Test
+  void socketOfAChildIsResetWhenTheChildIsKilled() throws Exception {
+    Path sent = directory.resolve("sent");
+    try (Peer peer = new Peer()) {
+      guard.run(ticket, permit -> peer.sender(sent, "sleep 30").start());
+      Wait.until("the bytes", PATIENCE, () -> Files.exists(sent));
+      revoke();
+      peer.assertNothingMoreArrives();
     }
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.ClockRateCheck;
 import io.fenceline.protocol.pb.Feed;
@@ -295,5 +296,14 @@ class LeasesTest extends OnMemoryHost {
       check.sample(1, (long) (asked * ratio), read, (long) (heard * ratio));
       assertThat(check.faultyRatio()).isOne();
     }
+  }
+
+  @Test
+  @KnownBug(name = "slightly-slow-clock-goes-unnoticed", failsWith = "the lease on a slow clock")
+  void clockThatIsSlowerThanTheBoundAssumesLosesItsLease() throws Exception {
+    Component component = enrolled();
+    hostRate = 0.85;
+    run(20_000);
+    assertThat(component.hasLease()).as("the lease on a slow clock").isFalse();
   }
 }

@@ -204,6 +204,7 @@ public final class GuardedProcess {
   }
 
   private void follow(Process process) {
+    var sockets = new ChildSockets();
     try {
       for (long pause = FIRST_POLL_MILLIS;
           !changed.await(pause, TimeUnit.MILLISECONDS);
@@ -218,6 +219,8 @@ public final class GuardedProcess {
           // This reads every process's status, and finds nothing once the leader has gone.
           List<ProcessHandle> descendants =
               process.isAlive() ? process.descendants().toList() : List.of();
+          left.forEach(sockets::copyFrom);
+          descendants.forEach(descendant -> sockets.copyFrom(descendant.pid()));
           // The group goes first, or a shell would take its child's death as a cue to go on.
           SystemCalls.kill(-process.pid());
           descendants.forEach(ProcessHandle::destroyForcibly);
@@ -225,6 +228,7 @@ public final class GuardedProcess {
           Thread.sleep(1);
         }
       }
+      sockets.reset();
       release();
     } catch (InterruptedException | IOException e) {
       // The permit stays open, so at its deadline the kernel ends this process and the session.

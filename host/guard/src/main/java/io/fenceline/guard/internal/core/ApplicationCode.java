@@ -22,6 +22,16 @@ public final class ApplicationCode {
     }
   }
 
+  /** Adds the code that has called the guard. */
+  public static void addCaller() {
+    StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(all ->
+            all.map(frame -> frame.getDeclaringClass().getPackageName())
+                .filter(name -> !name.startsWith("io.fenceline.guard"))
+                .findFirst())
+        .ifPresent(ApplicationCode::addPackage);
+  }
+
   /** Whether the class is in one of Fenceline's libraries. */
   public static boolean isFencelines(Class<?> type) {
     return OWN_LIBRARIES.matcher(type.getPackageName()).matches();

@@ -199,6 +199,11 @@ public final class OpenEffect extends NestedPermit {
             || (beginner.equals(Thread.currentThread()) && (performing || coversThread)));
   }
 
+  /** Whether it has been begun for its thread, and is not being performed. */
+  public boolean coversThread() {
+    return coversThread;
+  }
+
   boolean isEndingHere() {
     return Thread.currentThread().equals(ender);
   }

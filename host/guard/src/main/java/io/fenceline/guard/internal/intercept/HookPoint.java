@@ -214,6 +214,7 @@ record HookPoint(
               "invoke",
               "externalSubmit",
               "lazySubmit",
+              "submitWithTimeout",
               "schedule",
               "scheduleAtFixedRate",
               "scheduleWithFixedDelay"),
@@ -228,6 +229,15 @@ record HookPoint(
           tasks(CONCURRENT + "ThreadPerTaskExecutor", "execute", "submit"),
           at(CONCURRENT + "ThreadPoolExecutor", "execute")
               .onEnter(Operand.ARGUMENT, TaskHooks::queueing),
+          at(CONCURRENT + "ThreadPoolExecutor", "reject")
+              .onEnter(Operand.ARGUMENT, TaskHooks::rejecting),
+          tasks(FUTURE + "$DelayedExecutor", "execute"),
+          tasks(CONCURRENT + "ExecutorCompletionService", "submit"),
+          at(
+                  List.of(CONCURRENT + "ThreadPerTaskExecutor", CONCURRENT + "ForkJoinPool"),
+                  "invokeAny",
+                  "invokeAll")
+              .onEnter(Operand.ARGUMENT, TaskHooks::invoking),
           at("java/util/Timer", "sched").onEnter(Operand.ARGUMENT, TaskHooks::scheduling),
           at("java/lang/Thread", "start").onEnter(TaskHooks::starting),
           at(List.of(), "run").onEnter(Operand.INSTEAD, NamedTasks::running),

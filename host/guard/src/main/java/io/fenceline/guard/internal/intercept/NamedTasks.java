@@ -2,9 +2,10 @@ package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
-import java.util.Queue;
+import java.lang.ref.WeakReference;
+import java.util.Deque;
 import java.util.TimerTask;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NamedTasks {
   /** One entry for each time that the task was handed off and has not yet run. */
-  private static final WeakIdentityMap<Queue<TaskWrapper>> WAITING = new WeakIdentityMap<>();
+  private static final WeakIdentityMap<Deque<Entry>> WAITING = new WeakIdentityMap<>();
+
+  private record Entry(TaskWrapper carried, WeakReference<Thread> submitter) {}
 
   /** The task whose own code this thread is running, which may call its superclass's. */
   private static final ThreadLocal<@Nullable Object> RUNNING = new ThreadLocal<>();
@@ -40,28 +43,41 @@ final class NamedTasks {
 
   static void carry(Runnable task) {
     if (HOOKED.get(task.getClass())) {
-      Queue<TaskWrapper> waiting = WAITING.computeIfAbsent(task, ConcurrentLinkedQueue::new);
+      Deque<Entry> waiting = WAITING.computeIfAbsent(task, ConcurrentLinkedDeque::new);
       // A thread runs once, though one overload of start may call another.
       if (!(task instanceof Thread) || waiting.isEmpty()) {
-        waiting.add(new TaskWrapper());
+        waiting.add(new Entry(new TaskWrapper(), new WeakReference<>(Thread.currentThread())));
+      }
+    }
+  }
+
+  /** Undoes this thread's last {@link #carry} of the task. */
+  static void takeBack(Object task) {
+    Deque<Entry> waiting = WAITING.get(task);
+    if (waiting != null) {
+      for (var each = waiting.descendingIterator(); each.hasNext(); ) {
+        if (each.next().submitter().refersTo(Thread.currentThread())) {
+          each.remove();
+          return;
+        }
       }
     }
   }
 
   @SuppressWarnings("ReferenceEquality") // Equal tasks may be of different patients.
   static @Nullable Object running(@Nullable Object subject, @Nullable Object unused) {
-    Queue<TaskWrapper> waiting = subject == null ? null : WAITING.get(subject);
+    Deque<Entry> waiting = subject == null ? null : WAITING.get(subject);
     Object outer = RUNNING.get();
     if (waiting == null || outer == subject || !(subject instanceof Runnable task)) {
       return null;
     }
-    TaskWrapper carried = task instanceof TimerTask ? waiting.peek() : waiting.poll();
-    if (carried == null) {
+    Entry entry = task instanceof TimerTask ? waiting.peek() : waiting.poll();
+    if (entry == null) {
       return null;
     }
     RUNNING.set(task);
     try {
-      carried.run(task);
+      entry.carried().run(task);
     } catch (UncheckedRefused refused) {
       if (!(task instanceof TimerTask timed)) {
         throw refused;

@@ -57,6 +57,7 @@ final class Rewriter {
   private static final List<String> ARGUMENTS =
       List.of(
           "java/lang/Runnable",
+          "java/util/Collection",
           "java/util/TimerTask",
           "java/util/concurrent/Callable",
           "java/util/function/Supplier",

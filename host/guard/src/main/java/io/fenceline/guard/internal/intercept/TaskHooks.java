@@ -7,9 +7,12 @@ import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.sink.HandOff;
 import java.lang.StackWalker.StackFrame;
+import java.lang.reflect.Field;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.BaseStream;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +53,27 @@ final class TaskHooks {
       return task;
     }
     Class<?> type = task.getClass();
-    if (type.isHidden() || (type.isAnonymousClass() && type.getSuperclass() == Object.class)) {
+    if (type.isHidden()
+        || isAgents(type)
+        || (type.isAnonymousClass() && type.getSuperclass() == Object.class)) {
       return TaskWrapper.of(task);
     }
     NamedTasks.carry((Runnable) task);
     return task;
+  }
+
+  /** The pool will not run it, so its next run must not get this submitter's tickets. */
+  static @Nullable Object rejecting(@Nullable Object pool, @Nullable Object task) {
+    if (task != null && isHandedOff(task)) {
+      NamedTasks.takeBack(task);
+    }
+    return task;
+  }
+
+  static @Nullable Object invoking(@Nullable Object pool, @Nullable Object tasks) {
+    return tasks instanceof Collection<?> all && Permit.current() != null
+        ? all.stream().map(task -> handingOff(pool, task)).toList()
+        : tasks;
   }
 
   static @Nullable Object scheduling(@Nullable Object timer, @Nullable Object task) {
@@ -82,14 +101,32 @@ final class TaskHooks {
   static boolean isHandedOff(Object task) {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
-      return effect.isDirect() && isEffectsOwn(task.getClass());
+      return effect.isDirect() && isEffectsOwn(effect, classOf(task));
     }
     return Permit.current() instanceof UnitOfWork
-        && ApplicationCode.contains(task.getClass())
+        && ApplicationCode.contains(classOf(task))
         && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())));
   }
 
-  private static boolean isEffectsOwn(Class<?> task) {
+  /** Another Java agent, such as a tracer, may have wrapped the task already. */
+  private static Class<?> classOf(Object task) {
+    Class<?> type = task.getClass();
+    for (Field field : isAgents(type) ? type.getDeclaredFields() : new Field[0]) {
+      boolean isTask = field.getType() == Runnable.class || field.getType() == Callable.class;
+      Object inner = isTask && field.trySetAccessible() ? Interception.read(field, task) : null;
+      if (inner != null) {
+        return classOf(inner);
+      }
+    }
+    return type;
+  }
+
+  /** An agent puts what the JDK must see on the boot class path. */
+  private static boolean isAgents(Class<?> type) {
+    return type.getClassLoader() == null && !type.getModule().isNamed();
+  }
+
+  private static boolean isEffectsOwn(OpenEffect open, Class<?> task) {
     boolean isWrapper = WRAPPERS.stream().anyMatch(task.getName()::startsWith);
     if (!isWrapper && isPlumbing(task)) {
       return false;
@@ -104,7 +141,8 @@ final class TaskHooks {
       }
       effect = isPlumbing(frame.getDeclaringClass()) ? effect : frame.getDeclaringClass();
     }
-    if (isWrapper) {
+    // No frame shows where a begun permit's code starts, and a framework may be at the bottom.
+    if (isWrapper || (open.coversThread() && ApplicationCode.contains(task))) {
       return true;
     }
     // One jar may hold an application and its libraries, which their package names tell apart.

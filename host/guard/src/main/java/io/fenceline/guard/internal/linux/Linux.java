@@ -42,7 +42,9 @@ public enum Linux {
   ACCEPT4(288, 242),
   PRLIMIT64(302, 261),
   PIPE2(293, 59),
-  MEMFD_CREATE(319, 279);
+  MEMFD_CREATE(319, 279),
+  PIDFD_OPEN(434, 434),
+  PIDFD_GETFD(438, 438);
 
   private final long number;
 

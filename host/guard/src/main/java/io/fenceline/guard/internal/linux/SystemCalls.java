@@ -34,6 +34,17 @@ public final class SystemCalls {
     return Descriptor.from(copy, "copy a socket's descriptor").number();
   }
 
+  /** A copy of another process's descriptor, or -1 if this one may not trace that process. */
+  public static int copyFrom(long pid, int descriptor) {
+    long process = Linux.PIDFD_OPEN.call(pid, 0, 0, 0);
+    if (process < 0) {
+      return -1;
+    }
+    long copy = Linux.PIDFD_GETFD.call(process, descriptor, 0, 0);
+    close((int) process);
+    return (int) copy;
+  }
+
   public static void close(int descriptor) {
     Linux.CLOSE.call(descriptor, 0, 0, 0);
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
@@ -20,6 +21,7 @@ import io.fenceline.guard.internal.shm.LinkTimings;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
+import io.fenceline.harness.KnownBug;
 import java.io.IOException;
 import java.lang.ref.Reference;
 import java.time.Duration;
@@ -377,5 +379,34 @@ class GuardCoreTest {
       assertThatIllegalStateException().isThrownBy(() -> guard.tryBegin(overHalf, remote));
     }
     assertThat(host.openGrants()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(name = "later-page-rollback-hides-effect", failsWith = "the agent sees the effect")
+  void laterPageOfTheSlotThatGoesBackHidesNoEffect() throws Exception {
+    host.lease(3_000);
+    List<Ticket> firstPage = Collections.nCopies(128, ticket(1, 0));
+    try (Permit many = guard.tryBegin(firstPage, remote)) {
+      begin(remote, ticket(2, 0)).close();
+      byte[] secondPage = host.slotMemory.getBytes(SlotLayout.FIRST_BYTES, SlotLayout.FIRST_BYTES);
+      try (Permit hidden = begin(remote, ticket(2, 0))) {
+        host.slotMemory.setBytes(SlotLayout.FIRST_BYTES, secondPage);
+        List<Integer> open = new ArrayList<>();
+        Throwable damage = catchThrowable(() -> open.addAll(host.openGrants()));
+        assertThat(damage != null || open.contains(2))
+            .as("the agent sees the effect, or the damage")
+            .isTrue();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(name = "large-heap-cannot-send", failsWith = "room to send")
+  void processThatIsSlowToDieCanStillSend() throws Exception {
+    host.exitNanos = 2_500 * MILLIS;
+    host.lease(3_300);
+    assertThat(guard.hasRoom(EffectOptions.sending(Duration.ofMillis(100))))
+        .as("room to send")
+        .isTrue();
   }
 }

@@ -1,0 +1,229 @@
+package io.fenceline.example.effects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.util.concurrent.MoreExecutors;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.ApplicationCode;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.KnownBug;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.logging.LoggingHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.OutputStream;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.MappedByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.logging.FileHandler;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.zip.ZipFile;
+import org.junit.jupiter.api.Test;
+
+/** What the guard should do and does not yet. Each is among the README's known issues. */
+class OpenBugsIT extends OnCluster {
+  private static final String SECRET = "secret";
+
+  @Test
+  @KnownBug(name = "refused-bytes-leave-with-next-patient", failsWith = "the shared file")
+  void bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients() throws Exception {
+    Path path = directory.resolve("json");
+    JsonGenerator json = new JsonFactory().createGenerator(Files.newOutputStream(path));
+    guard.run(ticket, permit -> json.writeString(SECRET));
+    revoke();
+    var unused = catchThrowable(() -> guard.run(othersTicket, permit -> json.close()));
+    assertThat(path).content().as("the shared file").doesNotContain(SECRET);
+  }
+
+  @Test
+  @KnownBug(name = "logs-pass-after-revoke", failsWith = "the log")
+  void logTakesNoTextFromWorkThatIsRevoked() throws Exception {
+    Path path = directory.resolve("log");
+    var log = new FileHandler(path.toString());
+    revoke();
+    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+      log.publish(new LogRecord(Level.INFO, SECRET));
+    }
+    log.close();
+    assertThat(path).content().as("the log").doesNotContain(SECRET);
+  }
+
+  @Test
+  @KnownBug(name = "declared-output-passes-after-revoke", failsWith = "the declared file")
+  void declaredFileTakesNothingFromWorkThatIsRevoked() throws Exception {
+    Path path = fixture(directory.resolve("state"), new byte[0]);
+    Gate.declare("file:" + path);
+    revoke();
+    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+      var unused = catchThrowable(() -> Files.writeString(path, SECRET));
+    }
+    assertThat(path).content().as("the declared file").isEmpty();
+  }
+
+  @Test
+  @KnownBug(name = "mapped-write-passes", failsWith = "the mapped file")
+  void mappingTakesNothingAfterTheReceipt() throws Exception {
+    Path path = fixture(directory.resolve("mapped"), new byte[SECRET.length()]);
+    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+      MappedByteBuffer mapped =
+          guard.call(
+              List.of(ticket),
+              EffectOptions.DEFAULT,
+              permit -> file.map(FileChannel.MapMode.READ_WRITE, 0, file.size()));
+      revoke();
+      var unused = catchThrowable(() -> mapped.put(SECRET.getBytes(UTF_8)));
+    }
+    assertThat(path).content().as("the mapped file").doesNotContain(SECRET);
+  }
+
+  @Test
+  @KnownBug(name = "exited-childs-socket-drains", failsWith = "bytes and no reset")
+  void socketOfAChildThatHasExitedSendsNothingAfterTheReceipt() throws Exception {
+    try (Peer peer = new Peer()) {
+      guard.<Exception>run(
+          ticket, permit -> peer.sender(directory.resolve("sent"), "exit").start().waitFor());
+      revoke();
+      peer.assertNothingMoreArrives();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "gate-trusts-thread-names", failsWith = "the write with no permit")
+  void nettyNeedsAPermitWhateverItsThreadsAreCalled() throws Exception {
+    var loops =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("fenceline-mine"), NioIoHandler.newFactory());
+    try (Peer peer = new Peer()) {
+      var client =
+          new Bootstrap()
+              .group(loops)
+              .channel(NioSocketChannel.class)
+              .handler(new LoggingHandler());
+      var channel = client.connect(peer.address()).sync().channel();
+      var write = channel.writeAndFlush(Unpooled.copiedBuffer(SECRET, UTF_8)).await();
+      assertThat(write.isSuccess()).as("the write with no permit").isFalse();
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "revoke-empties-shared-zip", failsWith = "the other patient's entry")
+  void revokeLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
+    Path path = directory.resolve("shared.zip");
+    FileSystem zip = FileSystems.newFileSystem(path, Map.of("create", "true"));
+    guard.run(ticket, permit -> Files.writeString(zip.getPath("ann"), SECRET));
+    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
+    revoke();
+    var unused = catchThrowable(zip::close);
+    try (ZipFile file = new ZipFile(path.toFile())) {
+      assertThat(file.getEntry("ann")).isNull();
+      assertThat(file.getEntry("bob")).as("the other patient's entry").isNotNull();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "wrapped-task-is-refused", failsWith = "the valid task")
+  void taskThatALibraryWrapsWritesUnderItsEffectsTickets() throws Exception {
+    Callable<Path> task = () -> Files.writeString(directory.resolve("valid"), "valid");
+    ExecutorService guava = MoreExecutors.listeningDecorator(Executors.newSingleThreadExecutor());
+    Throwable failure =
+        catchThrowable(() -> guard.<Exception>run(ticket, permit -> guava.submit(task).get()));
+    guava.shutdown();
+    assertThat(failure).as("the valid task").isNull();
+  }
+
+  @Test
+  @KnownBug(name = "library-passes-for-application", failsWith = "a library's class")
+  void libraryOfTheSameOrganisationIsNotTakenForTheApplication() {
+    ApplicationCode.addPackage("com.google.someone.service");
+    assertThat(ApplicationCode.contains(MoreExecutors.class)).as("a library's class").isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "refused-request-waits-for-timeout", failsWith = "the wait for an answer")
+  void clientWhoseRequestIsRefusedDoesNotWaitForAnAnswer() throws Exception {
+    revoke();
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect();
+        Permit.Scope unit = enterUnit(List.of(ticket))) {
+      socket.setSoTimeout(1_000);
+      assertThatIOException().isThrownBy(() -> socket.getOutputStream().write(1));
+      // OkHttp does this, in case the server has answered early.
+      Throwable failure = catchThrowable(() -> socket.getInputStream().read());
+      assertThat(failure instanceof SocketTimeoutException).as("the wait for an answer").isFalse();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "deaf-effect-ends-process", failsWith = "the component's status")
+  void effectThatOnlyComputesDoesNotEndOtherPatientsWork() throws Exception {
+    try (Child component = startBusy()) {
+      revoke();
+      component.process().getOutputStream().close();
+      assertThat(component.process().waitFor()).as("the component's status").isZero();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "paused-worker-is-killed", failsWith = "the component's status")
+  void componentSurvivesAPauseInWhichNothingIsRevoked() throws Exception {
+    try (Child component = startBusy()) {
+      component.signal("STOP");
+      Thread.sleep(5_000);
+      component.signal("CONT");
+      component.process().getOutputStream().close();
+      assertThat(component.process().waitFor()).as("the component's status").isZero();
+    }
+  }
+
+  private Child startBusy() throws Exception {
+    Child component =
+        Child.java(directory.resolve("log"), Busy.class.getName(), host.directory(), ticket);
+    component.awaitOutput("began");
+    return component;
+  }
+
+  /** Stays in an effect, which no interrupt ends, until its input does. */
+  static final class Busy {
+    private Busy() {}
+
+    public static void main(String[] args) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(args[0]), "busy", "test", "tests"));
+      own.awaitLease(PATIENCE);
+      own.run(
+          Ticket.parse(args[1]),
+          permit -> {
+            System.out.println("began");
+            System.in.transferTo(OutputStream.nullOutputStream());
+          });
+    }
+  }
+}

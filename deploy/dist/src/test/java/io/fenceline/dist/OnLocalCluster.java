@@ -1,6 +1,8 @@
 package io.fenceline.dist;
 
 import io.fenceline.client.FencelineClient;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -22,5 +24,9 @@ abstract class OnLocalCluster {
   static void down() throws Exception {
     client.close();
     shell.ok("down --delete");
+  }
+
+  static void write(String name, String text) throws IOException {
+    Files.writeString(shell.file(name), text);
   }
 }

@@ -67,7 +67,7 @@ public final class ConsentBatch {
       Executor threads) {
     Reconciler.Mode mode = dryRun ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
     boolean lacksPages = pages.areIncomplete() && !overrule;
-    Standing standing = new Standing((id, grant) -> mayExtend, id -> overrule, lacksPages);
+    Standing standing = new Standing((id, grant) -> mayExtend, id -> overrule, lacksPages, false);
     new Reconciler(client, mode, standing, outcome).run(versions, threads);
   }
 

@@ -126,7 +126,9 @@ final class Reconciler {
       String place = "";
       List<Given> atHand = Objects.requireNonNull(byId.get(stored.name()));
       for (Given read : atHand) {
-        Given given = stored.value().mayBeRenumbered(read.consent(), atHand) ? doubt(read) : read;
+        boolean doubtful =
+            !standing.areWrites() && stored.value().mayBeRenumbered(read.consent(), atHand);
+        Given given = doubtful ? doubt(read) : read;
         place = given.place();
         if (stored.value().hasLaterThan(given.consent().version())) {
           String why = "Fenceline knows a later version under this Consent.id; use a new id";
@@ -161,7 +163,7 @@ final class Reconciler {
   /** Names a version that loses only by its number, or else has it count as written now. */
   private Given doubt(Given given) {
     Consent version = given.consent();
-    if (standing.overrules().test(version.id()) && !version.version().isOnlyStored()) {
+    if (standing.overrules().test(version.id())) {
       return given.with(version.as(new Version(0, Instant.now(), version.version().dated())));
     }
     String why =

@@ -197,7 +197,8 @@ final class WriteSet {
           new Standing(
               (id, grant) -> askedForLonger.contains(new Asked(id, grant)),
               changed::contains,
-              false);
+              false,
+              true);
       new Reconciler(client, mode, standing, outcome).run(versions, Runnable::run);
     } catch (FencelineException failure) {
       throw unavailable(failure.getMessage());

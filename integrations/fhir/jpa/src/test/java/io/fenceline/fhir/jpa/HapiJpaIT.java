@@ -58,6 +58,7 @@ import org.hl7.fhir.r4.model.Consent;
 import org.hl7.fhir.r4.model.Consent.ConsentState;
 import org.hl7.fhir.r4.model.DateTimeType;
 import org.hl7.fhir.r4.model.IdType;
+import org.hl7.fhir.r4.model.InstantType;
 import org.hl7.fhir.r4.model.Meta;
 import org.hl7.fhir.r4.model.Organization;
 import org.hl7.fhir.r4.model.Patient;
@@ -445,6 +446,18 @@ class HapiJpaIT {
       interceptors.unregisterInterceptor(veto);
     }
     assertThat(liveApps()).containsExactly(APP);
+  }
+
+  @Test
+  void aWriteOverrulesNoVersionWithAHigherNumber() throws Exception {
+    put(permit("a", APP));
+    Consent later = permit("a", APP);
+    later.getMeta().setVersionId("5").setLastUpdatedElement(InstantType.now());
+    String exported = hapi.getBean(FhirContext.class).newJsonParser().encodeResourceToString(later);
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), new Outcome() {});
+    batch.add("export", new ObjectMapper().readTree(exported));
+    batch.apply(client, false, false, false, Runnable::run);
+    assertRefused(409, () -> put(withdrawal("a")));
   }
 
   @Test

@@ -83,6 +83,11 @@ final class Keycloak implements AutoCloseable {
   }
 
   void awaitStart() throws Exception {
+    // A first start builds the server and then its schema, each of which is slow on a busy machine.
+    for (String stage : List.of("augmentation completed", "Initializing master realm")) {
+      child.await(
+          stage, () -> child.output().contains(stage) || child.output().contains("Listening on"));
+    }
     child.awaitOutput("Listening on");
     child.await(
         "the realm", () -> send(HttpRequest.newBuilder(URI.create(issuer()))).statusCode() == 200);

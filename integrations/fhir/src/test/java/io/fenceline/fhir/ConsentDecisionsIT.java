@@ -6,13 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
-import io.fenceline.testkit.TestCluster;
-import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -21,39 +18,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.awaitility.Awaitility;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Consents against decisions that were made by other means, and versions that cannot be ordered.
  */
-class ConsentDecisionsIT {
+class ConsentDecisionsIT extends OnePatient {
   private static final String ACTOR = "/provision/actor/0/reference";
   private static final String DENY = "/provision={'type':'deny'}";
   private static final String INACTIVE = "/status='inactive'";
   private static final String V1 = "/meta={'versionId':'1','lastUpdated':'2026-03-01T09:00:01Z'}";
   private static final String V2 = "/meta={'versionId':'2','lastUpdated':'2026-04-01T09:00:00Z'}";
-
-  private static TestCluster cluster;
-  private static FencelineClient client;
-
-  private final String patient = "p" + UUID.randomUUID();
-  private final Target diary = Targets.grant(patient, "diary", "patient/Observation.read");
-
-  @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    cluster = new TestCluster(directory, 1);
-    client = cluster.client();
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    cluster.close();
-  }
 
   @Test
   void aConsentThatRanOutLongAgoLeavesThePresentGrantAndItsTicket() {
@@ -344,29 +321,7 @@ class ConsentDecisionsIT {
     assertThat(live()).isEmpty();
   }
 
-  private ObjectNode consent(String id, String... changes) {
-    ObjectNode consent = Samples.consent(changes).put("id", id + patient);
-    consent.putObject("patient").put("reference", "Patient/" + patient);
-    return consent;
-  }
-
-  private static String now() {
-    return "/dateTime='" + Instant.now() + "'";
-  }
-
   private static String writtenNow() {
     return "/meta={'versionId':'2','lastUpdated':'" + Instant.now() + "'}";
-  }
-
-  private static Load load(JsonNode... resources) {
-    return Load.of(client, false, resources);
-  }
-
-  private List<Target> live() {
-    return List.copyOf(Load.live(client, List.of(patient)).keySet());
-  }
-
-  private GrantState state() {
-    return await(client.lookUp(diary));
   }
 }

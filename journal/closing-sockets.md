@@ -30,6 +30,12 @@ can repeat them.
 Closing the guard first refuses new effects and aborts the open ones, and keeps renewing the lease for the queues alone.
 It waits only for what was written before that moment, so an endless stream cannot hold it.
 
+## What failed
+
+Drops were at first printed by the thread that resets sockets. On an overloaded machine, `CrowdIT` printed 492 such lines
+and its process was killed with 2,048 sockets to reset. That machine killed the crowd of 0.3.0 too, so the cause is not
+proved, but a blocked standard error must not delay a reset. A thread of its own now prints them.
+
 ## What it costs
 
 A program that closes a socket and only then reads the other end on the same thread now waits 30 s and fails, if it sent

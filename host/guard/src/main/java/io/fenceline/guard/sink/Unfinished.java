@@ -7,8 +7,12 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -26,6 +30,13 @@ final class Unfinished {
   private static final AtomicBoolean HOOKED = new AtomicBoolean();
   private static final LongAdder DROPS = new LongAdder();
 
+  /** Thousands of sockets may have to be reset before a deadline, and printing can block. */
+  private static final Executor PRINTER =
+      Executors.newSingleThreadExecutor(Daemons.named("fenceline-drops"));
+
+  private static final Queue<String> UNPRINTED = new ConcurrentLinkedQueue<>();
+  private static volatile boolean exiting;
+
   private Unfinished() {}
 
   static void add(SocketSink sink) {
@@ -36,6 +47,7 @@ final class Unfinished {
             .addShutdownHook(Daemons.named("fenceline-drain").newThread(Unfinished::exit));
       } catch (IllegalStateException alreadyExiting) {
         // Closing the socket or the guard still waits for the bytes.
+        exiting = true;
       }
     }
   }
@@ -45,6 +57,8 @@ final class Unfinished {
   }
 
   private static void exit() {
+    exiting = true;
+    print();
     await(SINKS, permit -> true, SocketSink.PATIENCE)
         .forEach(sink -> recordDrop(sink.peer(), "the process is exiting"));
   }
@@ -100,10 +114,21 @@ final class Unfinished {
         "the guard reset the connection to %s (%s), and dropped bytes that were written under current tickets"
             .formatted(peer, why);
     DROPS.increment();
+    UNPRINTED.add("fenceline: " + message);
     try (Permit.Scope own = Permit.outside()) {
-      System.err.println("fenceline: " + message);
+      if (exiting) {
+        print();
+      } else {
+        PRINTER.execute(Unfinished::print);
+      }
     }
     return message;
+  }
+
+  private static synchronized void print() {
+    for (String line = UNPRINTED.poll(); line != null; line = UNPRINTED.poll()) {
+      System.err.println(line);
+    }
   }
 
   static long drops() {

@@ -1,6 +1,7 @@
 package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.internal.gate.Losses;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -60,8 +61,11 @@ final class FailedWrites {
   }
 
   static @Nullable Object inFile(@Nullable Object file, @Nullable Object thrown) {
-    if (thrown instanceof IOException failure && Permit.current() != null && !Outputs.isLog(file)) {
-      Losses.recordIfPrinting(failure);
+    if (thrown instanceof IOException failure
+        && Permit.current() != null
+        && Callers.isPrinting()
+        && !Outputs.isLog(file)) {
+      Losses.record(failure);
     }
     return null;
   }

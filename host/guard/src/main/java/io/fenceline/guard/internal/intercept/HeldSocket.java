@@ -124,11 +124,12 @@ final class HeldSocket {
     List<Object> stack = Descriptors.stack(socket);
     HeldSocket held = OPEN.get(Descriptors.bottom(stack));
     IOException drop = DROPPED.remove(Descriptors.bottom(stack));
-    if ((held == null && drop == null) || Callers.isJdkService()) {
+    boolean isNews = held != null && held.tell();
+    if ((!isNews && drop == null) || Callers.isJdkService()) {
       return;
     }
     try {
-      if (held != null && held.tell()) {
+      if (held != null && isNews) {
         if (!(socket instanceof SocketChannel channel) || channel.isBlocking()) {
           held.sink.awaitSent(patience(stack));
         }

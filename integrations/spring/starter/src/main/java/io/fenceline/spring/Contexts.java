@@ -3,7 +3,14 @@ package io.fenceline.spring;
 import io.fenceline.base.Ticket;
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.hibernate.Hibernate;
 import org.hibernate.engine.spi.EntityEntry;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
@@ -24,7 +31,8 @@ final class Contexts {
 
   /**
    * Detaches the entities that a part has loaded, since Hibernate follows an association to an
-   * entity in its context with no event. One whose change could be lost that way stays.
+   * entity in its context with no event. They stay if a change could be lost that way, or if an
+   * entity from outside the part refers to one.
    *
    * @return the tickets of those that stay
    */
@@ -32,13 +40,25 @@ final class Contexts {
     List<Ticket> kept = new ArrayList<>();
     for (EntityManager context : bound()) {
       var session = context.unwrap(SessionImplementor.class);
+      Set<Object> loaded = Collections.newSetFromMap(new IdentityHashMap<>());
+      List<Map.Entry<Object, EntityEntry>> others = new ArrayList<>();
       for (var entry : session.getPersistenceContextInternal().reentrantSafeEntityEntries()) {
         if (entry.getKey() instanceof GuardedEntity entity && entity.cameIn(part)) {
-          if (isWriting(context) || isChanged(session, entity)) {
-            kept.addAll(entity.tickets());
-          } else if (context.contains(entity)) {
-            context.detach(entity);
-          }
+          loaded.add(entity);
+        } else {
+          others.add(entry);
+        }
+      }
+      boolean stay =
+          !loaded.isEmpty()
+              && (isWriting(context)
+                  || loaded.stream().anyMatch(entity -> isChanged(session, entity))
+                  || others.stream().anyMatch(other -> refersTo(other, loaded)));
+      for (Object entity : loaded) {
+        if (stay) {
+          kept.addAll(((GuardedEntity) entity).tickets());
+        } else if (context.contains(entity)) {
+          context.detach(entity);
         }
       }
     }
@@ -59,6 +79,15 @@ final class Contexts {
     EntityPersister mapping = entry.getPersister();
     return mapping.findDirty(mapping.getValues(entity), entry.getLoadedState(), entity, session)
         != null;
+  }
+
+  private static boolean refersTo(Map.Entry<Object, EntityEntry> other, Set<Object> entities) {
+    return Stream.of(other.getValue().getPersister().getValues(other.getKey()))
+        .filter(Hibernate::isInitialized)
+        .flatMap(value -> value instanceof Map<?, ?> map ? map.values().stream() : Stream.of(value))
+        .flatMap(value -> value instanceof Collection<?> items ? items.stream() : Stream.of(value))
+        .filter(Hibernate::isInitialized)
+        .anyMatch(value -> entities.contains(Hibernate.unproxy(value)));
   }
 
   private static boolean isWriting(EntityManager context) {

@@ -140,8 +140,11 @@ class Desk {
 
   /** Both pages print the chart that their item refers to. */
   @GetMapping("/pages")
-  StreamingResponseBody pages(String first, String second) {
+  StreamingResponseBody pages(String first, String second, boolean listFirst) {
     return out -> {
+      if (listFirst) {
+        List.of(first, second).forEach(id -> entities.find(Item.class, id));
+      }
       for (String id : List.of(first, second)) {
         if (id.equals(second)) {
           Clinic.awaitTest(id);

@@ -201,13 +201,35 @@ class ChartsIT {
     addItem("a" + id, patient, fitness);
     addItem("b" + id, patient, fitness);
     try (var body =
-        app.open("/pages?first=a" + id + "&second=b" + id, site.reader(patient, "viewer")).body()) {
+        app.open(
+                "/pages?listFirst=false&first=a" + id + "&second=b" + id,
+                site.reader(patient, "viewer"))
+            .body()) {
       String first = "of-" + id + ";";
       assertThat(new String(body.readNBytes(first.length()), UTF_8)).isEqualTo(first);
       app.awaitSaid("at b" + id);
       site.revoke(patient);
       site.open("b" + id);
       assertThat(new String(body.readAllBytes(), UTF_8)).isEqualTo("gone;");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRowThatOutlastsItsPartStillStopsTheResponse(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithChart();
+    Ticket fitness = site.reader(patient, "fitness");
+    String id = patient.id();
+    addItem("a" + id, patient, fitness);
+    addItem("b" + id, patient, fitness);
+    String path = "/pages?listFirst=true&first=a" + id + "&second=b" + id;
+    try (var body = app.open(path, site.reader(patient, "viewer")).body()) {
+      body.readNBytes(("of-" + id + ";").length());
+      app.awaitSaid("at b" + id);
+      site.revoke(patient);
+      site.open("b" + id);
+      assertThat(catchThrowable(body::read)).as("the second page").isInstanceOf(IOException.class);
     }
   }
 

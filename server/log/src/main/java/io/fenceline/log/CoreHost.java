@@ -226,6 +226,11 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
+  public boolean mayBeWithdrawn(String credential) {
+    return withdrawals.contains(credential);
+  }
+
+  @Override
   public boolean isStalled() {
     return thread.isStalled();
   }

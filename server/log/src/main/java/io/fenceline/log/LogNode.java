@@ -312,9 +312,8 @@ public final class LogNode implements Service, AutoCloseable {
     return mark().thenCompose(_ -> log.compact());
   }
 
-  /** In this order, since the ledger has a withdrawal before the other forgets it. */
   private boolean withdrawn(String credential) {
-    return loggedWithdrawals.contains(credential) || state.ledger().withdrawn(credential);
+    return state.ledger().withdrawn(credential);
   }
 
   /** Runs on the core's thread. */

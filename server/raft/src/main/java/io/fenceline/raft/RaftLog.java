@@ -133,7 +133,7 @@ public final class RaftLog implements ReplicatedLog {
     parts.push(marks);
     parts.push(this::leaveMark);
     RestartMark mark = marks.mark();
-    peers = new Peers(options, timeout);
+    peers = new Peers(options, timeout, replica::mayBeWithdrawn);
     parts.push(peers);
     Storage storage =
         Storage.open(

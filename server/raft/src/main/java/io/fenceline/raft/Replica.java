@@ -87,6 +87,15 @@ public interface Replica extends StateChecks {
     return () -> {};
   }
 
+  /**
+   * Whether an entry that it has not applied withdraws this credential. Its holder is sent no
+   * entries, but is still heard: it may lead, and bring the news that the entry is void. Any thread
+   * may call.
+   */
+  default boolean mayBeWithdrawn(String credential) {
+    return false;
+  }
+
   /** Whether it is blocked, as by a disk, and so cannot lead. Any thread may call. */
   default boolean isStalled() {
     return false;

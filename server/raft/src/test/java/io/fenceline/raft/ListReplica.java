@@ -20,6 +20,7 @@ class ListReplica implements Replica {
   final AtomicInteger loads = new AtomicInteger();
   volatile long leadingTerm;
   volatile boolean stalled;
+  volatile String doubted = "";
 
   List<String> texts() {
     return List.copyOf(applied);
@@ -51,6 +52,11 @@ class ListReplica implements Replica {
   @Override
   public void leading(long term) {
     leadingTerm = term;
+  }
+
+  @Override
+  public boolean mayBeWithdrawn(String credential) {
+    return doubted.equals(credential);
   }
 
   @Override

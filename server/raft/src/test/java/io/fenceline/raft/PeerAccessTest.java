@@ -131,4 +131,23 @@ class PeerAccessTest {
       threads.shutdownGracefully(0, 1, SECONDS);
     }
   }
+
+  @Test
+  void aLeaderWhoseWithdrawalWasNeverCommittedIsStillFollowed() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node leader = cluster.leader();
+      Node follower = cluster.others(leader).getFirst();
+      follower.stop();
+      follower.replicas =
+          () -> {
+            ListReplica replica = new ListReplica();
+            replica.doubted = leader.credential.id();
+            return replica;
+          };
+
+      follower.start();
+
+      cluster.assertAgree(List.of(leader, follower), cluster.commit(10));
+    }
+  }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** This node's links to the others. A node is dialled from its first use until it falls idle. */
@@ -36,10 +37,15 @@ public final class Peers implements AutoCloseable {
   private final RaftOptions options;
   private final AdaptiveTimeout timeout;
   private final SslContext tls;
+  private final Predicate<String> getsNoEntries;
   private final Map<Member, Peer> peers = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  public Peers(RaftOptions options, AdaptiveTimeout timeout) {
+  /**
+   * Takes whether the credential with an id is to be sent no entries, though it is not withdrawn.
+   */
+  public Peers(RaftOptions options, AdaptiveTimeout timeout, Predicate<String> getsNoEntries) {
+    this.getsNoEntries = getsNoEntries;
     this.timeout = timeout;
     this.options = options;
     this.tls = Tls.client(options.credential());
@@ -113,17 +119,21 @@ public final class Peers implements AutoCloseable {
     Peer(Member member) {
       this.member = member;
       threads = Framing.threads("raft-to-" + member.name(), Lane.values().length);
-      spares = new SpareLinks("raft-spare-to-" + member.name(), this::link);
+      spares =
+          new SpareLinks(
+              "raft-spare-to-" + member.name(), thread -> link(thread, options.withdrawn()));
       for (Lane lane : Lane.values()) {
-        links.put(lane, link(threads.next()));
+        Predicate<String> refused =
+            lane == Lane.ENTRIES ? getsNoEntries.or(options.withdrawn()) : options.withdrawn();
+        links.put(lane, link(threads.next(), refused));
       }
     }
 
-    private PeerLink link(EventLoop thread) {
+    private PeerLink link(EventLoop thread, Predicate<String> refused) {
       InetSocketAddress address =
           Addresses.parse(options.routes().getOrDefault(member.address(), member.address()));
       IntFunction<ClientConnection> connections =
-          millis -> new ClientConnection(member, options.withdrawn(), timeout, spares, millis);
+          millis -> new ClientConnection(member, refused, timeout, spares, millis);
       return new PeerLink(thread, tls, address, timeout, connections);
     }
 

@@ -92,7 +92,9 @@ final class Compressors {
     if (!(stream instanceof DeflaterOutputStream compressor)) {
       return null;
     }
-    Use use = USES.get(deflater(compressor));
+    // A subclass may let go of its deflater when it is closed, and be closed again.
+    Object deflater = Interception.read(DEFLATER, compressor);
+    Use use = deflater == null ? null : USES.get(deflater);
     CALLS.get().add(use);
     if (use != null) {
       use.lock.lock();

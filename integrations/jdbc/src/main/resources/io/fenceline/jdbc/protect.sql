@@ -376,7 +376,10 @@ BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
   IF NOT fenceline_guard.is_checked() THEN
     IF TG_OP = 'INSERT' AND current_setting('fenceline.migrating', true) IS DISTINCT FROM 'on'
-        OR NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE') THEN
+        OR NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = TG_RELID), 'USAGE')
+        -- A foreign key acts as the owner, for a caller whose triggers may be handed revoked rows.
+        OR NOT pg_has_role(session_user, current_user, 'USAGE') AND EXISTS (SELECT FROM fenceline_guard.with_children(TG_RELID) AS part,
+          fenceline_guard.owners_triggers(part, CASE TG_OP WHEN 'DELETE' THEN 8 ELSE 16 END)) THEN
       done := fenceline_guard.unchecked(TG_RELID, stack LIKE E'%\n%SQL%');
     END IF;
     RETURN NULL;
@@ -439,6 +442,16 @@ BEGIN
   RETURN true;
 END $$;
 
+-- For a live row that is being changed. A policy may have hidden it from the search for children.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_not_clearing() RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('fenceline.clearing', true) = 'on' THEN
+    RAISE foreign_key_violation USING MESSAGE = 'live rows refer to a revoked row';
+  END IF;
+  RETURN true;
+END $$;
+
 -- Takes rows that are in the way of a write, as a JSON list of their places and tickets. It deletes
 -- the hidden ones, and reports the others as this kind. A hidden row stays if a live one refers to
 -- it, or if a trigger would be handed its values.
@@ -446,6 +459,7 @@ CREATE OR REPLACE FUNCTION fenceline_guard.clear(places jsonb, kind text, OUT an
 LANGUAGE plpgsql AS $$
 DECLARE
   each record;
+  before text := coalesce(current_setting('fenceline.clearing', true), '');
 BEGIN
   any_live := false;
   FOR each IN SELECT * FROM jsonb_to_recordset(places) AS f(part oid, place tid, tickets text[]) LOOP
@@ -457,8 +471,10 @@ BEGIN
       CONTINUE;
     END IF;
     BEGIN
+      PERFORM set_config('fenceline.clearing', 'on', true);
       -- After a wait for the row's lock, some servers go on to its newer version, whatever its place.
       EXECUTE format('DELETE FROM ONLY %s WHERE ctid = $1 AND tickets = $2', each.part::regclass) USING each.place, each.tickets;
+      PERFORM set_config('fenceline.clearing', before, true);
     EXCEPTION WHEN foreign_key_violation OR restrict_violation THEN
       stuck := each.part;
     END;
@@ -522,15 +538,15 @@ BEGIN
   -- A foreign key's action reaches rows that no filter has reported. A row that a trigger is handed
   -- ("G") may be copied, so the commit needs its tickets.
   IF NOT fenceline_guard.is_hidden(tickets) THEN
-    done := (pg_trigger_depth() = 1 OR fenceline_guard.report('P', tickets))
+    done := fenceline_guard.require_not_clearing() AND (pg_trigger_depth() = 1 OR fenceline_guard.report('P', tickets))
       AND (NOT fenceline_guard.watches_deletes(part) OR fenceline_guard.report('G', tickets));
   ELSIF fenceline_guard.watches_deletes(part) THEN
     RAISE 'a foreign key would hand a revoked row of % to a trigger; purge that table first', part USING ERRCODE = 'FL003';
   END IF;
   FOR link IN SELECT * FROM fenceline_guard.links(part, false) LOOP
     IF link.is_protected THEN
-      EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND (tableoid, ctid) <> ($2, $3)')
-        INTO children USING deleted, part, place;
+      EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND NOT (tableoid = $2 AND ctid = ANY ($3))')
+        INTO children USING deleted, part, place || nullif(current_setting('fenceline.purging_' || part::oid, true), '')::tid[];
       SELECT any_live OR stuck IS NOT NULL, stuck IS NOT NULL INTO needed, blocked FROM fenceline_guard.clear(children, 'P');
       IF blocked AND NOT fenceline_guard.is_hidden(tickets) THEN
         RAISE 'a revoked row of % refers to this one, and cannot be deleted here; purge that table first', link.other
@@ -565,11 +581,18 @@ RETURNS SETOF record LANGUAGE sql STABLE AS $$
 -- a subquery, or calls something that may have side effects.
 CREATE OR REPLACE FUNCTION fenceline_guard.value_of(expression text, type text, OUT value text)
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  source regtype;
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_proc WHERE provolatile = 'v' AND proname = ANY (ARRAY(
       SELECT called[1]::name FROM regexp_matches(regexp_replace(expression, '''[^'']*''', '', 'g'), '([\w$]+)"?\(', 'g') AS called))) THEN
     -- A plan shows a text that is yet to be read as its type, such as an enum's, by a cast that SQL lacks.
-    EXECUTE format('SELECT concat((%s)::%s)', regexp_replace(expression, '(''[^'']*'')(::"?cstring"?)?', '\1', 'g'), type) INTO value;
+    expression := regexp_replace(expression, '(''[^'']*'')(::"?cstring"?)?', '\1', 'g');
+    EXECUTE format('SELECT concat(%1$s), pg_typeof(%1$s)', expression) INTO value, source;
+    -- No assignment turns a value into one of another kind, such as a number into a boolean.
+    IF source = 'unknown'::regtype OR (SELECT count(DISTINCT typcategory) = 1 FROM pg_type WHERE oid IN (source, type::regtype)) THEN
+      EXECUTE format('SELECT concat((%s)::%s)', expression, type) INTO value;
+    END IF;
   END IF;
 EXCEPTION WHEN syntax_error_or_access_rule_violation OR data_exception OR integrity_constraint_violation OR feature_not_supported THEN
   value := NULL;
@@ -581,14 +604,16 @@ CREATE OR REPLACE FUNCTION fenceline_guard.is_given(stored regclass, updated any
 LANGUAGE plpgsql AS $$
 DECLARE
   -- A client of version 2 sends the values of constants.
-  assigned text[] := coalesce(fenceline_guard.option('expressions')::text[], ARRAY(SELECT quote_literal(unnest(fenceline_guard.option('assigned')::text[]))));
+  assigned text[] := coalesce(fenceline_guard.option('expressions')::text[], ARRAY(SELECT quote_literal(unnest(fenceline_guard.option('assigned')::text[])) || '::text'));
   sought text[] := fenceline_guard.option('sought');
   each record;
   value text;
 BEGIN
   <<columns>>
   FOR each IN SELECT name, is_key, atttypid, format_type(atttypid, atttypmod) AS type
-    FROM fenceline_guard.data_columns(stored) JOIN pg_attribute ON (attrelid, attname) = (stored, name) ORDER BY is_key, attnum
+    FROM fenceline_guard.data_columns(stored) JOIN pg_attribute ON (attrelid, attname) = (stored, name)
+    -- A time takes its now() first, or another column could be put down to that, and the time to a trigger.
+    ORDER BY is_key, atttypid NOT IN ('timestamp'::regtype, 'timestamptz'::regtype), attnum
   LOOP
     EXECUTE format('SELECT CASE WHEN num_nonnulls(($1).%1$I) = 1 THEN concat(($1).%1$I) END', each.name) INTO value USING updated;
     CONTINUE WHEN value IS NULL OR each.is_key AND value = ANY (sought);
@@ -610,8 +635,9 @@ BEGIN
 END $$;
 
 -- The row that an upsert proposed, if this update is for that row's conflict. The row that is updated
--- was among the holders of its keys, unless another transaction has only just stored it.
-CREATE OR REPLACE FUNCTION fenceline_guard.take_proposed(part regclass, met anyelement, place tid) RETURNS jsonb
+-- was among the holders of its keys, unless another transaction has only just stored it. The last
+-- argument is only a variable of the row's type.
+CREATE OR REPLACE FUNCTION fenceline_guard.take_proposed(part regclass, met anyelement, place tid, proposed anyelement) RETURNS jsonb
 LANGUAGE plpgsql AS $$
 DECLARE
   slot text := fenceline_guard.slot('proposed', part);
@@ -621,12 +647,13 @@ BEGIN
   IF noted IS NULL OR set_config(slot, '', true) IS NULL OR (noted ->> 'part')::oid <> part THEN
     RETURN NULL;
   END IF;
+  proposed := noted ->> 'row';
   collides := noted -> 'holders' @> jsonb_build_array(jsonb_build_object('place', place));
   IF collides IS NOT TRUE THEN
     EXECUTE format('SELECT %s FROM (SELECT ($2).*) AS met', fenceline_guard.collision(part, '$1'))
-      INTO collides USING jsonb_populate_record(met, noted -> 'row'), met;
+      INTO collides USING proposed, met;
   END IF;
-  RETURN CASE WHEN collides THEN noted -> 'row' END;
+  RETURN CASE WHEN collides THEN to_jsonb(proposed) END;
 END $$;
 
 -- Keeps a row under the tickets of all the data in it, old and new, and reports them.
@@ -656,14 +683,14 @@ BEGIN
     IF (TG_NARGS > 0 AND current_setting('fenceline.updated_' || pg_trigger_depth(), true) = to_jsonb(NEW)::text) IS NOT TRUE THEN
       done := fenceline_guard.report('I', NEW.tickets);
       IF may_upsert THEN
-        done := set_config(fenceline_guard.slot('proposed', TG_RELID), jsonb_build_object('part', TG_RELID, 'row', to_jsonb(NEW),
+        done := set_config(fenceline_guard.slot('proposed', TG_RELID), jsonb_build_object('part', TG_RELID, 'row', NEW::text,
           'holders', nullif(current_setting('fenceline.holders', true), '')::jsonb)::text, true) IS NULL;
       END IF;
     END IF;
     done := set_config('fenceline.holders', '', true) IS NULL;
     RETURN NEW;
   END IF;
-  proposed := CASE WHEN may_upsert THEN fenceline_guard.take_proposed(TG_RELID, OLD, OLD.ctid) END;
+  proposed := CASE WHEN may_upsert THEN fenceline_guard.take_proposed(TG_RELID, OLD, OLD.ctid, OLD) END;
   IF proposed IS NOT NULL THEN
     -- An upsert keeps nothing old if it leaves the very row that it would have inserted.
     added := ARRAY(SELECT jsonb_array_elements_text(proposed -> 'tickets'));
@@ -687,7 +714,7 @@ BEGIN
     END IF;
     done := set_config('fenceline.unreplaced', '', true) IS NULL OR fenceline_guard.report('H');
   ELSE
-    done := fenceline_guard.report('C', OLD.tickets);
+    done := fenceline_guard.require_not_clearing() AND fenceline_guard.report('C', OLD.tickets);
     IF proposed IS NOT NULL AND (NOT replaced OR OLD.tickets = added) AND strpos(updating, '#') > 0 THEN
       done := fenceline_guard.report(right(updating, 1), OLD.tickets);
     END IF;
@@ -775,14 +802,16 @@ END $$;
 ----------------------------------------------------------------------------------------------------
 -- For the tables' owners.
 
--- Each protected table, and its view unless it has none yet.
-CREATE OR REPLACE VIEW fenceline_guard.tables AS
+-- Each protected table, and its view unless it has none yet. To replace it would deadlock with its readers.
+DO $$ BEGIN IF to_regclass('fenceline_guard.tables') IS NULL THEN
+CREATE VIEW fenceline_guard.tables AS
   SELECT polrelid::regclass AS stored, (
     SELECT DISTINCT ev_class::regclass FROM pg_depend on_table
       JOIN pg_depend on_filter USING (classid, objid) JOIN pg_rewrite r ON r.oid = objid
     WHERE classid = 'pg_rewrite'::regclass AND (on_table.refclassid, on_table.refobjid) = ('pg_class'::regclass, polrelid)
       AND (on_filter.refclassid, on_filter.refobjid) = ('pg_proc'::regclass, 'fenceline_guard.open_table'::regproc)) AS shown
   FROM pg_policy WHERE polname = 'fenceline';
+END IF; END $$;
 GRANT SELECT ON fenceline_guard.tables TO PUBLIC;
 
 -- Which of a result's columns, given by their places and origins, are a protected table's tickets.
@@ -1502,11 +1531,15 @@ BEGIN
     EXECUTE (SELECT string_agg(format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', tgrelid::regclass, tgname), ';') FROM unnest(watchers));
   END IF;
   SELECT format($q$WITH locked AS MATERIALIZED (
-        SELECT t.tableoid AS part, t.ctid AS place, t.tickets FROM %s t JOIN jsonb_to_recordset($1) AS k(%s) USING (%s)
+        SELECT t.tableoid AS part, t.ctid AS place, t.tickets FROM %s t JOIN jsonb_to_recordset($1) AS k(%s) ON %s
         WHERE t.tickets && $2 FOR UPDATE OF t SKIP LOCKED)
       SELECT part::regclass, array_agg(place) AS places, array_agg(to_jsonb(locked.*)) AS found FROM locked GROUP BY 1$q$,
-    target, string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', '), string_agg(quote_ident(attname), ', ')) INTO query
-  FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1]) WHERE indrelid = target AND indisprimary;
+    target, string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', '),
+    string_agg(format('t.%1$I OPERATOR(%2$s.%3$s) k.%1$I', attname, oprnamespace::regnamespace, oprname), ' AND ')) INTO query
+  FROM pg_index CROSS JOIN generate_series(0, indnkeyatts - 1) AS n JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[n])
+    JOIN pg_opclass class ON class.oid = indclass[n]
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
+    JOIN pg_operator o ON o.oid = amopopr WHERE indrelid = target AND indisprimary;
   PERFORM set_config('fenceline.making_room', 'on', true);
   FOR each IN EXECUTE query USING keys, current_setting('fenceline.hidden')::text[] LOOP
     IF NOT EXISTS (SELECT FROM fenceline_guard.links(each.part, false)) AND NOT fenceline_guard.watches_deletes(each.part) THEN
@@ -1516,6 +1549,18 @@ BEGIN
       CONTINUE;
     END IF;
     PERFORM set_config('fenceline.mode', 'early', true);
+    -- Rows that refer to each other can go only together.
+    BEGIN
+      IF NOT fenceline_guard.watches_deletes(each.part) THEN
+        PERFORM set_config('fenceline.clearing', 'on', true), set_config('fenceline.purging_' || each.part::oid, each.places::text, true);
+        EXECUTE format('DELETE FROM ONLY %s WHERE ctid = ANY ($1)', each.part) USING each.places;
+        PERFORM set_config('fenceline.clearing', '', true), set_config('fenceline.purging_' || each.part::oid, '', true);
+        deleted := deleted + cardinality(each.places);
+        CONTINUE;
+      END IF;
+    EXCEPTION WHEN OTHERS THEN
+      -- One of them must stay, so each is tried alone.
+    END;
     FOREACH place IN ARRAY each.found LOOP
       BEGIN
         IF (fenceline_guard.clear(jsonb_build_array(place), 'P')).stuck IS NULL THEN

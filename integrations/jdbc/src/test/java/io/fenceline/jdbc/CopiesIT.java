@@ -90,6 +90,11 @@ class CopiesIT extends Patients {
         "kept");
     postgres.declareNoPatientData("s.accounts", "s.plain");
     assertFails("DELETE FROM accounts WHERE id = 1", "purge that table first");
+    create("CREATE PROCEDURE close_first() LANGUAGE sql AS 'DELETE FROM s.accounts WHERE id = 1'");
+    try (Connection own = source("").getConnection()) {
+      assertThatThrownBy(() -> run(own, "CALL close_first()"))
+          .hasMessageContaining("purge that table first");
+    }
     run("DELETE FROM accounts WHERE id = 2");
     assertThat(run("TABLE plain")).containsExactly("live");
   }

@@ -11,6 +11,7 @@ import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,37 @@ class OpenBugsIT extends Patients {
     assertThat(catchThrowable(() -> run("DELETE FROM wards WHERE id = 777")))
         .as("the deletion of the parent")
         .isNull();
+  }
+
+  @Test
+  @KnownBug(name = "call-reads-new-exposure", failsWith = "what the call gave")
+  void aCallReadsNoRowThroughAViewThatWasJustMade() throws Exception {
+    try (Connection own = source("").getConnection()) {
+      run(own, "TABLE t");
+      create(
+          "CREATE MATERIALIZED VIEW shown AS TABLE t_stored; CREATE PROCEDURE top(OUT n int) LANGUAGE sql AS 'SELECT max(value) FROM s.shown'");
+      List<String> got = new ArrayList<>();
+      var unused = catchThrowable(() -> got.addAll(run(own, "CALL top(NULL)")));
+      assertThat(got).as("what the call gave").doesNotContain("777");
+    }
+  }
+
+  @Test
+  @KnownBug(name = "trigger-relabels-replaced-row", failsWith = "the history after the revoke")
+  void aTriggerCannotKeepAReplacedValueUnderTheNewTicket() throws Exception {
+    create(
+        """
+        CREATE TABLE history (value int, tickets text[] NOT NULL); INSERT INTO t VALUES (3, 888, $CY);
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO s.history VALUES (OLD.value, NEW.tickets); RETURN NULL; END';
+        CREATE TRIGGER keep AFTER UPDATE ON t_stored FOR EACH ROW EXECUTE FUNCTION keep()
+        """,
+        "history");
+    var unused =
+        catchThrowable(() ->
+            run(
+                "INSERT INTO t VALUES (3, 5, $BOB) ON CONFLICT (id) DO UPDATE SET value = excluded.value, tickets = excluded.tickets"));
+    cluster.revoke(patient, "cy");
+    assertThat(run("TABLE history")).as("the history after the revoke").isEmpty();
   }
 
   @Test

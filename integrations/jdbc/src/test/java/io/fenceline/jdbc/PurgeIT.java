@@ -69,6 +69,33 @@ class PurgeIT extends Patients {
     assertThat(count("t")).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"CASCADE", "SET NULL"})
+  void norIsALiveRowTouchedThatAPolicyHidesFromTheOwner(String action) throws Exception {
+    create(
+        """
+        DO $$BEGIN CREATE ROLE keeper; EXCEPTION WHEN duplicate_object THEN END$$; GRANT ALL ON SCHEMA s TO keeper;
+        SET ROLE keeper; CREATE TABLE orders (id int PRIMARY KEY, tickets text[] NOT NULL);
+        CREATE TABLE results (parent int REFERENCES orders ON DELETE %s, tickets text[] NOT NULL);
+        INSERT INTO orders VALUES (1, $ANN), (2, $ANN); INSERT INTO results VALUES (1, $BOB);
+        ALTER TABLE results ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON results TO component USING (true)
+        """
+            .formatted(action),
+        "orders",
+        "results");
+    assertThat(purge("orders")).isOne();
+    assertThat(run("SELECT parent FROM results")).containsExactly("1");
+  }
+
+  @Test
+  void rowsThatReferToEachOtherGoWhateverTheKeysType() throws Exception {
+    create(
+        "CREATE EXTENSION ltree; CREATE TABLE t (id ltree PRIMARY KEY, other ltree REFERENCES t ON DELETE CASCADE, tickets text[] NOT NULL); INSERT INTO t VALUES ('a', 'b', $ANN), ('b', 'a', $ANN)",
+        "t");
+    assertThat(purge("t")).isEqualTo(2);
+    assertThat(count("t")).isZero();
+  }
+
   @Test
   void aRoleThatMayNotDeleteMayNotPurge() throws Exception {
     create(

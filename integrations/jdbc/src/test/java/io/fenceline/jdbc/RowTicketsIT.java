@@ -200,6 +200,27 @@ class RowTicketsIT extends Patients {
     assertThat(run("SELECT body FROM docs")).containsExactly("confirmed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"date DEFAULT current_date", "boolean DEFAULT true"})
+  void aColumnThatIsLeftOutIsNotPutDownToAnothersValue(String column) throws Exception {
+    create(
+        "CREATE TABLE r (id int PRIMARY KEY, kept %s, changed timestamptz, tickets text[] NOT NULL); INSERT INTO r VALUES (1, DEFAULT, NULL, $CY)"
+            .formatted(column),
+        "r");
+    run("UPDATE r SET id = 1, changed = now(), tickets = $BOB WHERE id = 1");
+    cluster.revoke(patient, "cy");
+    assertThat(run("TABLE r")).isEmpty();
+  }
+
+  @Test
+  void anUpsertStoresJsonThatJsonbCannotHold() throws Exception {
+    create("CREATE TABLE r (id int PRIMARY KEY, doc json, tickets text[] NOT NULL)", "r");
+    assertThat(
+            run(
+                "INSERT INTO r VALUES (1, concat('\"', chr(92), 'u0000\"')::json, $BOB) ON CONFLICT (id) DO UPDATE SET doc = excluded.doc"))
+        .containsExactly("count 1");
+  }
+
   @Test
   void aRowWithoutTicketsIsRefusedByName() throws Exception {
     create(DOCS, "docs");

@@ -38,7 +38,7 @@ A withdrawal that finds no consent revokes only if a preview shows a live grant.
 an approval by CIBA, for an app with no consent and no live grant, is not undone by a withdrawal, which finds nothing to withdraw.
 
 ## Forcing the races
-The tests run a second node on the same database, with no cache in common. Each node then keeps what it read before the other changed it, which is the race's order every time.
+The tests run a second node on the same database, with no cache in common. Each node then keeps what it read before the other changed it, which is the order that the race needs.
 That set-up broke another test: when the second node's outbox ended a session, the first never heard of it. So the second node runs only for the races. Two nodes that share their caches were not run.
 
 ## Left open

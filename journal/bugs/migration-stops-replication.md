@@ -1,0 +1,21 @@
+# D6: a migration stops a subscriber
+
+## Who found it
+An independent tester, a model, on release 0.3.0.
+
+## How it showed
+An `UPDATE` in a migration went out under the table's first name, and the subscriber stopped for good.
+
+## Cause
+The table has that name during a migration, and `NAME_stored` otherwise.
+
+## Fix
+The commit fails if the migration changed a published table's rows, and names the way that works. Leaving the table its
+name would be the better fix, and was not tried.
+
+## Test
+`MigrationsIT.noChangeIsPublishedUnderTheWrongName`. It failed on 0.3.0, and passes now. The finder's script was not run
+again.
+
+## Cost
+Such changes must be made outside `begin_migration`.

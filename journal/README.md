@@ -3,6 +3,7 @@
 Each file records one decision: the problem, the options with their numbers, the choice, and what failed. Entries are not updated when the code
 changes, so their figures are of the commit that they name, and their class names may be [old ones](#old-names). The [manual](../docs/README.md) describes today's product.
 A benchmark that was written for one decision is removed afterwards. Those that an entry names and the tree lacks can be run from commit 122e6104.
+[bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
 
 ## Leases and safety
 
@@ -34,6 +35,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [bulk-load](bulk-load.md): Batches queue at the leader, and large appends are compressed.
 - [heap-growth](heap-growth.md): A node sets a soft heap limit from its number of grants.
 - [starved-nodes](starved-nodes.md): What keeps a node serving when it is short of CPU.
+- [damaged-disks](damaged-disks.md): Damage is found before it is copied, and the history is mended record by record from peers.
 
 ## The API, the client and the command
 
@@ -94,6 +96,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [plain-io](plain-io.md): The guard instruments the JDK to cover ordinary I/O.
 - [write-gate](write-gate.md): A gate beneath the hooks refuses every write that has no permit.
 - [java-17](java-17.md): The libraries run on Java 17, and reach the kernel through jffi.
+- [shared-buffers](shared-buffers.md): The guard lists who has bytes above each descriptor, and fails them all if those are lost.
+- [closing-sockets](closing-sockets.md): A close waits until the peer has what effects wrote.
 
 ## Integrations
 
@@ -112,6 +116,11 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [consent-versions](consent-versions.md): The log remembers the newest version of each Consent, and the grants follow from those.
 - [python](python.md): The sidecar enforces each kind of effect for a Python worker.
 - [sidecar-callers](sidecar-callers.md): Who may call the sidecar, and how it learns that a caller has finished.
+- [declared-tables](declared-tables.md): A commit's locks show which tables it wrote, and each must be protected or declared.
+- [jobs-and-refusals](jobs-and-refusals.md): One piece of code decides whether a refused job is skipped, waits or fails.
+- [exact-sources](exact-sources.md): A row's tickets change only by the application's word, or by sources that are known exactly.
+- [timing-a-withdrawal](timing-a-withdrawal.md): A Consent's `lastUpdated` dates what that version changes, and nothing that it repeats.
+- [who-may-grant-in-keycloak](who-may-grant-in-keycloak.md): A Yes grants only the scopes that the user was shown, in the epochs that stood then.
 
 ## Receipts and history
 
@@ -121,6 +130,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [majority-proofs](majority-proofs.md): A majority of nodes sign each proof, and witnesses can cosign it.
 - [incident-bundles](incident-bundles.md): A logged manifest fixes what a bundle holds.
 - [history-archive](history-archive.md): Old history leaves a node only once two directories are known to hold it.
+- [claims-of-receipts](claims-of-receipts.md): The words claim only guarded work, and name weaker guards, with no change of format.
 
 ## Verification and release
 
@@ -141,6 +151,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.
 - [product-and-test-tools](product-and-test-tools.md): The archive holds no drill or journal, and the build keeps test tools out of the product.
 - [cutting](cutting.md): What could be deleted from 0.3.0, and why it was far less than a review had estimated.
+- [testing-for-correctness](testing-for-correctness.md): What independent testers tried on 0.3.0 and on its fixes, and which leads are left.
 
 ## Measurements
 

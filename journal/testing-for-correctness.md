@@ -1,0 +1,43 @@
+# Independent testing for correctness
+
+## The problem
+Release 0.3.0 passed 2,594 tests, and an hour of independent testing found about 160 bugs in it. Tests that the author of
+the code writes share the author's blind spots, and fixes cause bugs of their own. So testers who have the promises and
+the known bugs, but no account of what is thought safe, try the real programs. All of them are models. Each find is
+repeated and has a control. The counts below are the testers' own.
+
+## On release 0.3.0 (4dee7f3c)
+
+| part | what was run | finds |
+| --- | --- | --- |
+| A record against the promises | Three runs on five nodes, with 128 faults, 98,384 requests, 79,003 receipts and 5.16 million effects. Two had tables, exports, Python, separate users and clock rates of 0.9 and 1.1. | RA1 to RA4 |
+| Kafka and Spring | Three brokers, retry topics and network cuts. Two runs under load had 3,264 jobs and 24 faults. | KA1 to KA8 |
+| The operator's tools | 20 changes of members on five nodes, with 4,651 revoke requests; killed backups, ten restores onto a full disk, and the alerts under Prometheus. | OA1 to OA10 |
+
+The random runs of the record showed no violation, and its checker found 21 faults that were planted in the records. Two
+older plants did not run. All four of that tester's finds came from reading the code and then aiming at what it showed.
+
+## On the fixes
+
+| change | what was run | finds |
+| --- | --- | --- |
+| The log (3981f106) | Two upgrades from 0.3.0 under load, which lost none of 2,527 revokes, and nine faults of damage. The other fixes were only read. | LB1 to LB3 |
+| Tables (2365e300) | Small cases in SQL on PostgreSQL 15 and 18, and six upgrades under writers of 0.3.0. Pools, batches, races and Python were not tried. | TB1 to TB10 |
+
+Several of these finds were caused by the fixes, and one of those was a leak. **No tester has yet tried** the fixes of the
+guard, Spring and Kafka, Consents and Keycloak, receipts and the console, or the later fixes of the log and the tables.
+
+## Leads that nobody has followed
+
+- **The log.** A keyed grant batch is weighed before its key is looked up. A keyed grant that got 409 may be remembered
+  as applied. Records that a mended history keeps ask for no snapshot. Damage during an upgrade is untried.
+- **Operations.** A backup drops pending roll calls, and a token with a short life gets no warning (each seen once). A
+  restart may forget damage in the archive. Previews' 429s match the alert on refused revokes.
+- **Hosts.** A host checks its clock's rate against the node that feeds it, so a faulty follower may cost healthy hosts
+  their leases.
+- **Kafka.** Three healthy batch jobs reached the recoverer with `CommitFailedException` under faults, with no control.
+  Retry topics of an unguarded topic may drop the job's data. Records with no value leave unchecked with their headers.
+- **Tables,** each seen once. `UPDATE ... FROM (VALUES ...)` keeps the old ticket. `ON UPDATE CASCADE` fails with a remedy
+  that cannot be applied. A migration that adds a unique column and inserts a constant into an undeclared table is refused.
+- **The black-box check** failed once at a load average of about 165, where no dated grant got an answer, so that its
+  planted faults had nothing to alter. Its judge found no violation in that run.

@@ -55,7 +55,7 @@ final class Delivery implements AutoCloseable {
   /** Kafka reports several late records as it does invalid ones, so only time tells them apart. */
   private static final long MAYBE_LATE_NANOS = TopicRules.WINDOW.minus(MARGIN).toNanos();
 
-  /** After this long the admin client asks another broker. */
+  /** After this long an attempt ends, and the next asks another broker. */
   private static final int ADMIN_REQUEST_MILLIS = 2_000;
 
   private static final long MAX_PAUSE_MILLIS = 200;
@@ -83,8 +83,8 @@ final class Delivery implements AutoCloseable {
     current = new PinnedProducer(settings);
     Map<String, Object> adminSettings = new HashMap<>(settings);
     adminSettings.put(REQUEST_TIMEOUT_MS_CONFIG, ADMIN_REQUEST_MILLIS);
-    adminSettings.put(
-        DEFAULT_API_TIMEOUT_MS_CONFIG, (int) Math.max(timeoutMillis, ADMIN_REQUEST_MILLIS));
+    // An idle admin client wakes only for a call's deadline, and not for a request's.
+    adminSettings.put(DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_REQUEST_MILLIS);
     admin = Admin.create(adminSettings);
     rules = new TopicRules(admin);
   }

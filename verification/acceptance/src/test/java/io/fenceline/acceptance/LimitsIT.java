@@ -29,7 +29,8 @@ class LimitsIT extends OnSite {
   @Test
   void noCallerAtOrPastALimitHarmsABystander() throws Exception {
     Traffic bystander = trafficOn("h1");
-    String token = site.ok("token issue heavy --role grant,revoke,audit").get("token").asText();
+    String token =
+        site.ok("token issue heavy --role grant,revoke,audit,admin").get("token").asText();
     Profile profile =
         Profile.read(site.file(".fenceline/client.json"))
             .withToken(token)

@@ -13,4 +13,5 @@ It replaced a view that they read while they hold a table, and then waited for t
 The view has not changed, and is made only if it is missing.
 
 ## Test
-There is none. The finder's script was not run again.
+`OwnersIT.theScriptHoldsUpNoReaderThatItWaitsFor`. It failed on the first version of the script, and passes now.
+The finder's script was not run again.

@@ -103,6 +103,31 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
+  @KnownBug(name = "changed-default-is-ignored-briefly", failsWith = "the new row's value")
+  void aRunningServiceNeverIgnoresAChangedDefault() throws Exception {
+    run("TABLE t");
+    create("ALTER TABLE t_stored ALTER value SET DEFAULT 1");
+    postgres.protect("component", "s.t");
+    create("ALTER TABLE t_stored ALTER value SET DEFAULT 2");
+    var unused = catchThrowable(() -> run("INSERT INTO t (id, tickets) VALUES (3, $BOB)"));
+    assertThat(count("t WHERE id = 3 AND value <> 2")).as("the new row's value").isZero();
+  }
+
+  @Test
+  @KnownBug(name = "purge-leaves-cycles", failsWith = "the rows of the cycle")
+  void revokedRowsThatReferToEachOtherArePurgedBesideOneThatMustStay() throws Exception {
+    create(
+        """
+        CREATE TABLE linked (id int PRIMARY KEY, other int REFERENCES linked ON DELETE CASCADE, tickets text[] NOT NULL);
+        INSERT INTO linked VALUES (1, 2, $ANN), (2, 1, $ANN), (3, NULL, $ANN), (4, 3, $BOB)
+        """,
+        "linked");
+    new TablePurge(guard, source(""), "linked").run();
+    assertThat(run("SELECT id FROM linked")).containsExactly("4");
+    assertThat(count("linked WHERE id < 3")).as("the rows of the cycle").isZero();
+  }
+
+  @Test
   @KnownBug(name = "view-refuses-valid-sql", failsWith = "a grouping by the primary key")
   void aQueryMayGroupByThePrimaryKey() {
     assertThat(catchThrowable(() -> run("SELECT value FROM t GROUP BY id")))

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -148,6 +149,29 @@ class OwnersIT {
           .containsExactly("{" + newer + "}");
       assertRestores();
       assertThat(new TablePurge(guard, source("postgres"), "results").run()).isOne();
+    }
+  }
+
+  /** As a Python query does, the reader holds the table and then looks at the list of tables. */
+  @Test
+  void theScriptHoldsUpNoReaderThatItWaitsFor() throws Exception {
+    try (var server = open(false);
+        var old = OwnersIT.class.getResourceAsStream("/protect-0.3.0.sql");
+        Connection reader = connect("postgres")) {
+      install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
+      reader.setAutoCommit(false);
+      reader.createStatement().execute("TABLE results");
+      var upgrade =
+          Database.inBackground(() -> {
+            owner("BEGIN; " + Protection.script() + "; COMMIT");
+            return true;
+          });
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> server.number("SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+      reader.createStatement().execute("LOCK fenceline_guard.tables IN ACCESS SHARE MODE NOWAIT");
+      reader.commit();
+      assertThat(upgrade.get()).isTrue();
     }
   }
 

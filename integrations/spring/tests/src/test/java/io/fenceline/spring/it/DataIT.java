@@ -3,6 +3,7 @@ package io.fenceline.spring.it;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -359,6 +360,24 @@ class DataIT {
         site.app(boot).host.heal();
         site.app(boot).awaitHealth("UP");
       }
+    }
+  }
+
+  @Test
+  @KnownBug(name = "health-omits-restored-rows", failsWith = "the health after such a read")
+  void healthSaysThatRowsAreFromBeforeARestore() throws Exception {
+    App app = site.app(Boot.values()[0]);
+    Patient patient = site.patientWithNote();
+    String row = " WHERE id = '" + patient.id() + "'";
+    site.postgres.execute("UPDATE note SET tickets = '{" + new Ticket(7, 0, 0, 0) + "}'" + row);
+    try {
+      assertThat(app.get(read("jdbc", patient), patient.ticket()).statusCode()).isEqualTo(500);
+      assertThat(app.get("/actuator/health/fenceline").body())
+          .contains("position")
+          .as("the health after such a read")
+          .contains("restore");
+    } finally {
+      site.postgres.execute("DELETE FROM note" + row);
     }
   }
 

@@ -13,6 +13,7 @@ import io.fenceline.client.Targets;
 import io.fenceline.harness.KnownBug;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -123,5 +124,19 @@ class EdgesTest extends OnThreeNodes {
     assertThat(http.send("PUT", "/v1/withdrawals/" + slip, "").status())
         .as("the answer for an id that was never issued")
         .isEqualTo(404);
+  }
+
+  @Test
+  @KnownBug(name = "old-endings-are-slow", failsWith = "the revoke that ended the grant")
+  void anEndingIsFoundBehindAnyNumberOfLaterRevokes() {
+    client.grant(Grant.of("often", "a", "s")).join();
+    long ending = client.revoke(Targets.patient("often")).await().id();
+    client.revokeBatch(Collections.nCopies(10_000, Targets.patient("often"))).await();
+
+    GrantHistory history = client.grantHistory(Targets.patient("often")).join();
+
+    assertThat(history.grants().getFirst().endedBy())
+        .as("the revoke that ended the grant")
+        .containsExactly(ending);
   }
 }

@@ -3,7 +3,9 @@ package io.fenceline.history;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.receipt.Receipt;
@@ -184,6 +186,32 @@ class ArchiveTest extends Nodes {
     assertThat(Script.VERIFIER.verify(ReceiptJson.write(newest))).isEqualTo(newest);
     fresh.archiveTo(archives);
     quiet.assertHeldBy(fresh, 97);
+  }
+
+  @Test
+  @KnownBug(name = "archive-directories-on-one-disk", failsWith = "an era on a single disk")
+  void nothingIsDroppedToTwoDirectoriesOfOneDisk() throws Exception {
+    assertThat(Files.getFileStore(archives.getFirst()))
+        .isEqualTo(Files.getFileStore(archives.getLast()));
+
+    archive(archives, archives);
+
+    assertThat(first.checkArchive()).as("an era on a single disk").isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      name = "lost-archive-file-stops-backups",
+      failsWith = "what a backup asks of the archive")
+  void aLostFileDoesNotKeepTheRestFromBeingBackedUp() throws Exception {
+    archiveBoth();
+    for (Path archive : archives) {
+      Files.delete(files(archive, ".seg").getFirst());
+    }
+
+    assertThat(catchThrowable(first::checkArchive))
+        .as("what a backup asks of the archive")
+        .isNull();
   }
 
   @Test

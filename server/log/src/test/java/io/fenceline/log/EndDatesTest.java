@@ -4,6 +4,7 @@ import static io.fenceline.protocol.pb.LogEntry.KindCase.EXPIRY;
 import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.log.core.Committed;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockSample;
@@ -16,6 +17,7 @@ import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Renew;
@@ -441,6 +443,33 @@ class EndDatesTest extends OnOneNode {
       expiries += LogEntry.parseFrom(entry.data().duplicate()).hasExpiry() ? 1 : 0;
     }
     assertThat(expiries).as("entries of up to 5,000 ends in one slow commit").isBetween(1, 4);
+  }
+
+  @Test
+  @KnownBug(name = "mass-of-ends-pauses-work", failsWith = "a ticket that hosts already refuse")
+  void noLookupGivesATicketThatHostsHaveBeenToldHasEnded() {
+    List<Target> mass =
+        IntStream.range(0, 6_000)
+            .mapToObj(i -> OneNode.target("mass" + i, "diary", "labs"))
+            .toList();
+    GrantRequest.Builder grants = GrantRequest.newBuilder();
+    mass.forEach(target -> grants.addItems(item(target, 0, 500)));
+    node.ask(Request.newBuilder().setGrant(grants).build());
+    passUntil(499);
+    int before = node.entries.size();
+    node.commits = false;
+    passUntil(511);
+
+    node.apply(node.entries.get(before));
+
+    assertThat(node.ledger.endDates().fedBeforeMicros()).isGreaterThan(500_000);
+    Request lookup =
+        Request.newBuilder()
+            .setLookup(LookupRequest.newBuilder().addTargets(mass.getLast()))
+            .build();
+    assertThat(node.ledger.read(lookup).getGrants(0).getTicket())
+        .as("a ticket that hosts already refuse")
+        .isEmpty();
   }
 
   private static GrantItem.Builder item(Target target, int epoch, long endsMillis) {

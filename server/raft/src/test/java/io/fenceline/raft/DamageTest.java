@@ -15,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -144,6 +145,7 @@ class DamageTest {
       cluster.mend(sender, behind);
       Node other = cluster.others(sender, behind).getFirst();
       await()
+          .atMost(Duration.ofSeconds(20))
           .until(() -> {
             other.log.handOver(List.of(sender.name));
             return sender.fatal.isDone();

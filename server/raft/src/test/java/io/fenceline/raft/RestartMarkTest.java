@@ -3,6 +3,7 @@ package io.fenceline.raft;
 import static io.fenceline.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.harness.KnownBug;
 import io.fenceline.raft.TestCluster.Node;
@@ -169,5 +170,54 @@ class RestartMarkTest {
                   || rebooted.trouble().contains("too few nodes can confirm"));
       assertThat(rebooted.log.leader()).as("the two sound nodes resume").isPresent();
     }
+  }
+
+  @Test
+  @KnownBug(name = "power-cut-beside-a-dead-node", failsWith = "the two that are left resume")
+  void aPowerCutBesideADeadNodeDoesNotStopTheLog() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      cluster.assertAgree(cluster.nodes, cluster.commit(10));
+      cluster.nodes.forEach(Node::stop);
+
+      Node first = startAsAfterAPowerCut(cluster.nodes.subList(0, 2));
+
+      assertThat(first.log.leader()).as("the two that are left resume").isPresent();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "trust-can-lose-a-revoke", failsWith = "the entries after a trusted start")
+  void trustLosesNothingToADiskThatWasPutBack() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      cluster.assertAgree(cluster.nodes, cluster.commit(10));
+      Node putBack = cluster.nodes.get(0);
+      Path copy = putBack.copyDisk();
+      cluster.nodes.get(1).stop();
+      List<String> accepted = cluster.commit(1);
+      cluster.running().forEach(Node::stop);
+      putBack.replaceDisk(copy);
+      startAsAfterAPowerCut(cluster.nodes.subList(0, 2));
+
+      // A refusal would lose nothing.
+      if (catchThrowable(() -> TrustRequest.send(putBack.directory)) == null) {
+        cluster.assertAgree(cluster.running(), cluster.commit(1));
+        assertThat(putBack.replica.texts())
+            .as("the entries after a trusted start")
+            .containsAll(accepted);
+      }
+    }
+  }
+
+  /** Returns the first, once it has a leader or has said why it waits. */
+  private static Node startAsAfterAPowerCut(List<Node> stopped) throws IOException {
+    for (Node node : stopped) {
+      node.loseMemory();
+      Files.deleteIfExists(node.directory.resolve("stopped"));
+      node.start();
+    }
+    Node first = stopped.getFirst();
+    await()
+        .until(() -> first.log.leader().isPresent() || first.trouble().contains("nothing shows"));
+    return first;
   }
 }

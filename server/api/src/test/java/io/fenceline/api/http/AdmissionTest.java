@@ -1,7 +1,10 @@
 package io.fenceline.api.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.harness.KnownBug;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -18,5 +21,17 @@ class AdmissionTest {
 
     admission.leave(greedy, kind, kind.maxOpen);
     assertThat(admission.open(kind)).isOne();
+  }
+
+  @Test
+  @KnownBug(name = "bulk-revoke-refuses-grants", failsWith = "another caller's grant")
+  void aBulkRevokeLeavesRoomForAGrant() {
+    Admission admission = new Admission(ApiLimits.DEFAULT);
+    admission.enter(
+        admission.of("bulk"), RequestKind.REVOKE_BATCH, RequestKind.REVOKE_BATCH.maxOpen);
+
+    assertThat(catchThrowable(() -> admission.enter(admission.of("portal"), RequestKind.GRANT, 1)))
+        .as("another caller's grant")
+        .isNull();
   }
 }

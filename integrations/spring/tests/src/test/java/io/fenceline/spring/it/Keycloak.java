@@ -82,12 +82,16 @@ final class Keycloak implements AutoCloseable {
     child = Child.start(home.resolve("keycloak-" + port + ".log"), all);
   }
 
-  void awaitStart() throws Exception {
-    // A first start builds the server and then its schema, each of which is slow on a busy machine.
+  /** It builds the server and then its schema, each of which is slow on a busy machine. */
+  void awaitFirstStart() throws Exception {
     for (String stage : List.of("augmentation completed", "Initializing master realm")) {
       child.await(
           stage, () -> child.output().contains(stage) || child.output().contains("Listening on"));
     }
+    awaitStart();
+  }
+
+  void awaitStart() throws Exception {
     child.awaitOutput("Listening on");
     child.await(
         "the realm", () -> send(HttpRequest.newBuilder(URI.create(issuer()))).statusCode() == 200);

@@ -74,7 +74,7 @@ class KeycloakGrantsIT {
             "--spi-ciba-auth-channel--ciba-http-auth-channel--http-authentication-channel-uri"
                 + "=http://127.0.0.1:"
                 + device.getAddress().getPort());
-    keycloak.awaitStart();
+    keycloak.awaitFirstStart();
     var profile = (ObjectNode) keycloak.admin("GET", "/users/profile", "");
     keycloak.admin(
         "PUT", "/users/profile", profile.put("unmanagedAttributePolicy", "ADMIN_EDIT").toString());

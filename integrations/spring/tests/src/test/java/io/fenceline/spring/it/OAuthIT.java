@@ -45,7 +45,7 @@ class OAuthIT {
     keycloak = new Keycloak(directory, site.postgres, connect());
     site.startApps(boot ->
         List.of("--spring.security.oauth2.resourceserver.jwt.issuer-uri=" + keycloak.issuer()));
-    keycloak.awaitStart();
+    keycloak.awaitFirstStart();
     keycloak.addScope(DRUGS, APP);
     addGateway();
   }

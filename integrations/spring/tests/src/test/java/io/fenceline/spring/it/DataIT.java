@@ -366,7 +366,7 @@ class DataIT {
   @Test
   @KnownBug(name = "health-omits-restored-rows", failsWith = "the health after such a read")
   void healthSaysThatRowsAreFromBeforeARestore() throws Exception {
-    App app = site.app(Boot.values()[0]);
+    App app = site.app(Boot.BOOT3);
     Patient patient = site.patientWithNote();
     String row = " WHERE id = '" + patient.id() + "'";
     site.postgres.execute("UPDATE note SET tickets = '{" + new Ticket(7, 0, 0, 0) + "}'" + row);

@@ -36,19 +36,23 @@ final class Evidence {
   static final List<String> VIOLATIONS =
       List.of(LATE_COMMITS, STALE_READS, LATE_BYTES, LOST_JOBS, UNANSWERED);
 
-  /** Keeps the commit time of every row that is replaced or purged. */
+  /**
+   * Notes every version of a row in the transaction that writes it. No trigger could do so later,
+   * since the purge fires none.
+   */
   static final String KEEP_COMMIT_TIMES =
       """
-      CREATE TABLE former (tickets text[], committed timestamptz);
+      CREATE TABLE written (tickets text[]);
+      SELECT fenceline_guard.declare_no_patient_data('written');
       CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS
-        'BEGIN INSERT INTO former VALUES (OLD.tickets, pg_xact_commit_timestamp(OLD.xmin)); RETURN NULL; END';
-      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON observations_stored FOR EACH ROW EXECUTE FUNCTION keep();
-      CREATE TRIGGER keep AFTER UPDATE OR DELETE ON summaries_stored FOR EACH ROW EXECUTE FUNCTION keep()
+        'BEGIN INSERT INTO written VALUES (NEW.tickets); RETURN NULL; END';
+      CREATE TRIGGER keep AFTER INSERT OR UPDATE ON observations_stored FOR EACH ROW EXECUTE FUNCTION keep();
+      CREATE TRIGGER keep AFTER INSERT OR UPDATE ON summaries_stored FOR EACH ROW EXECUTE FUNCTION keep()
       """;
 
   private static final String EVERY_ROW_VERSION =
       """
-      SELECT NULL, tickets, committed FROM former
+      SELECT NULL, tickets, pg_xact_commit_timestamp(xmin) FROM written
       UNION ALL SELECT id, tickets, pg_xact_commit_timestamp(xmin) FROM observations_stored
       UNION ALL SELECT NULL, tickets, pg_xact_commit_timestamp(xmin) FROM summaries_stored
       """;

@@ -26,6 +26,11 @@ is met by borrowing a peer's. [Damaged disks](../damaged-disks.md) has the desig
 places in a table, and `DamageTest` has a snapshot that was sealed over damage. The scripts `one-bad-byte-stops-the-log`
 and `replaced-disks-copy-the-damage` now exit with 0. `snapshot-spreads-damage` was not run again.
 
+`DamageTest.aDamagedSnapshotStopsItsSenderAndDoesNotSpread`, an earlier test, timed out once on a busy machine. It needs
+the damaged node to keep the lead, and the likely cause is that the lead moved, though no log shows that. It now hands
+the lead back, and mends only that node's link at first. Its assertions and its limit of 20 s are unchanged, and another
+model read the change.
+
 ## Cost
 
 A new table is read twice for its first snapshot, and every table twice at a start. That was not timed. The saved

@@ -123,6 +123,7 @@ class BareIoIT extends OnCluster {
         socket.getOutputStream().write(new byte[Peer.BYTES]);
       }
       Future<?> closing = Peer.startClosing(socket);
+      Wait.until("the close", PATIENCE, socket::isClosed);
       revoke();
       assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
       closing.get();
@@ -156,17 +157,37 @@ class BareIoIT extends OnCluster {
   @Test
   void soIsThatOfAChannelThatWasClosedInTheEffect() throws Exception {
     try (Peer peer = new Peer()) {
+      guard.run(
+          ticket,
+          permit -> {
+            try (SocketChannel channel = SocketChannel.open(peer.address())) {
+              channel.setOption(StandardSocketOptions.SO_SNDBUF, 4 * Peer.BYTES);
+              channel.write(ByteBuffer.allocate(Peer.BYTES));
+              // So that the close does not wait, and the effect is over before the revoke.
+              channel.configureBlocking(false);
+            }
+          });
+      revoke();
+      peer.assertNothingMoreArrives();
+    }
+  }
+
+  @Test
+  void soIsThatOfAChannelWhoseCloseIsWaiting() throws Exception {
+    try (Peer peer = new Peer()) {
       SocketChannel channel = SocketChannel.open(peer.address());
       channel.setOption(StandardSocketOptions.SO_SNDBUF, 4 * Peer.BYTES);
-      var unused =
+      Future<?> job =
           begin(permit -> {
             try (channel) {
               channel.write(ByteBuffer.allocate(Peer.BYTES));
             }
+            permit.check();
           });
       Wait.until("the close", PATIENCE, () -> !channel.isOpen());
       revoke();
       peer.assertNothingMoreArrives();
+      assertRevoked(job);
     }
   }
 

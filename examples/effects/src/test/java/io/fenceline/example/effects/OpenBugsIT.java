@@ -29,8 +29,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -111,6 +116,20 @@ class OpenBugsIT extends OnCluster {
           ticket, permit -> peer.sender(directory.resolve("sent"), "exit").start().waitFor());
       revoke();
       peer.assertNothingMoreArrives();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "unix-socket-is-read-after-receipt", failsWith = "what the peer read")
+  void unixSocketGivesNothingAfterTheReceipt() throws Exception {
+    var address = UnixDomainSocketAddress.of(directory.resolve("socket"));
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address);
+        SocketChannel sender = SocketChannel.open(address);
+        SocketChannel peer = server.accept()) {
+      guard.run(ticket, permit -> sender.write(UTF_8.encode(SECRET)));
+      revoke();
+      peer.configureBlocking(false);
+      assertThat(peer.read(ByteBuffer.allocate(100))).as("what the peer read").isNotPositive();
     }
   }
 

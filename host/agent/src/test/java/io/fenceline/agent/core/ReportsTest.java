@@ -426,4 +426,22 @@ class ReportsTest extends OnMemoryHost {
     run(2);
     assertThat(component.outcome(50)).isEqualTo(ACKNOWLEDGED);
   }
+
+  @Test
+  @KnownBug(name = "agent-stop-holds-receipts", failsWith = "the receipt of another grant")
+  void agentThatStopsDuringALongEffectHoldsNoOtherGrantsReceipt() throws Exception {
+    Component component = enrolled();
+    try (Permit _ = component.begin(1)) {
+      agent.stop();
+      for (int millis = 0; millis < 30_000 && !agent.hasStopped(); millis++) {
+        run(1);
+      }
+      assertThat(agent.hasStopped()).isTrue();
+      long revoke = log.revoke(2);
+      run(500);
+      assertThat(component.receipt(revoke))
+          .as("the receipt of another grant")
+          .isNotEqualTo(PENDING);
+    }
+  }
 }

@@ -151,14 +151,19 @@ class HostIT extends OnLiveHost {
     int component = log.component("g");
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       try (Permit _ = guard.begin(log.ticket(1), EffectOptions.DEFAULT)) {
-        threads.execute(host.agent()::close);
+        // A task that is handed on inside the effect would be part of it.
+        try (var _ = Permit.outside()) {
+          threads.execute(host.agent()::close);
+        }
         Callable<Boolean> othersMayStart = () -> guard.awaitLease(Duration.ZERO);
         await()
             .pollInterval(Duration.ofMillis(5))
             .until(() -> !threads.submit(othersMayStart).get());
         guard.requireLease();
         guard.run(log.ticket(2), _ -> {});
-        assertThat(threads.submit(othersMayStart).get()).isFalse();
+        try (var _ = Permit.outside()) {
+          assertThat(threads.submit(othersMayStart).get()).isFalse();
+        }
       }
     }
     assertThat(log.outcome(component, log.revoke(1))).isEqualTo(Outcome.LEASE_EXPIRED);

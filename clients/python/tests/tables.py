@@ -196,9 +196,9 @@ class Tables(unittest.TestCase):
             "INSERT INTO copies SELECT value FROM labs",
             f"INSERT INTO labs SELECT 0, 'max', max(value), '{{{LIVE[0]}}}' FROM labs",
         ):
-            with self.subTest(statement), self.assertRaisesRegex(ValueError, "tickets"):
+            with self.subTest(statement), self.assertRaisesRegex(fenceline.Error, "rolled back"):
                 with self.database.transaction(LIVE):
-                    self.database.write(statement)
+                    self.assertRaisesRegex(ValueError, "tickets", self.database.write, statement)
         self.assertEqual(admin.execute("SELECT * FROM public.copies").fetchall(), [])
         self.assert_reads_alike(ALL)
 

@@ -107,7 +107,10 @@ class UpdatesIT extends Database {
     assertThatThrownBy(() -> run(MERGE)).hasMessageContaining("name NAME_stored");
     assertThat(run("SELECT * FROM r WHERE tickets = $T", old)).containsExactly("old old");
     postgres.execute("GRANT SELECT, UPDATE ON r_stored TO component");
-    revokedDataIsNotRevivedUnderANewTicket(MERGE.replace("INTO r", "INTO r_stored"));
+    String onStored = MERGE.replace("INTO r", "INTO r_stored");
+    assertThatThrownBy(() -> run(onStored.replace("tickets || ", "")))
+        .hasMessageContaining("SET tickets = tickets || ?");
+    revokedDataIsNotRevivedUnderANewTicket(onStored);
   }
 
   @ParameterizedTest

@@ -165,6 +165,14 @@ final class Forms {
               Kind.LEAK,
               "<INSERT INTO copies|CREATE TEMP TABLE t ON COMMIT DROP AS> SELECT value FROM a WHERE <w a>"),
           new Form(
+              "move to a plain table",
+              Kind.LEAK,
+              "WITH d AS (DELETE FROM a WHERE id = <id> RETURNING value) INSERT INTO copies TABLE d"));
+
+  /** These join in the last rounds, so that a seed's earlier statements stay what they were. */
+  static final List<Form> LATER =
+      List.of(
+          new Form(
               "copy what an upsert returns",
               Kind.LEAK,
               "WITH r AS ("
@@ -173,11 +181,7 @@ final class Forms {
           new Form(
               "whole update by stable casts",
               Kind.REPLACE,
-              "UPDATE a SET patient = concat('p', <n>), value = concat(<id>)::int, note = E'n\\f<id>', tickets = ? WHERE id = <id>"),
-          new Form(
-              "move to a plain table",
-              Kind.LEAK,
-              "WITH d AS (DELETE FROM a WHERE id = <id> RETURNING value) INSERT INTO copies TABLE d"));
+              "UPDATE a SET patient = concat('p', <n>), value = concat(<id>)::int, note = E'n\\f<id>', tickets = ? WHERE id = <id>"));
 
   private Forms() {}
 

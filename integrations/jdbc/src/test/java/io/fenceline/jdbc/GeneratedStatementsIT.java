@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,9 @@ class GeneratedStatementsIT {
   private static final int STATEMENTS = setting("STATEMENTS", 1_000);
   private static final int SEED = setting("SEED", 1);
   private static final int STATEMENTS_PER_SCHEMA = 100;
+  private static final int LATER_STATEMENTS = 200;
+  private static final List<Form> WITH_LATER =
+      Stream.concat(Forms.ALL.stream(), Forms.LATER.stream()).toList();
   private static final int GRANTS = 400;
   private static final String REFUSED = "failed with " + SqlStates.UNCHECKED;
   private static final Set<Kind> MAY_BE_REFUSED = Set.of(Kind.UNBOUND, Kind.DERIVE, Kind.LEAK);
@@ -146,9 +150,9 @@ class GeneratedStatementsIT {
             TestPostgres.url(pooled ? poolerPort : postgres.port(), "component")
                 + (pooled ? "&prepareThreshold=0" : ""));
         oracle.setAutoCommit(false);
-        for (int done = 0; done < STATEMENTS; done += STATEMENTS_PER_SCHEMA) {
+        for (int done = 0; done < STATEMENTS + LATER_STATEMENTS; done += STATEMENTS_PER_SCHEMA) {
           try (Connection connection = newSchema(postgres, pool, server + done, oracle)) {
-            runRound(connection, oracle, server + done);
+            runRound(connection, oracle, server + done, done < STATEMENTS ? Forms.ALL : WITH_LATER);
           }
         }
       }
@@ -228,14 +232,15 @@ class GeneratedStatementsIT {
         .formatted(String.join(",", a), String.join(",", b));
   }
 
-  private void runRound(Connection connection, Connection oracle, String round) throws Exception {
+  private void runRound(Connection connection, Connection oracle, String round, List<Form> forms)
+      throws Exception {
     for (int i = 0; i < STATEMENTS_PER_SCHEMA; i++) {
       if (i == STATEMENTS_PER_SCHEMA / 2) {
         Ticket doomed = cluster.grant(round, "labs");
         cluster.revoke(round, "labs");
         purge(oracle, List.of(doomed));
       }
-      Form form = Forms.ALL.get(random.nextInt(Forms.ALL.size()));
+      Form form = forms.get(random.nextInt(forms.size()));
       String sql = form.draw(random, rows);
       String planner =
           "SET LOCAL enable_%s = off; SET LOCAL jit = off"

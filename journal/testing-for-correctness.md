@@ -27,6 +27,18 @@ older plants did not run. All four of that tester's finds came from reading the 
 Several of these finds were caused by the fixes, and one of those was a leak. **No tester has yet tried** the fixes of the
 guard, Spring and Kafka, Consents and Keycloak, receipts and the console, or the later fixes of the log and the tables.
 
+## The second reading of changed tests
+
+A model that wrote none of the changes read each change to an existing test. It found six files whose tests had become
+weaker: two longer waits, new forms that changed a seed's draws, a refusal that another error could stand in for, and
+cases that no longer ran. All were put back. It also found two caveats that had taken the place of a fix, and a third
+case that the known issues lacked. It accepted that the timed classes now run alone only while their bugs stay listed.
+
+Two later changes have had no second reading. `HostIT` hands its other threads their tasks outside the permit, since such
+tasks now belong to a begun effect. The pipeline's storm notes each row's version when it is written, since the purge
+fires no trigger. That storm took 198 s on a busy machine, against 68 s before on a quiet one. How much of that is the
+cost of the fixes has not been measured.
+
 ## Leads that nobody has followed
 
 - **The log.** A keyed grant batch is weighed before its key is looked up. A keyed grant that got 409 may be remembered
@@ -37,6 +49,8 @@ guard, Spring and Kafka, Consents and Keycloak, receipts and the console, or the
   their leases.
 - **Kafka.** Three healthy batch jobs reached the recoverer with `CommitFailedException` under faults, with no control.
   Retry topics of an unguarded topic may drop the job's data. Records with no value leave unchecked with their headers.
+- **Spring.** A later part of a writing transaction may save a row from an earlier part's entity without its ticket. A
+  `@Cacheable` method may take data in an argument outside its key. A recoverer may quote the exception in its letter.
 - **Tables,** each seen once. `UPDATE ... FROM (VALUES ...)` keeps the old ticket. `ON UPDATE CASCADE` fails with a remedy
   that cannot be applied. A migration that adds a unique column and inserts a constant into an undeclared table is refused.
 - **The black-box check** failed once at a load average of about 165, where no dated grant got an answer, so that its

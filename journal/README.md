@@ -129,6 +129,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [open-work-in-receipts](open-work-in-receipts.md): A seal lists the components whose open work it waited for.
 - [majority-proofs](majority-proofs.md): A majority of nodes sign each proof, and witnesses can cosign it.
 - [incident-bundles](incident-bundles.md): A logged manifest fixes what a bundle holds.
+- [counting-a-bundle](counting-a-bundle.md): A majority gathers each bundle itself, and signs up to what time it is whole.
 - [history-archive](history-archive.md): Old history leaves a node only once two directories are known to hold it.
 - [claims-of-receipts](claims-of-receipts.md): The words claim only guarded work, and name weaker guards, with no change of format.
 

@@ -1,20 +1,19 @@
-# R4, second half, open: one node can leave a revoke out of a bundle
+# R4, second half: one node could leave a revoke out of a bundle
 
 ## Who found it
 An independent tester, a model, who read the code of release 0.3.0.
 
 ## How it showed
-A node gathers less than the whole case, logs a manifest for that, and asks the others to sign the checkpoint. The
-bundle verifies. Only `verify --rows` notices.
+A node gathered less than the whole case, logged a manifest for that, and asked the others to sign the checkpoint. The
+bundle verified. Only `verify --rows` noticed.
 
 ## Cause
-The other nodes sign that the manifest is in the log, and not that it is true.
+The other nodes signed that the manifest was in the log, and not that it was true.
 
 ## Fix
-Not tried yet. `verify` now says only that none was dropped since the export. The fix is for a majority each to count
-the selection, and to sign the count with the selection, `through` and the time. That is bundle format 3, in both
-verifiers.
+Each signer now gathers the selection from its own history, and signs a tally only if it finds the manifest's contents.
+That is bundle format 3, in both verifiers. See [the design](../counting-a-bundle.md), which also has the costs.
 
 ## Test
-`ReceiptGapsTest.oneNodeCannotLeaveARevokeOutOfABundle` is an expected failure. It plays the dishonest node against two
-real ones.
+`BundleTallyTest` plays the dishonest node against two real ones. It takes the place of an expected failure that built
+the same short bundle, and that failed on the code before this fix. `BundleTest` holds both verifiers to the tally.

@@ -6,7 +6,7 @@ import { weakGuards } from './guards.mjs';
 import { declarationsHash, memberBytes, registryLeaf, revokeLeaf, sealLeaf, statementFields } from './leaves.mjs';
 import { checkConsistency, checkGrowthAlone, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
 import { summarize } from './summary.mjs';
-import { openLog } from './trust.mjs';
+import { openLog, openTally } from './trust.mjs';
 
 const MAX_BYTES = 48 << 20;
 const MAX_UNPACKED_BYTES = 256 << 20;
@@ -32,7 +32,7 @@ function read(file) {
     const entries = Object.entries(parseStrictly(bytes.subarray(start, end)));
     check(entries.length === 1, 'a line has one key');
     const [[kind, value]] = entries;
-    if (start === 0) check([1, 2].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 2 are known`);
+    if (start === 0) check([1, 2, 3].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 3 are known`);
     start = end + 1;
     const isStatement = kind === 'seal' || kind === 'roll_call';
     check(isStatement || !listsAreNew, 'a seal or a roll call must follow exceptions');
@@ -145,11 +145,15 @@ function addStatements(parts, add) {
 export function verifyBundle(file, trust, kept) {
   const parts = read(file);
   const [header] = parts.bundle;
-  only(header, 'format manifest manifest_leaf checkpoint endorsement', 'consistency');
-  check(header.format === (parts.seal.some((seal) => 'open_work' in seal) ? 2 : 1), 'its format was changed');
+  only(header, 'format manifest manifest_leaf checkpoint endorsement', 'tally consistency');
+  const untallied = parts.seal.some((seal) => 'open_work' in seal) ? 2 : 1;
+  check(header.format === ('tally' in header ? 3 : untallied), 'its format was changed');
   const { manifest } = header;
   const log = openLog(header, trust);
   checkLeaf(log, header.manifest_leaf, [1, 'M', manifestFields(manifest)], 'the manifest');
+  const counted = 'tally' in header
+    ? `; each signer counted them, and none accepted before ${openTally(header, trust)} is left out`
+    : '; only the node that exported them counted them, so it COULD HAVE LEFT ONE OUT';
 
   /** @type {Map<number, Buffer>} */
   const leaves = new Map();
@@ -190,6 +194,6 @@ export function verifyBundle(file, trust, kept) {
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +
     (manifest.through >= IDS_SKIPPED_BY_RESTORE ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
-    weakGuards(parts.registry.flatMap((step) => step.joined)) +
+    weakGuards(parts.registry.flatMap((step) => step.joined)) + counted +
     (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}`;
 }

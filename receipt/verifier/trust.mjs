@@ -107,3 +107,16 @@ export function openLog(proof, trust, exact = true) {
   const signers = `${holders.join(', ')} (${needed})${witnessed}`;
   return { size: BigInt(lines[1]), root: base64(lines[2], 32), signers };
 }
+
+/** Checks that a bundle's tally is signed by just the nodes that signed its checkpoint. @param {any} header @param {Trust} trust @returns {string} its time */
+export function openTally(header, trust) {
+  const endorsed = openEndorsements(header.endorsement, trust);
+  const note = parseNote(header.tally, 'the tally');
+  for (const { key } of endorsed) checkSigned(note, key, 'the tally');
+  check(note.signatures.length === endorsed.length, 'a signature was added to the tally');
+  const start = `fenceline tally v1\n${parseNote(header.checkpoint, 'the checkpoint').body}${header.manifest_leaf.index}\n`;
+  check(note.body.startsWith(start), 'the tally is of another checkpoint or manifest');
+  const until = note.body.slice(start.length);
+  check(/^(0|[1-9]\d{0,17})\n$/.test(until), 'bad tally');
+  return new Date(Number(BigInt(until) / 1000n)).toJSON();
+}

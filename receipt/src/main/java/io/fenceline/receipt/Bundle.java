@@ -3,6 +3,7 @@ package io.fenceline.receipt;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param hashes the {@link MultiProof} of the evidence, in base64
  */
 public record Bundle(Header header, BundleSummary summary, Evidence evidence, List<String> hashes) {
-  /** The newest format. A bundle has the least one that can hold its evidence. */
-  public static final int FORMAT = 2;
+  /** The newest format, which is that of every bundle with a {@link Tally}. */
+  public static final int FORMAT = 3;
 
+  /** The format of a bundle that has no tally. */
   public static int formatOf(Evidence evidence) {
     return evidence.seals().stream().allMatch(seal -> seal.statement().openWork().isEmpty())
         ? 1
@@ -24,6 +26,7 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
   /**
    * Ties the bundle to the cluster's key.
    *
+   * @param tally a {@link Tally} as a note, signed by the nodes that signed the checkpoint
    * @param consistency from a checkpoint that the auditor kept to this one
    */
   @Json
@@ -33,6 +36,7 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
       Proof.Inclusion manifestLeaf,
       String checkpoint,
       String endorsement,
+      @Nullable String tally,
       @Nullable ConsistencyProof consistency) {
     public Header {
       requireNonNull(manifest, "manifest is missing");
@@ -46,15 +50,34 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
     return new Checkpoint.Signed(header.checkpoint(), header.endorsement());
   }
 
+  /** Empty if no other node has checked the manifest, as in formats 1 and 2. */
+  public Optional<Tally.Signed> tally() {
+    return Optional.ofNullable(header.tally()).map(note -> new Tally.Signed(signed(), note));
+  }
+
+  /** With a tally, and the checkpoint as its signers have signed it. */
+  public Bundle with(Tally.Signed tally) {
+    return with(FORMAT, tally.checkpoint(), tally.note(), header.consistency());
+  }
+
   /** With more signatures on its checkpoint, and perhaps the way there from an older one. */
   public Bundle with(Checkpoint.Signed signed, @Nullable ConsistencyProof consistency) {
+    return with(header.format(), signed, header.tally(), consistency);
+  }
+
+  private Bundle with(
+      int format,
+      Checkpoint.Signed signed,
+      @Nullable String tally,
+      @Nullable ConsistencyProof consistency) {
     Header next =
         new Header(
-            header.format(),
+            format,
             header.manifest(),
             header.manifestLeaf(),
             signed.checkpoint(),
             signed.endorsement(),
+            tally,
             consistency);
     return new Bundle(next, summary, evidence, hashes);
   }

@@ -169,7 +169,8 @@ public final class BundleFile {
         List<String> hashes =
             all("hashes", String[].class).stream().flatMap(Arrays::stream).toList();
         require(line == null, "it is of an unknown kind, or out of order");
-        require(header.format() == Bundle.formatOf(evidence), "its format was changed");
+        int due = header.tally() == null ? Bundle.formatOf(evidence) : Bundle.FORMAT;
+        require(header.format() == due, "its format was changed");
         return new Bundle(header, summary, evidence, hashes);
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(

@@ -22,7 +22,7 @@ public final class BundleText {
     return ReceiptText.render(
         new Wording(
             Printable.of(title(manifest.selection())) + weak.titleSuffix(),
-            lead(manifest, s, weak),
+            lead(bundle, weak),
             List.of(facts(manifest, s), absent(s), weak.table(), unheard(s, bundle.evidence())),
             List.of(
                 "This page is for reading. The proof is the bundle, which \"fenceline verify\" checks with the cluster's public key.")));
@@ -35,7 +35,9 @@ public final class BundleText {
         + (of.until() == null ? "" : " until " + time(of.until()));
   }
 
-  private static List<String> lead(Manifest manifest, BundleSummary s, WeakGuards weak) {
+  private static List<String> lead(Bundle bundle, WeakGuards weak) {
+    Manifest manifest = bundle.header().manifest();
+    BundleSummary s = bundle.summary();
     List<String> lead = new ArrayList<>();
     if (s.uncounted() < s.revokes()) {
       lead.add(
@@ -75,6 +77,14 @@ public final class BundleText {
               + counted(s.restored(), "revoke")
               + " that its backup had pending.");
     }
+    lead.add(
+        bundle
+            .tally()
+            .map(tally ->
+                "Each signer has counted these revokes, and none that was accepted before %s is left out."
+                    .formatted(time(tally.unverified().until())))
+            .orElse(
+                "Only the node that exported these revokes has counted them, so it COULD HAVE LEFT ONE OUT. Export them again."));
     if (manifest.through() >= Receipt.IDS_SKIPPED_BY_RESTORE) {
       lead.add(
           "The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");

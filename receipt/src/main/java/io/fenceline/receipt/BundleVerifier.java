@@ -14,7 +14,9 @@ public record BundleVerifier(Verifier verifier) {
   public Bundle verify(byte[] file) throws VerificationException {
     return checked(() -> {
       Bundle bundle = BundleFile.read(file);
-      return prove(bundle, verifier.openExactly(bundle.signed()));
+      Checkpoint log = verifier.openExactly(bundle.signed());
+      bundle.tally().ifPresent(tally -> requireOwn(tally, bundle));
+      return prove(bundle, log);
     });
   }
 
@@ -34,6 +36,13 @@ public record BundleVerifier(Verifier verifier) {
           null);
     }
     verifier.verifyGrowth(kept, bundle.signed(), proof);
+  }
+
+  private void requireOwn(Tally.Signed tally, Bundle bundle) {
+    var unused = verifier.trust().signatures(tally);
+    require(
+        tally.unverified().manifestLeaf() == bundle.header().manifestLeaf().index(),
+        "its tally is of another manifest");
   }
 
   private static Bundle prove(Bundle bundle, Checkpoint log) {

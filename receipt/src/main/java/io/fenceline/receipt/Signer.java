@@ -54,4 +54,10 @@ public final class Signer {
   public String sign(Checkpoint checkpoint) {
     return Note.sign(checkpoint.text(), key);
   }
+
+  /** Signs the tally and its checkpoint. */
+  public Tally.Signed sign(Tally tally) {
+    return new Tally.Signed(
+        new Checkpoint.Signed(sign(tally.checkpoint()), endorsement), Note.sign(tally.text(), key));
+  }
 }

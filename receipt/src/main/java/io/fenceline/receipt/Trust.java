@@ -76,6 +76,21 @@ record Trust(VerifierKey clusterKey, Set<String> withdrawn, List<VerifierKey> wi
     return new Signatures(Checkpoint.parse(note.text()), nodes, quorum, cosignatures);
   }
 
+  /** Requires that the tally is of its checkpoint, and has the same signers among the nodes. */
+  Signatures signatures(Tally.Signed signed) {
+    Signatures found = signatures(signed.checkpoint());
+    require(
+        signed.unverified().checkpoint().equals(found.checkpoint()),
+        "the tally is of another checkpoint");
+    Note note = Note.parse(signed.note());
+    require(
+        note.signatures().size() == found.nodes().size()
+            && Endorsement.split(signed.checkpoint().endorsement()).stream()
+                .allMatch(each -> note.isSignedBy(Endorsement.read(each).key())),
+        "the tally is not signed by just the nodes that signed the checkpoint");
+    return found;
+  }
+
   private Endorsement endorsed(Note note) {
     require(
         note.isSignedBy(clusterKey),

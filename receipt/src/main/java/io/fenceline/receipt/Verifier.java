@@ -55,6 +55,11 @@ public final class Verifier {
     return checked(() -> trust.signatures(signed));
   }
 
+  /** The same for a tally, whose signers must be those of its checkpoint. */
+  public Signatures signatures(Tally.Signed signed) throws VerificationException {
+    return checked(() -> trust.signatures(signed));
+  }
+
   /** Returns the receipt if every part of the file is proven. */
   public Receipt verify(byte[] json) throws VerificationException {
     return checked(() -> {

@@ -7,6 +7,7 @@ import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Tally;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -77,6 +78,11 @@ final class HeldService implements Service {
 
   @Override
   public List<CompletableFuture<Checkpoint.Signed>> askPeersToSign(Checkpoint checkpoint) {
+    return List.of();
+  }
+
+  @Override
+  public List<CompletableFuture<Tally.Signed>> askPeersToSign(Tally tally, long event) {
     return List.of();
   }
 

@@ -15,15 +15,22 @@ import java.util.Optional;
 
 /** Ties evidence and its logged manifest to a checkpoint. */
 record Bundles(HistoryView view) {
-  Bundle prove(Evidence evidence, Evidence.Findings findings, long event, Signer signer) {
+  record LoggedManifest(long leaf, Manifest manifest) {}
+
+  LoggedManifest manifest(long event) {
     Unpacker stored = storedManifest(event);
     long leaf = stored.number();
-    Manifest manifest;
     try {
-      manifest = Events.manifest(io.fenceline.protocol.pb.Manifest.parseFrom(stored.bytes()));
+      return new LoggedManifest(
+          leaf, Events.manifest(io.fenceline.protocol.pb.Manifest.parseFrom(stored.bytes())));
     } catch (InvalidProtocolBufferException e) {
       throw new HistoryException("the history is damaged", e);
     }
+  }
+
+  Bundle prove(Evidence evidence, Evidence.Findings findings, long event, Signer signer) {
+    LoggedManifest logged = manifest(event);
+    Manifest manifest = logged.manifest();
     ReceiptBuilder receipts = new ReceiptBuilder(view);
     Checkpoint.Signed signed = receipts.checkpoint(signer);
     Merkle.Subtrees subtrees = view.subtrees();
@@ -36,9 +43,10 @@ record Bundles(HistoryView view) {
         new Bundle.Header(
             Bundle.formatOf(evidence),
             manifest,
-            receipts.inclusion(subtrees, leaf, Leaves.manifest(manifest)),
+            receipts.inclusion(subtrees, logged.leaf(), Leaves.manifest(manifest)),
             signed.checkpoint(),
             signed.endorsement(),
+            null,
             null);
     return new Bundle(
         header, findings.summary(), evidence, Lists.transform(hashes, ReceiptBuilder::base64));

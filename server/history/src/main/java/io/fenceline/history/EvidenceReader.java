@@ -37,11 +37,14 @@ final class EvidenceReader {
     this.view = view;
   }
 
+  static Query query(Manifest.Selection of, long after, int limit) {
+    return new Query(ANY, of.caseReference(), of.from(), of.until(), after, limit);
+  }
+
   /** See {@link History#evidence}. */
   Optional<Evidence> gather(Manifest.Selection of, long through) {
     for (Long after = 0L; after != null && after < through; ) {
-      Query query =
-          new Query(ANY, of.caseReference(), of.from(), of.until(), after, Query.MAX_LIMIT);
+      Query query = query(of, after, Query.MAX_LIMIT);
       after = new PageSearch(view, query, (chunk, revoke) -> found(chunk, revoke, through)).run();
     }
     for (Chunk chunk : chunks) {

@@ -16,6 +16,7 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.RollCall;
 import io.fenceline.receipt.Roster;
 import io.fenceline.receipt.Signer;
+import io.fenceline.receipt.Tally;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +50,9 @@ import org.slf4j.LoggerFactory;
  * thread, so their callbacks must only hand over.
  */
 public final class History implements AutoCloseable {
+  /** What a node gives to making one bundle, and again to checking one of another node's. */
+  public static final long BUNDLE_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 5;
+
   /** About 400 MB, and three hours of a normal day. */
   private static final long ERA_LEAVES = 1 << 22;
 
@@ -321,6 +325,19 @@ public final class History implements AutoCloseable {
   /** Proves evidence, and the manifest of it that was logged as this event, which must be held. */
   public Bundle bundle(Evidence evidence, Evidence.Findings findings, long event, Signer signer) {
     return read(view -> new Bundles(view).prove(evidence, findings, event, signer));
+  }
+
+  /** The tally of the manifest that this node has gathered, and logged as this event. */
+  public Tally tally(Checkpoint checkpoint, long event) {
+    return read(view -> new Tallies(view).of(checkpoint, event));
+  }
+
+  /**
+   * Whether another node's tally is true of the manifest that was logged as this event. It gathers
+   * the {@link #evidence} anew, takes as long, and throws as that does.
+   */
+  public boolean agreesWith(Tally tally, long event) {
+    return read(view -> new Tallies(view).agrees(tally, event, BUNDLE_HEAP_BYTES));
   }
 
   /** The newest registry version. It is in memory. */

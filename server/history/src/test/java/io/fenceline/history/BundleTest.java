@@ -32,6 +32,7 @@ import io.fenceline.receipt.Manifest.Selection;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Revoke;
+import io.fenceline.receipt.Tally;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.VerificationException;
 import java.io.ByteArrayInputStream;
@@ -237,6 +238,30 @@ class BundleTest extends Nodes {
 
     assertThat(forged.header().manifest()).isEqualTo(whole.header().manifest());
     assertRefused(BundleFile.write(forged), "dropped or added");
+  }
+
+  @Test
+  void bothVerifiersHoldATallyToItsSignersItsCheckpointAndItsManifest() throws Exception {
+    Incident incident = small("ann");
+    History history = open("n1");
+    Bundle bare = incident.export(history, BREACH);
+    Checkpoint log = bare.signed().unverified();
+    Tally tally = history.tally(log, incident.script().events.size());
+    byte[] good = BundleFile.write(verified(bare.with(SIGNER.sign(tally))));
+    assertThat(second(good)).contains("each signer counted them");
+    assertThat(second(BundleFile.write(bare))).contains("COULD HAVE LEFT ONE OUT");
+
+    String until = Long.toString(Moment.micros(tally.until()));
+    assertRefused(gzip(text(good).replace(until + "\\n", until + "0\\n")), "tally is not signed");
+    assertRefused(gzip(text(good).replace("\"format\":3", "\"format\":1")), "format was changed");
+    Checkpoint earlier = history.checkpointAt(log.size() - 1).orElseThrow();
+    for (Tally other :
+        List.of(
+            new Tally(log, tally.manifestLeaf() - 1, tally.until()),
+            new Tally(earlier, tally.manifestLeaf(), tally.until()))) {
+      Tally.Signed misplaced = new Tally.Signed(bare.signed(), SIGNER.sign(other).note());
+      assertRefused(BundleFile.write(bare.with(misplaced)), "tally is of another");
+    }
   }
 
   @Test

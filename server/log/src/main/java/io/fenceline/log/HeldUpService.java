@@ -9,6 +9,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Tally;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -47,6 +48,11 @@ record HeldUpService(ReplicatedLog.NodeView self) implements Service {
 
   @Override
   public List<CompletableFuture<Checkpoint.Signed>> askPeersToSign(Checkpoint checkpoint) {
+    return List.of();
+  }
+
+  @Override
+  public List<CompletableFuture<Tally.Signed>> askPeersToSign(Tally tally, long event) {
     return List.of();
   }
 

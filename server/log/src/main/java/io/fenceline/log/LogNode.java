@@ -23,6 +23,7 @@ import io.fenceline.raft.RaftLog;
 import io.fenceline.raft.RaftOptions;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Tally;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
@@ -206,6 +207,11 @@ public final class LogNode implements Service, AutoCloseable {
   @Override
   public List<CompletableFuture<Checkpoint.Signed>> askPeersToSign(Checkpoint checkpoint) {
     return signatures.ask(checkpoint);
+  }
+
+  @Override
+  public List<CompletableFuture<Tally.Signed>> askPeersToSign(Tally tally, long event) {
+    return signatures.ask(tally, event);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fenceline.log;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.history.History;
@@ -8,32 +9,43 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.SignReply;
 import io.fenceline.protocol.pb.SignRequest;
+import io.fenceline.protocol.pb.TallyRequest;
 import io.fenceline.raft.ReplicatedLog;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Signer;
+import io.fenceline.receipt.Tally;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks the other nodes to sign a checkpoint, and signs theirs. A node signs only what its own
- * history holds, and that holds only what was committed. It has a thread of its own, so that no
- * revoke, seal or lease waits for a signature.
+ * Asks the other nodes to sign a checkpoint or a bundle's tally, and signs theirs. A node signs
+ * only what its own history holds, and that holds only what was committed. It has a thread of its
+ * own, so that no revoke, seal or lease waits for a signature.
  */
 final class PeerSignatures implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerSignatures.class);
   private static final long TIMEOUT_MILLIS = 2_000;
+  private static final long TALLY_TIMEOUT_MILLIS = 60_000;
   private static final long POLL_MILLIS = 2;
 
   /** Each node has at most 64 requests for proofs open. More are dropped, and asked again. */
   private static final int MAX_QUEUED = 1_024;
+
+  /** Each node makes one bundle at a time. */
+  private static final int MAX_TALLIES_QUEUED = 8;
 
   private record Question(String node, long id) {}
 
@@ -41,11 +53,22 @@ final class PeerSignatures implements AutoCloseable {
   private final ReplicatedLog log;
   private final History history;
   private final Signer signer;
-  private final Map<Question, CompletableFuture<Checkpoint.Signed>> open =
-      new ConcurrentHashMap<>();
+  private final Map<Question, CompletableFuture<SignReply>> open = new ConcurrentHashMap<>();
   private final AtomicLong ids = new AtomicLong(ThreadLocalRandom.current().nextLong());
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("cosigner").daemon().factory());
+
+  /**
+   * A tally takes seconds and much memory, so one is checked at a time, and holds up no receipt.
+   */
+  private final ThreadPoolExecutor counter =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          MILLISECONDS,
+          new ArrayBlockingQueue<>(MAX_TALLIES_QUEUED),
+          Thread.ofPlatform().name("bundle-counter").daemon().factory());
 
   PeerSignatures(String name, ReplicatedLog log, History history, Signer signer) {
     this.name = name;
@@ -54,29 +77,55 @@ final class PeerSignatures implements AutoCloseable {
     this.signer = signer;
   }
 
-  /** See {@link Service#askPeersToSign}. */
+  /** See {@link Service#askPeersToSign(Checkpoint)}. */
   List<CompletableFuture<Checkpoint.Signed>> ask(Checkpoint checkpoint) {
-    SignRequest request =
-        SignRequest.newBuilder()
-            .setId(ids.incrementAndGet())
-            .setOrigin(checkpoint.origin())
-            .setSize(checkpoint.size())
-            .setRoot(checkpoint.root())
-            .build();
+    return askAll(request(checkpoint).build(), TIMEOUT_MILLIS, PeerSignatures::checkpointOf);
+  }
+
+  /** See {@link Service#askPeersToSign(Tally, long)}. */
+  List<CompletableFuture<Tally.Signed>> ask(Tally tally, long event) {
+    TallyRequest.Builder asked =
+        TallyRequest.newBuilder()
+            .setEvent(event)
+            .setManifestLeaf(tally.manifestLeaf())
+            .setUntilMicros(Moment.micros(tally.until()));
+    return askAll(
+        request(tally.checkpoint()).setTally(asked).build(),
+        TALLY_TIMEOUT_MILLIS,
+        reply -> {
+          checkState(!reply.getTally().isEmpty(), "it does not vouch for the tally");
+          return new Tally.Signed(checkpointOf(reply), reply.getTally());
+        });
+  }
+
+  private SignRequest.Builder request(Checkpoint checkpoint) {
+    return SignRequest.newBuilder()
+        .setId(ids.incrementAndGet())
+        .setOrigin(checkpoint.origin())
+        .setSize(checkpoint.size())
+        .setRoot(checkpoint.root());
+  }
+
+  private static Checkpoint.Signed checkpointOf(SignReply reply) {
+    return new Checkpoint.Signed(reply.getCheckpoint(), reply.getEndorsement());
+  }
+
+  private <T> List<CompletableFuture<T>> askAll(
+      SignRequest request, long timeoutMillis, Function<SignReply, T> reading) {
     return log.nodes().stream()
         .map(ReplicatedLog.NodeView::name)
         .filter(node -> !node.equals(name))
-        .map(node -> ask(node, request))
+        .map(node -> ask(node, request, timeoutMillis).thenApply(reading))
         .toList();
   }
 
-  private CompletableFuture<Checkpoint.Signed> ask(String node, SignRequest request) {
+  private CompletableFuture<SignReply> ask(String node, SignRequest request, long timeoutMillis) {
     Question question = new Question(node, request.getId());
-    CompletableFuture<Checkpoint.Signed> answer = new CompletableFuture<>();
+    CompletableFuture<SignReply> answer = new CompletableFuture<>();
     open.put(question, answer);
     send(node, PeerMessage.newBuilder().setSignRequest(request));
     return answer
-        .orTimeout(TIMEOUT_MILLIS, MILLISECONDS)
+        .orTimeout(timeoutMillis, MILLISECONDS)
         .whenComplete((_, _) -> open.remove(question));
   }
 
@@ -94,9 +143,9 @@ final class PeerSignatures implements AutoCloseable {
   }
 
   private void answered(String node, SignReply reply) {
-    CompletableFuture<Checkpoint.Signed> answer = open.get(new Question(node, reply.getId()));
+    CompletableFuture<SignReply> answer = open.get(new Question(node, reply.getId()));
     if (answer != null) {
-      answer.complete(new Checkpoint.Signed(reply.getCheckpoint(), reply.getEndorsement()));
+      answer.complete(reply);
     }
   }
 
@@ -114,7 +163,12 @@ final class PeerSignatures implements AutoCloseable {
                 .setId(request.getId())
                 .setCheckpoint(signer.sign(own))
                 .setEndorsement(signer.endorsement());
-        send(node, PeerMessage.newBuilder().setSignReply(reply));
+        Runnable answer = () -> send(node, PeerMessage.newBuilder().setSignReply(reply));
+        if (request.hasTally()) {
+          countThen(() -> vouch(node, own, request.getTally()).ifPresent(reply::setTally), answer);
+        } else {
+          answer.run();
+        }
       } else {
         LOG.error(
             "refused to sign for {}: its history of {} entries differs from this node's",
@@ -124,6 +178,28 @@ final class PeerSignatures implements AutoCloseable {
     } catch (HistoryException e) {
       LOG.warn("cannot sign for {}: {}", node, e.getMessage());
     }
+  }
+
+  /** Answers without a count if too many wait, so that the other node need not time out. */
+  private void countThen(Runnable count, Runnable answer) {
+    try {
+      var _ = CompletableFuture.runAsync(count, counter).whenComplete((_, _) -> answer.run());
+    } catch (RejectedExecutionException _) {
+      answer.run();
+    }
+  }
+
+  private Optional<String> vouch(String node, Checkpoint own, TallyRequest asked) {
+    Tally tally = new Tally(own, asked.getManifestLeaf(), Moment.instant(asked.getUntilMicros()));
+    try {
+      if (history.agreesWith(tally, asked.getEvent())) {
+        return Optional.of(signer.sign(tally).note());
+      }
+      LOG.error("refused to sign for {}: its bundle is not all that its selection holds", node);
+    } catch (HistoryException | IllegalArgumentException e) {
+      LOG.warn("cannot count a bundle for {}: {}", node, e.getMessage());
+    }
+    return Optional.empty();
   }
 
   private void after(long millis, Runnable task) {
@@ -143,5 +219,8 @@ final class PeerSignatures implements AutoCloseable {
   public void close() {
     thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     thread.close();
+    // A count may wait for a silent archive. It holds its own use of the history.
+    counter.getQueue().clear();
+    counter.shutdown();
   }
 }

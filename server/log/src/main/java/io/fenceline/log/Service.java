@@ -5,6 +5,7 @@ import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Tally;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -36,6 +37,12 @@ public interface Service {
 
   /** One answer for each other member, which fails unless it signs within 2 s. None is checked. */
   List<CompletableFuture<Checkpoint.Signed>> askPeersToSign(Checkpoint checkpoint);
+
+  /**
+   * The same for the tally of the manifest that was logged as this event. Each member first gathers
+   * the bundle itself, and has a minute.
+   */
+  List<CompletableFuture<Tally.Signed>> askPeersToSign(Tally tally, long event);
 
   /** The replicated settings as this node has them now. */
   Map<String, String> settings();

@@ -11,10 +11,12 @@ import io.fenceline.receipt.BundleVerifier;
 import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
+import io.fenceline.receipt.Time;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -30,6 +32,8 @@ final class BundleCheck {
 
   /**
    * The JSON result for a bundle whose proof holds. It is not {@code verified} if the rows differ.
+   *
+   * @param wholeUntil the time of its tally, if it has one
    */
   record Verdict(
       String file,
@@ -37,6 +41,7 @@ final class BundleCheck {
       @Nullable String reason,
       String signedBy,
       Manifest manifest,
+      @Time @Nullable Instant wholeUntil,
       BundleSummary summary,
       SheetCheck.@Nullable Result sheet) {}
 
@@ -86,6 +91,7 @@ final class BundleCheck {
             reason,
             verifier.signatures(bundle.signed()).describe(),
             manifest,
+            bundle.tally().map(tally -> tally.unverified().until()).orElse(null),
             bundle.summary(),
             sheet);
     return new Report(verdict, BundleText.render(bundle) + "\n" + describe(verdict, bundle));

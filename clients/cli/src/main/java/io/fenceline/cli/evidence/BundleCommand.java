@@ -77,6 +77,10 @@ public final class BundleCommand extends ClientCommand {
   private Bundle fetch(
       FencelineClient client, Manifest.Selection selection, Checkpoint.@Nullable Signed kept) {
     Bundle bundle = BundleFile.read(await(client.bundleFile(selection)));
+    if (bundle.tally().isEmpty()) {
+      throw new IllegalStateException(
+          "the node that answered had no other node count the bundle; upgrade it, and try again");
+    }
     Checkpoint.Signed cosigned = witnesses.cosign(client, bundle.signed());
     ConsistencyProof growth =
         kept == null

@@ -13,6 +13,7 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
+import io.fenceline.history.History;
 import io.fenceline.protocol.pb.Manifest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Bundle;
@@ -20,6 +21,7 @@ import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.Evidence;
 import io.fenceline.receipt.Manifest.Selection;
 import io.fenceline.receipt.Moment;
+import io.fenceline.receipt.Tally;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import java.time.Instant;
@@ -33,6 +35,7 @@ import java.util.function.Supplier;
 
 /**
  * Bundles. One is gathered, its manifest is logged, and then both are proven against a checkpoint.
+ * A majority of the nodes then gather it too, and sign that it is whole.
  */
 public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Executor worker) {
   /** A silent host holds a receipt open for a lease. */
@@ -41,9 +44,9 @@ public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Execu
   private static final int ROLL_CALL_WAIT_MILLIS = 2_000;
   private static final int RETRY_MILLIS = 500;
 
-  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 5;
-
   private record Gathered(Evidence evidence, Evidence.Findings findings) {}
+
+  private record Proven(Bundle bundle, Tally tally) {}
 
   public List<Endpoint> all() {
     return List.of(
@@ -84,7 +87,7 @@ public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Execu
     Evidence evidence =
         receipts
             .history()
-            .evidence(of, through, MAX_HEAP_BYTES)
+            .evidence(of, through, History.BUNDLE_HEAP_BYTES)
             .orElseThrow(() ->
                 UNAVAILABLE.retryAfter(
                     RETRY_MILLIS, "some of these revokes await their seal or their roll call"));
@@ -100,14 +103,16 @@ public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Execu
         .submit(call, Request.newBuilder().setManifest(manifest))
         .compose(answer -> receipts.held(call, answer.getEvent()).map(answer.getEvent()))
         .compose(event ->
-            call.offload(
-                worker,
-                () ->
-                    receipts
-                        .history()
-                        .bundle(
-                            gathered.evidence(), gathered.findings(), event, cosigning.signer())))
-        .compose(own -> cosigning.byMajority(call, own.signed()).map(all -> own.with(all, null)));
+            call.offload(worker, () -> proven(gathered, event))
+                .compose(
+                    own -> cosigning.byMajority(call, own.tally(), event).map(own.bundle()::with)));
+  }
+
+  private Proven proven(Gathered gathered, long event) {
+    History history = receipts.history();
+    Bundle own =
+        history.bundle(gathered.evidence(), gathered.findings(), event, cosigning.signer());
+    return new Proven(own, history.tally(own.signed().unverified(), event));
   }
 
   private static Manifest.Builder manifest(

@@ -8,10 +8,14 @@ import io.fenceline.log.Service;
 import io.fenceline.receipt.Checkpoint;
 import io.fenceline.receipt.Signatures;
 import io.fenceline.receipt.Signer;
+import io.fenceline.receipt.Tally;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
 import io.vertx.core.Future;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,42 +38,59 @@ public final class Cosigning {
     return signer;
   }
 
-  /** Adds the others' signatures to this node's. A key from 0.1.0 makes a proof by itself. */
+  /** Adds the others' signatures to this node's. */
   Future<Checkpoint.Signed> byMajority(ApiCall call, Checkpoint.Signed own) {
-    return signer.isFromBeforeQuorums()
-        ? Future.succeededFuture(own)
-        : call.await(new Round(own).start());
+    return new Round<>(own, Checkpoint.Signed::with, verifier::signatures)
+        .run(call, () -> service.askPeersToSign(own.unverified()));
   }
 
-  private final class Round {
-    final CompletableFuture<Checkpoint.Signed> result = new CompletableFuture<>();
-    private Checkpoint.Signed gathered;
+  /** Signs the tally of the manifest that was logged as this event, and has the others check it. */
+  Future<Tally.Signed> byMajority(ApiCall call, Tally tally, long event) {
+    return new Round<>(signer.sign(tally), Tally.Signed::with, verifier::signatures)
+        .run(call, () -> service.askPeersToSign(tally, event));
+  }
+
+  private interface Check<T> {
+    Signatures of(T signed) throws VerificationException;
+  }
+
+  private final class Round<T> {
+    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final BinaryOperator<T> join;
+    private final Check<T> check;
+    private T gathered;
     private int signed = 1;
     private int quorum = signer.quorum();
     private int members;
     private int unanswered;
 
-    Round(Checkpoint.Signed own) {
+    Round(T own, BinaryOperator<T> join, Check<T> check) {
       this.gathered = own;
+      this.join = join;
+      this.check = check;
     }
 
-    synchronized CompletableFuture<Checkpoint.Signed> start() {
-      var answers = service.askPeersToSign(gathered.unverified());
+    /** A key from 0.1.0 makes a proof by itself. */
+    synchronized Future<T> run(ApiCall call, Supplier<List<CompletableFuture<T>>> ask) {
+      if (signer.isFromBeforeQuorums()) {
+        return Future.succeededFuture(gathered);
+      }
+      List<CompletableFuture<T>> answers = ask.get();
       members = answers.size() + 1;
       unanswered = answers.size();
       settle();
-      for (CompletableFuture<Checkpoint.Signed> answer : answers) {
+      for (CompletableFuture<T> answer : answers) {
         var _ = answer.whenComplete((theirs, _) -> answered(theirs));
       }
-      return result;
+      return call.await(result);
     }
 
-    private synchronized void answered(Checkpoint.@Nullable Signed theirs) {
+    private synchronized void answered(@Nullable T theirs) {
       unanswered--;
       if (theirs != null && !result.isDone()) {
         try {
-          Checkpoint.Signed joined = gathered.with(theirs);
-          Signatures found = verifier.signatures(joined);
+          T joined = join.apply(gathered, theirs);
+          Signatures found = check.of(joined);
           gathered = joined;
           signed = found.nodes().size();
           quorum = found.quorum();

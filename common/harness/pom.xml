@@ -12,8 +12,13 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
   </properties>
-  <!-- It needs no other module, so that the tests of every module can use it too. -->
+  <!-- It needs only the base module, so that the tests of every other can use it too. -->
   <dependencies>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-base</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-transport</artifactId>

@@ -94,6 +94,7 @@
                   <artifact>io.fenceline:fenceline-base</artifact>
                   <includes>
                     <include>io/fenceline/base/Addresses*</include>
+                    <include>io/fenceline/base/OwnThreads*</include>
                     <include>io/fenceline/base/WithdrawnNodes*</include>
                   </includes>
                 </filter>

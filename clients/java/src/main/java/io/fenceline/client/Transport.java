@@ -2,6 +2,7 @@ package io.fenceline.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fenceline.base.OwnThreads;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -89,8 +90,11 @@ final class Transport implements AutoCloseable {
   private Context newLoop() {
     CompletableFuture<Context> loop = new CompletableFuture<>();
     var unused = vertx.deployVerticle(context -> Future.succeededFuture(loop.complete(context)));
-    // By this name a guard in the same JVM knows the client's writes as Fenceline's own.
-    loop.join().runOnContext(first -> Thread.currentThread().setName("fenceline-client"));
+    loop.join()
+        .runOnContext(first -> {
+          OwnThreads.addCurrent();
+          Thread.currentThread().setName("fenceline-client");
+        });
     return loop.join();
   }
 

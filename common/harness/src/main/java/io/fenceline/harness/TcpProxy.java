@@ -1,5 +1,6 @@
 package io.fenceline.harness;
 
+import io.fenceline.base.OwnThreads;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -82,7 +83,7 @@ public final class TcpProxy implements AutoCloseable {
   /** Daemon threads for proxies. */
   public static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+        count, OwnThreads.of(new DefaultThreadFactory(name, true)), NioIoHandler.newFactory());
   }
 
   public InetSocketAddress address() {

@@ -1,5 +1,6 @@
 package io.fenceline.protocol;
 
+import io.fenceline.base.OwnThreads;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelOption;
@@ -30,7 +31,7 @@ public final class AgentLink {
   /** Daemon threads for the bootstraps below. */
   public static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), EpollIoHandler.newFactory());
+        count, OwnThreads.of(new DefaultThreadFactory(name, true)), EpollIoHandler.newFactory());
   }
 
   /** The node's end. Wants a {@code childHandler}, such as a {@link Framing#pipeline}. */

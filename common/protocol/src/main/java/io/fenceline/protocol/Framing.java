@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.fenceline.base.OwnThreads;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -37,7 +38,7 @@ public final class Framing {
   /** Daemon threads for the bootstraps below. */
   public static EventLoopGroup threads(String name, int count) {
     return new MultiThreadIoEventLoopGroup(
-        count, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+        count, OwnThreads.of(new DefaultThreadFactory(name, true)), NioIoHandler.newFactory());
   }
 
   /** Wants a {@code childHandler}, such as a {@link #pipeline}. */

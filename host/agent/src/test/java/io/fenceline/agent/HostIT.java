@@ -11,6 +11,7 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.shm.FdBundle;
+import io.fenceline.guard.sink.HandOff;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -163,6 +164,31 @@ class HostIT extends OnLiveHost {
         guard.run(log.ticket(2), _ -> {});
         try (var _ = Permit.outside()) {
           assertThat(threads.submit(othersMayStart).get()).isFalse();
+        }
+      }
+    }
+    assertThat(log.outcome(component, log.revoke(1))).isEqualTo(Outcome.LEASE_EXPIRED);
+  }
+
+  @Test
+  void anEffectThatIsOpenAsTheAgentStopsMayJoinTheTasksThatItHandsOn() throws Exception {
+    Guard guard = host.guard("g");
+    int component = log.component("g");
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      Callable<Boolean> othersMayStart = () -> guard.awaitLease(Duration.ZERO);
+      Callable<List<Ticket>> task = () -> Permit.current().tickets();
+      try (Permit _ = guard.begin(log.ticket(1), EffectOptions.DEFAULT)) {
+        try (var _ = Permit.outside()) {
+          threads.execute(host.agent()::close);
+        }
+        await().pollInterval(Duration.ofMillis(5)).until(() -> !othersMayStart.call());
+        assertThat(threads.submit(task).get()).containsExactly(log.ticket(1));
+        var outlivesItsParent = threads.submit(() -> HandOff.callable(task)).get();
+        try (var _ = Permit.outside()) {
+          assertThat(threads.submit(outlivesItsParent).get()).containsExactly(log.ticket(1));
+          assertThat(threads.submit(othersMayStart).get())
+              .as("the agent has had to give its leases back")
+              .isFalse();
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.fenceline.export;
 
+import io.fenceline.base.OwnThreads;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.sink.SocketSink;
 import io.netty.bootstrap.ServerBootstrap;
@@ -87,10 +88,10 @@ public final class ExportServer implements AutoCloseable {
       Guard guard, InetSocketAddress address, @Nullable SslContext tls, Handler handler)
       throws IOException {
     SocketSink.prepare(guard);
-    // By this name the gate leaves their connections to GuardedSocket.
+    // The gate leaves their connections to GuardedSocket.
     var loops =
         new io.netty.channel.epoll.EpollEventLoopGroup(
-            EVENT_LOOPS, new DefaultThreadFactory("fenceline-export"));
+            EVENT_LOOPS, OwnThreads.of(new DefaultThreadFactory("fenceline-export")));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)

@@ -1,9 +1,12 @@
 package io.fenceline.example.effects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.guard.EffectOptions;
@@ -23,10 +26,13 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import javax.crypto.Cipher;
 import javax.crypto.CipherOutputStream;
@@ -265,5 +271,91 @@ class DeferredOutputIT extends OnCluster {
     assertThatThrownBy(bytes::close).satisfies(OnCluster::assertRevoked);
     assertThatThrownBy(file::close).satisfies(OnCluster::assertRevoked);
     assertThat(entries("bytes.zip") + entries("file.zip")).isZero();
+  }
+
+  @Test
+  void revokeLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
+    Path path = directory.resolve("shared.zip");
+    FileSystem zip = FileSystems.newFileSystem(path, Map.of("create", "true"));
+    guard.run(ticket, permit -> Files.writeString(zip.getPath("ann"), "secret"));
+    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
+    revoke();
+    var unused = catchThrowable(zip::close);
+    try (ZipFile file = new ZipFile(path.toFile())) {
+      assertThat(file.getEntry("ann")).isNull();
+      assertThat(file.getEntry("bob")).as("the other patient's entry").isNotNull();
+    }
+  }
+
+  @Test
+  void revokedBytesAreFollowedThroughAZipsCopiesMovesAndAppends() throws Exception {
+    FileSystem zip = zip("shared.zip");
+    guard.run(
+        ticket,
+        permit -> {
+          Files.createDirectory(zip.getPath("day"));
+          Files.writeString(zip.getPath("draft"), "secret");
+          Files.move(zip.getPath("draft"), zip.getPath("day/ann"));
+          Files.writeString(zip.getPath("both"), "secret");
+          Files.writeString(zip.getPath("channel"), "secret");
+        });
+    guard.run(
+        othersTicket,
+        permit -> {
+          Files.writeString(zip.getPath("draft"), "valid");
+          Files.move(zip.getPath("draft"), zip.getPath("day/bob"));
+          Files.copy(zip.getPath("day/ann"), zip.getPath("copy"));
+          Files.move(zip.getPath("day/ann"), zip.getPath("moved"));
+          Files.writeString(zip.getPath("both"), "valid", APPEND);
+          try (FileChannel withItsBytes = FileChannel.open(zip.getPath("channel"), WRITE)) {
+            Files.delete(zip.getPath("channel"));
+          }
+        });
+
+    revoke();
+
+    assertThatThrownBy(zip::close).hasMessageContaining("saved, but without 5 of its new entries");
+    assertThat(contents("shared.zip")).isEqualTo(Map.of("day/bob", "valid"));
+  }
+
+  @Test
+  void zipKeepsTheStoredEntriesThatARevokedJobChangedOrMoved() throws Exception {
+    try (FileSystem earlier = zip("shared.zip")) {
+      guard.run(
+          othersTicket,
+          permit -> {
+            for (String name : List.of("appended", "moved", "deleted")) {
+              Files.writeString(earlier.getPath(name), "stored");
+            }
+          });
+    }
+    FileSystem zip = zip("shared.zip");
+    guard.run(
+        ticket,
+        permit -> {
+          Files.writeString(zip.getPath("appended"), "secret", APPEND);
+          Files.move(zip.getPath("moved"), zip.getPath("ann"));
+        });
+    guard.run(othersTicket, permit -> Files.delete(zip.getPath("deleted")));
+    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
+
+    revoke();
+
+    inOutage(() -> assertThatThrownBy(zip::close));
+    assertThat(zip.isOpen()).as("can be closed once there is a lease").isTrue();
+    assertThatThrownBy(() -> guard.run(othersTicket, permit -> zip.close()))
+        .satisfies(OnCluster::assertRepeatable);
+    assertThat(contents("shared.zip"))
+        .isEqualTo(Map.of("appended", "stored", "moved", "stored", "bob", "valid"));
+  }
+
+  private Map<String, String> contents(String name) throws IOException {
+    Map<String, String> contents = new HashMap<>();
+    try (ZipFile file = new ZipFile(directory.resolve(name).toFile())) {
+      for (ZipEntry entry : Collections.list(file.entries())) {
+        contents.put(entry.getName(), new String(file.getInputStream(entry).readAllBytes(), UTF_8));
+      }
+    }
+    return contents;
   }
 }

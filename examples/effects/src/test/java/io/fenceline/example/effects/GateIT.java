@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -19,6 +20,13 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.HandOff;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.logging.LoggingHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.BufferedOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -31,6 +39,7 @@ import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
 import java.nio.file.Files;
@@ -43,6 +52,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -432,5 +442,57 @@ class GateIT extends OnCluster {
     Ticker.awaitTicking(path);
     revoke();
     Ticker.assertStopped(path);
+  }
+
+  @Test
+  void nettyNeedsAPermitWhateverItsThreadsAreCalled() throws Exception {
+    var loops =
+        new MultiThreadIoEventLoopGroup(
+            1, new DefaultThreadFactory("fenceline-mine"), NioIoHandler.newFactory());
+    try (Peer peer = new Peer()) {
+      var client =
+          new Bootstrap()
+              .group(loops)
+              .channel(NioSocketChannel.class)
+              .handler(new LoggingHandler());
+      var channel = client.connect(peer.address()).sync().channel();
+      var write = channel.writeAndFlush(Unpooled.copiedBuffer("secret", UTF_8)).await();
+      assertThat(write.isSuccess()).as("the write with no permit").isFalse();
+    } finally {
+      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
+    }
+  }
+
+  @Test
+  void clientWhoseRequestIsRefusedDoesNotWaitForAnAnswer() throws Exception {
+    revoke();
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect();
+        Permit.Scope unit = enterUnit(List.of(ticket))) {
+      socket.setSoTimeout(1_000);
+      assertThatIOException().isThrownBy(() -> socket.getOutputStream().write(1));
+      // OkHttp does this, in case the server has answered early.
+      Throwable failure = catchThrowable(() -> socket.getInputStream().read());
+      assertThat(failure instanceof SocketTimeoutException).as("the wait for an answer").isFalse();
+      assertRevoked(failure);
+    }
+  }
+
+  @Test
+  void socketThatRefusedOneUnitsRequestStillGivesAnotherItsAnswer() throws Exception {
+    revoke();
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect()) {
+      socket.setSoTimeout(10);
+      try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+        assertThatIOException().isThrownBy(() -> socket.getOutputStream().write(1));
+      }
+      try (Permit.Scope unit = enterUnit(List.of(othersTicket))) {
+        assertThat(catchThrowable(() -> socket.getInputStream().read()))
+            .isInstanceOf(SocketTimeoutException.class);
+        socket.getOutputStream().write(2);
+      }
+      assertThat(peer.in().read()).isEqualTo(2);
+    }
   }
 }

@@ -4,7 +4,9 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Series;
 import io.fenceline.data.Ticketed;
@@ -14,6 +16,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
+import io.netty.util.concurrent.DefaultEventExecutor;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +38,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RecursiveAction;
@@ -365,5 +369,43 @@ class HandOffsIT extends OnCluster {
     guard.run(othersTicket, permit -> pool.execute(job));
     assertThat(seen.get()).containsExactly(othersTicket);
     pool.shutdown();
+  }
+
+  @Test
+  void taskThatALibraryWrapsWritesUnderItsEffectsTickets() throws Exception {
+    Callable<Path> task = () -> Files.writeString(directory.resolve("valid"), "valid");
+    ExecutorService guava = MoreExecutors.listeningDecorator(Executors.newSingleThreadExecutor());
+    Throwable failure =
+        catchThrowable(() -> guard.<Exception>run(ticket, permit -> guava.submit(task).get()));
+    guava.shutdown();
+    assertThat(failure).as("the valid task").isNull();
+  }
+
+  @Test
+  void taskInALibrarysOwnFutureIsRefusedAfterARevokeAndItsFutureSaysSo() throws Exception {
+    class Named implements Callable<Boolean> {
+      @Override
+      public Boolean call() {
+        return true;
+      }
+    }
+    ExecutorService guava = MoreExecutors.listeningDecorator(Executors.newSingleThreadExecutor());
+    ExecutorService netty = new DefaultEventExecutor();
+    CountDownLatch revoked = new CountDownLatch(1);
+    for (ExecutorService busy : List.of(guava, netty)) {
+      var unused = busy.submit(() -> revoked.await(1, TimeUnit.MINUTES));
+    }
+    List<Future<?>> queued =
+        guard.call(
+            List.of(ticket),
+            EffectOptions.DEFAULT,
+            permit ->
+                List.of(
+                    guava.submit(new Named()), guava.submit(() -> {}), netty.submit(() -> true)));
+    revoke();
+    revoked.countDown();
+    queued.forEach(OnCluster::assertRevoked);
+    guava.shutdown();
+    netty.shutdown();
   }
 }

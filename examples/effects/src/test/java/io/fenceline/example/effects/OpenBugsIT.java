@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.core.JsonFactory;
@@ -19,16 +18,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.logging.LoggingHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.OutputStream;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
@@ -36,20 +26,12 @@ import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.logging.FileHandler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the README's known issues. */
@@ -134,71 +116,10 @@ class OpenBugsIT extends OnCluster {
   }
 
   @Test
-  @KnownBug(name = "gate-trusts-thread-names", failsWith = "the write with no permit")
-  void nettyNeedsAPermitWhateverItsThreadsAreCalled() throws Exception {
-    var loops =
-        new MultiThreadIoEventLoopGroup(
-            1, new DefaultThreadFactory("fenceline-mine"), NioIoHandler.newFactory());
-    try (Peer peer = new Peer()) {
-      var client =
-          new Bootstrap()
-              .group(loops)
-              .channel(NioSocketChannel.class)
-              .handler(new LoggingHandler());
-      var channel = client.connect(peer.address()).sync().channel();
-      var write = channel.writeAndFlush(Unpooled.copiedBuffer(SECRET, UTF_8)).await();
-      assertThat(write.isSuccess()).as("the write with no permit").isFalse();
-    } finally {
-      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).await();
-    }
-  }
-
-  @Test
-  @KnownBug(name = "revoke-empties-shared-zip", failsWith = "the other patient's entry")
-  void revokeLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
-    Path path = directory.resolve("shared.zip");
-    FileSystem zip = FileSystems.newFileSystem(path, Map.of("create", "true"));
-    guard.run(ticket, permit -> Files.writeString(zip.getPath("ann"), SECRET));
-    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
-    revoke();
-    var unused = catchThrowable(zip::close);
-    try (ZipFile file = new ZipFile(path.toFile())) {
-      assertThat(file.getEntry("ann")).isNull();
-      assertThat(file.getEntry("bob")).as("the other patient's entry").isNotNull();
-    }
-  }
-
-  @Test
-  @KnownBug(name = "wrapped-task-is-refused", failsWith = "the valid task")
-  void taskThatALibraryWrapsWritesUnderItsEffectsTickets() throws Exception {
-    Callable<Path> task = () -> Files.writeString(directory.resolve("valid"), "valid");
-    ExecutorService guava = MoreExecutors.listeningDecorator(Executors.newSingleThreadExecutor());
-    Throwable failure =
-        catchThrowable(() -> guard.<Exception>run(ticket, permit -> guava.submit(task).get()));
-    guava.shutdown();
-    assertThat(failure).as("the valid task").isNull();
-  }
-
-  @Test
   @KnownBug(name = "library-passes-for-application", failsWith = "a library's class")
   void libraryOfTheSameOrganisationIsNotTakenForTheApplication() {
     ApplicationCode.addPackage("com.google.someone.service");
     assertThat(ApplicationCode.contains(MoreExecutors.class)).as("a library's class").isFalse();
-  }
-
-  @Test
-  @KnownBug(name = "refused-request-waits-for-timeout", failsWith = "the wait for an answer")
-  void clientWhoseRequestIsRefusedDoesNotWaitForAnAnswer() throws Exception {
-    revoke();
-    try (Peer peer = new Peer();
-        Socket socket = peer.connect();
-        Permit.Scope unit = enterUnit(List.of(ticket))) {
-      socket.setSoTimeout(1_000);
-      assertThatIOException().isThrownBy(() -> socket.getOutputStream().write(1));
-      // OkHttp does this, in case the server has answered early.
-      Throwable failure = catchThrowable(() -> socket.getInputStream().read());
-      assertThat(failure instanceof SocketTimeoutException).as("the wait for an answer").isFalse();
-    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.Origin;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,10 +33,12 @@ public final class HandOff {
   private final List<Ticket> tickets;
   private final List<Ticket> readers;
   private final @Nullable Object owner;
-  private final @Nullable OpenEffect origin = OpenEffect.inProgress();
+  private final @Nullable OpenEffect parent = OpenEffect.inProgress();
+  private final Origin origin;
 
   private HandOff() {
     Permit permit = Sinks.currentPermit("a hand-off");
+    origin = new Origin(permit);
     guard = permit.guard();
     tickets = permit.tickets();
     readers = permit.readers();
@@ -79,7 +82,7 @@ public final class HandOff {
     }
     AtomicBoolean started = new AtomicBoolean();
     while (true) {
-      try {
+      try (Permit.Scope working = origin.enter()) {
         return guard.<T, X>call(
             tickets,
             EffectOptions.DEFAULT,
@@ -93,7 +96,7 @@ public final class HandOff {
             });
       } catch (Refused refused) {
         // A thread that is inside an effect must not wait, as that effect's deadline is near too.
-        boolean mayWait = !started.get() && Permit.current() == null && !isOriginStuck();
+        boolean mayWait = !started.get() && Permit.current() == null && !isParentStuck();
         if (!mayWait || refused.reason() == Refused.Reason.REVOKED || !awaitLease()) {
           throw refused.unchecked();
         }
@@ -102,10 +105,10 @@ public final class HandOff {
   }
 
   /** An aborted effect may be joining this task, which no interrupt ends, and would be killed. */
-  private boolean isOriginStuck() {
-    return origin != null
-        && origin.abortedForNanos() >= origin.graceNanos() / 2
-        && !origin.remaining().isZero();
+  private boolean isParentStuck() {
+    return parent != null
+        && parent.abortedForNanos() >= parent.graceNanos() / 2
+        && !parent.remaining().isZero();
   }
 
   /** False if the thread was interrupted. */

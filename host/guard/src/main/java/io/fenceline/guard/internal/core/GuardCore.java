@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -268,9 +269,9 @@ public final class GuardCore {
   }
 
   /**
-   * Whether a recall keeps this thread from starting an effect. One that is inside another effect
-   * may go on: the agent is waiting for that other effect, and so will not see the slot empty in
-   * between.
+   * Whether a recall keeps this thread from starting an effect. One that is inside another effect,
+   * or is working for one, may go on: the agent is waiting for that other effect, and so will not
+   * see the slot empty in between.
    */
   private boolean isRecalledFor(@Nullable OpenEffect starting) {
     if (!lease.isRecalled(table)) {
@@ -278,7 +279,8 @@ public final class GuardCore {
     }
     long now = clock.bootNanos();
     synchronized (lane) {
-      return lane.begunHere().stream()
+      return Stream.concat(lane.begunHere().stream(), Origin.entered().stream())
+          .filter(effect -> equals(effect.core))
           .noneMatch(effect -> !effect.equals(starting) && effect.mayActAt(now));
     }
   }

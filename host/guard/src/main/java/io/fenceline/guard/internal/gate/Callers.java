@@ -1,5 +1,6 @@
 package io.fenceline.guard.internal.gate;
 
+import io.fenceline.base.OwnThreads;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.lang.StackWalker.StackFrame;
@@ -105,11 +106,9 @@ public final class Callers {
     return LOGGERS.stream().anyMatch(writer::startsWith);
   }
 
-  /** Netty writes a channel on that channel's event loop, so the loop says whose it is. */
   static boolean isOwn(String writer) {
     return OWN.stream().anyMatch(writer::startsWith)
-        || (writer.startsWith("io.netty.")
-            && Thread.currentThread().getName().startsWith("fenceline-"));
+        || (writer.startsWith("io.netty.") && OwnThreads.includeCurrent());
   }
 
   static boolean isKafkaReader(String writer) {

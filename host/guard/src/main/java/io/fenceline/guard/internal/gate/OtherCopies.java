@@ -21,6 +21,7 @@ public final class OtherCopies {
     return WriteGate.isOn()
         && (WriteGate.passesThread()
             || !WriteGate.tickets().isEmpty()
+            || Callers.isOwn(writer)
             || Exemptions.ownsConnectionsOf(writer)
             || Declarations.cover(key, writer));
   }

@@ -9,7 +9,6 @@ import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.FileSystem;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashSet;
@@ -19,9 +18,9 @@ import javax.crypto.CipherOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An output that keeps an effect's bytes where no flush reaches them: a zip file system, the body
- * of an {@code HttpURLConnection}, or a cipher's last block. It remembers the effects' tickets, and
- * the later call that sends those bytes runs as an effect under them.
+ * An output that keeps an effect's bytes where no flush reaches them: the body of an {@code
+ * HttpURLConnection}, or a cipher's last block. It remembers the effects' tickets, and the later
+ * call that sends those bytes runs as an effect under them.
  */
 final class DeferredOutput {
   private static final WeakIdentityMap<DeferredOutput> ALL = new WeakIdentityMap<>();
@@ -31,7 +30,7 @@ final class DeferredOutput {
   private static final ThreadLocal<Deque<Permit.Scope>> CALLS =
       ThreadLocal.withInitial(ArrayDeque::new);
 
-  private record Writer(Guard guard, List<Ticket> tickets) {}
+  record Writer(Guard guard, List<Ticket> tickets) {}
 
   private final Guard guard;
 
@@ -53,26 +52,6 @@ final class DeferredOutput {
 
   private static DeferredOutput of(Object output, Writer writer) {
     return ALL.computeIfAbsent(output, () -> new DeferredOutput(writer.guard()));
-  }
-
-  /** An entry's stream may have been opened before the effect. */
-  static void writingZipEntry(@Nullable Object entry) {
-    if (entry != null && writer() != null) {
-      writing(zipOf(entry));
-    }
-  }
-
-  /**
-   * A zip file system, given itself or an entry's stream or channel. Null for one that only reads.
-   */
-  static @Nullable Object zipOf(Object subject) {
-    if (subject instanceof FileSystem) {
-      return subject;
-    }
-    Class<?> type = subject.getClass();
-    return type.getEnclosingClass() == null
-        ? null
-        : Interception.read(Interception.field(type, "this$0"), subject);
   }
 
   /** Each write also sends what the cipher kept of earlier ones. */
@@ -98,7 +77,7 @@ final class DeferredOutput {
   }
 
   /** An effect, or a unit of work whose write the gate is holding. */
-  private static @Nullable Writer writer() {
+  static @Nullable Writer writer() {
     EffectIo io = EffectIo.current();
     Permit current = Permit.current();
     if (current != null && HeldWrite.isUnderWay()) {
@@ -113,25 +92,14 @@ final class DeferredOutput {
     return body;
   }
 
-  private static void sending(@Nullable Object output) throws IOException {
+  static void sending(@Nullable Object output) throws IOException {
     DeferredOutput deferred = output == null ? null : ALL.get(output);
-    Permit.Scope scope = output == null || deferred == null ? NOTHING : deferred.begin(output);
-    CALLS.get().push(scope);
+    enterCall(output == null || deferred == null ? NOTHING : deferred.begin(output));
   }
 
-  /** A zip file that a revoke has made unwritable is closed, or its finalizer would try again. */
-  static void closing(@Nullable Object output) throws IOException, IllegalAccessException {
-    try {
-      sending(output);
-    } catch (IOException e) {
-      DeferredOutput deferred = output instanceof FileSystem ? ALL.get(output) : null;
-      if (output != null
-          && deferred != null
-          && !deferred.guard.findRevoked(deferred.tickets(output)).isEmpty()) {
-        Interception.field(output.getClass(), "isOpen").setBoolean(output, false);
-      }
-      throw e;
-    }
+  /** Leaves it for {@link #sent} to close. */
+  static void enterCall(Permit.Scope held) {
+    CALLS.get().push(held);
   }
 
   static void sent(@Nullable Object result) throws IOException {
@@ -157,27 +125,39 @@ final class DeferredOutput {
 
   private Permit.Scope begin(Object output) throws IOException {
     List<Ticket> tickets = tickets(output);
+    try {
+      return tickets.isEmpty() ? NOTHING : beginUnder(guard, tickets);
+    } catch (Refused refused) {
+      throw unsent(refused);
+    }
+  }
+
+  /** Makes what this thread does an effect under those tickets, unless it has them already. */
+  static Permit.Scope beginUnder(Guard guard, List<Ticket> tickets) throws Refused {
     Writer writer = writer();
-    if (tickets.isEmpty() || (writer != null && writer.tickets().containsAll(tickets))) {
+    if (writer != null && writer.tickets().containsAll(tickets)) {
       return NOTHING;
     }
-    try {
-      Permit permit = guard.begin(tickets, EffectOptions.DEFAULT);
-      Permit.Scope current = permit.makeCurrent();
-      return () -> {
-        // The permit first: its last flush must still find it current.
-        try (current) {
-          permit.close();
-        }
-      };
-    } catch (Refused refused) {
-      // A job that is told of another's revoke would be dropped for it.
-      Ticket revoked = refused.ticket();
-      boolean anothers = writer != null && revoked != null && !writer.tickets().contains(revoked);
-      throw Losses.recordIfPrinting(
-          new IOException(
-              "what an earlier effect wrote here may not be sent: " + refused.getMessage(),
-              anothers ? null : refused));
-    }
+    Permit permit = guard.begin(tickets, EffectOptions.DEFAULT);
+    Permit.Scope current = permit.makeCurrent();
+    return () -> {
+      // The permit first: its last flush must still find it current.
+      try (current) {
+        permit.close();
+      }
+    };
+  }
+
+  static IOException unsent(Refused refused) {
+    return failure("what an earlier effect wrote here may not be sent", refused);
+  }
+
+  /** It keeps another's revoke from this thread's job, which would be dropped for it. */
+  static IOException failure(String what, Refused refused) {
+    Writer writer = writer();
+    Ticket revoked = refused.ticket();
+    boolean anothers = writer != null && revoked != null && !writer.tickets().contains(revoked);
+    return Losses.recordIfPrinting(
+        new IOException(what + ": " + refused.getMessage(), anothers ? null : refused));
   }
 }

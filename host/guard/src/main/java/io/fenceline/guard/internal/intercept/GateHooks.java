@@ -63,6 +63,7 @@ final class GateHooks {
       return;
     }
     try {
+      RefusedRequest.forget(descriptor);
       Outputs.requireSound(descriptor);
       boolean passes = WriteGate.passesThread() || HeldWrite.covers(descriptor);
       HeldWrite.enter(descriptor, passes ? null : admit(descriptor, stream));
@@ -94,6 +95,11 @@ final class GateHooks {
     } catch (WriteGate.NoPermitException e) {
       Outputs.poison(descriptor, owner, output);
       throw e;
+    } catch (IOException refusal) {
+      if (output.destination() instanceof Destination.Address) {
+        RefusedRequest.record(descriptor, refusal);
+      }
+      throw refusal;
     }
   }
 
@@ -136,7 +142,7 @@ final class GateHooks {
 
   /** A zip file system, or the stream of an entry. It keeps all in memory until it is closed. */
   static void writingZip(@Nullable Object subject) throws IOException {
-    Object zip = subject == null || WriteGate.passesThread() ? null : DeferredOutput.zipOf(subject);
+    Object zip = subject == null || WriteGate.passesThread() ? null : ZipHooks.zipOf(subject);
     hold(zip == null ? null : ZIPS.computeIfAbsent(zip, () -> Outputs.of(Path.of(zip.toString()))));
   }
 

@@ -37,7 +37,10 @@ record HookPoint(
     DIVERTED,
     /** The first argument that is a task, a channel or a request. The hook's result replaces it. */
     ARGUMENT,
-    /** An array of the arguments, in which primitives other than {@code int} are null. */
+    /**
+     * An array of the arguments, in which primitives other than {@code int} and {@code boolean} are
+     * null.
+     */
     ALL_ARGUMENTS,
     /**
      * Nothing. If the hook gives a result, it has done the method's work, which then returns it.
@@ -143,15 +146,27 @@ record HookPoint(
               .onEnter(AsynchronousChannels::writing),
           at(CONCURRENT + "SubmissionPublisher", "doOffer")
               .onEnter(AsynchronousChannels::publishing),
-          at(ZIP, "checkWritable").onEnter(DeferredOutput::writing),
-          at(ZIP_ENTRIES, "write").onEnter(DeferredOutput::writingZipEntry),
+          at(ZIP_ENTRIES, "write").onEnter(ZipHooks::writing),
+          at(ZIP + "$1", "transferFrom").onEnter(ZipHooks::writing),
+          at(
+                  List.of(
+                      ZIP + "$EntryOutputStream",
+                      ZIP + "$DeflatingEntryOutputStream",
+                      ZIP + "$EntryOutputChannel"),
+                  "<init>")
+              .afterwards(ZipHooks::writing),
+          at(ZIP + "$1", "<init>").afterwards(ZipHooks::openedChannel),
+          at(ZIP, "update").onEnter(Operand.ALL_ARGUMENTS, ZipHooks::updating),
+          at(ZIP, "updateDelete").onEnter(Operand.ALL_ARGUMENTS, ZipHooks::deleting),
+          at(ZIP, "copyFile")
+              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::copying)
+              .onExit(ZipHooks::copied),
+          at(ZIP, "close").onEnter(ZipHooks::closing).onExit(DeferredOutput::sent),
           at("sun/net/www/http/PosterOutputStream", "write").onEnter(DeferredOutput::writing),
           at(CIPHER, "write")
               .onEnter(Operand.ALL_ARGUMENTS, DeferredOutput::encrypting)
               .onExit(DeferredOutput::sent),
-          at(List.of(ZIP, CIPHER), "close")
-              .onEnter(DeferredOutput::closing)
-              .onExit(DeferredOutput::sent),
+          at(CIPHER, "close").onEnter(DeferredOutput::sending).onExit(DeferredOutput::sent),
           at("sun/net/www/http/HttpClient", "writeRequests")
               .onEnter(Operand.ARGUMENT, DeferredOutput::posting)
               .onExit(DeferredOutput::sent),
@@ -180,6 +195,10 @@ record HookPoint(
           tasks("java/lang/Thread", "<init>"),
           tasks("java/lang/VirtualThread", "<init>"),
           tasks(CONCURRENT + "FutureTask", "<init>"),
+          at(CONCURRENT + "AbstractExecutorService", "submit")
+              .onEnter(Operand.ARGUMENT, TaskHooks::submitting),
+          // Guava's, by the end of its name, since many libraries carry a renamed copy.
+          tasks("/util/concurrent/TrustedListenableFutureTask", "create"),
           tasks(
               FUTURE,
               "asyncRunStage",

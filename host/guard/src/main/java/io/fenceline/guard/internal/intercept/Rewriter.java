@@ -35,6 +35,7 @@ import static org.objectweb.asm.Opcodes.V17;
 
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -54,6 +55,8 @@ final class Rewriter {
   private static final String FUNCTION = "java/util/function/BiFunction";
   private static final String OBJECT = "Ljava/lang/Object;";
   private static final int VERSION_OFFSET = 7;
+  private static final Map<Type, String> BOXES =
+      Map.of(Type.INT_TYPE, "java/lang/Integer", Type.BOOLEAN_TYPE, "java/lang/Boolean");
   private static final List<String> ARGUMENTS =
       List.of(
           "java/lang/Runnable",
@@ -223,24 +226,20 @@ final class Rewriter {
       for (int i = 0, slot = isStatic ? 0 : 1;
           i < arguments.length;
           slot += arguments[i++].getSize()) {
-        boolean isInt = arguments[i].equals(Type.INT_TYPE);
-        if (isInt || arguments[i].getSort() >= Type.ARRAY) {
+        String box = BOXES.get(arguments[i]);
+        if (box != null || arguments[i].getSort() >= Type.ARRAY) {
           super.visitInsn(DUP);
           super.visitIntInsn(BIPUSH, i);
           super.visitVarInsn(arguments[i].getOpcode(ILOAD), slot);
-          if (isInt) {
-            boxInt();
+          if (box != null) {
+            String descriptor = Type.getMethodDescriptor(Type.getObjectType(box), arguments[i]);
+            super.visitMethodInsn(INVOKESTATIC, box, "valueOf", descriptor, false);
           }
           super.visitInsn(AASTORE);
         }
       }
       apply();
       super.visitInsn(POP);
-    }
-
-    private void boxInt() {
-      super.visitMethodInsn(
-          INVOKESTATIC, "java/lang/Integer", "valueOf", "(I)Ljava/lang/Integer;", false);
     }
 
     private void returnIfDone() {

@@ -5,6 +5,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.sink.SocketSink;
 import java.io.FileDescriptor;
 import java.io.IOException;
@@ -85,7 +86,8 @@ public final class SocketHooks {
   private static Permit.Scope actFor(@Nullable Permit sender, Object socket) throws IOException {
     Permit.Scope held = null;
     if (sender instanceof OpenEffect effect && effect.isDirect()) {
-      try (Permit.Scope own = Permit.outside()) {
+      try (Permit.Scope working = new Origin(effect).enter();
+          Permit.Scope own = Permit.outside()) {
         held = holdQueue(socket, effect.guard(), effect.tickets());
       } catch (Refused | IllegalStateException noPermit) {
         throw new IOException(noPermit.getMessage(), noPermit);
@@ -167,7 +169,8 @@ public final class SocketHooks {
   }
 
   /** No interrupt ends a read. Just before the kill, the connection is given up instead. */
-  static void reading(@Nullable Object socket) {
+  static void reading(@Nullable Object socket) throws IOException {
+    RefusedRequest.requireSent(socket);
     EffectIo io = EffectIo.current();
     if (io != null && socket != null) {
       BlockedRead read = new BlockedRead(io.effect, socket);

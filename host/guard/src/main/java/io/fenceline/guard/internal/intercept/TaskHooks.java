@@ -52,14 +52,24 @@ final class TaskHooks {
     if (task == null || !isHandedOff(task)) {
       return task;
     }
-    Class<?> type = task.getClass();
-    if (type.isHidden()
-        || isAgents(type)
-        || (type.isAnonymousClass() && type.getSuperclass() == Object.class)) {
+    if (isNameless(task.getClass())) {
       return TaskWrapper.of(task);
     }
     NamedTasks.carry((Runnable) task);
     return task;
+  }
+
+  /** A library's executor may put the task in a future of its own, and may cast it too. */
+  static @Nullable Object submitting(@Nullable Object pool, @Nullable Object task) {
+    return task != null && Permit.current() != null && isNameless(task.getClass())
+        ? handingOff(pool, task)
+        : task;
+  }
+
+  private static boolean isNameless(Class<?> type) {
+    return type.isHidden()
+        || isAgents(type)
+        || (type.isAnonymousClass() && type.getSuperclass() == Object.class);
   }
 
   /** The pool will not run it, so its next run must not get this submitter's tickets. */

@@ -1,0 +1,47 @@
+package io.fenceline.guard.internal.core;
+
+import io.fenceline.guard.Permit;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The open effects for which another thread is working, and which may be waiting for it. An agent
+ * that is stopping waits for those effects, so that thread must not wait for the next agent.
+ */
+public final class Origin {
+  private static final ThreadLocal<@Nullable Origin> ENTERED = new ThreadLocal<>();
+
+  private final List<OpenEffect> effects = new ArrayList<>(1);
+
+  /** That permit, those that it is nested in, and those for which this thread is working. */
+  public Origin(Permit permit) {
+    for (NestedPermit each = permit instanceof NestedPermit nested ? nested : null;
+        each != null;
+        each = each.enclosing()) {
+      if (each instanceof OpenEffect effect) {
+        addIfOpen(effect);
+      }
+    }
+    entered().forEach(this::addIfOpen);
+  }
+
+  private void addIfOpen(OpenEffect effect) {
+    if (!effect.closed && !effects.contains(effect)) {
+      effects.add(effect);
+    }
+  }
+
+  /** Has this thread work for them until the scope is closed. */
+  public Permit.Scope enter() {
+    Origin before = ENTERED.get();
+    ENTERED.set(this);
+    return () -> ENTERED.set(before);
+  }
+
+  /** The effects for which this thread is working. Some may have closed. */
+  static List<OpenEffect> entered() {
+    Origin origin = ENTERED.get();
+    return origin == null ? List.of() : origin.effects;
+  }
+}

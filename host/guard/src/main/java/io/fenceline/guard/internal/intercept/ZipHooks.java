@@ -1,0 +1,183 @@
+package io.fenceline.guard.internal.intercept;
+
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.gate.Exemptions;
+import io.fenceline.guard.internal.intercept.DeferredOutput.Writer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystem;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A zip file system keeps its new entries until it is closed. That call leaves out those with a
+ * revoked ticket, and runs as an effect under the tickets of the rest.
+ */
+final class ZipHooks {
+  private static final WeakIdentityMap<ZipEntries> ENTRIES = new WeakIdentityMap<>();
+
+  /** Only a file system that has been written under a ticket is here. */
+  private static final WeakIdentityMap<Guard> GUARDS = new WeakIdentityMap<>();
+
+  private static final ThreadLocal<ZipEntries.@Nullable Copy> COPYING = new ThreadLocal<>();
+
+  private ZipHooks() {}
+
+  /**
+   * A zip file system, given itself or an entry's stream or channel. Null for one that only reads.
+   */
+  static @Nullable Object zipOf(Object subject) {
+    if (subject instanceof FileSystem) {
+      return subject;
+    }
+    return subject.getClass().getEnclosingClass() == null
+        ? null
+        : ZipEntries.read(subject, "this$0");
+  }
+
+  /** An entry's stream or channel is being opened or written. The entry's name is data too. */
+  static void writing(@Nullable Object stream) {
+    Object zip = stream == null ? null : zipOf(stream);
+    if (stream != null && zip != null) {
+      entries(zip).write(entryOf(stream), writersTickets(zip));
+    }
+  }
+
+  static void openedChannel(@Nullable Object channel) {
+    if (channel != null && Boolean.TRUE.equals(ZipEntries.read(channel, "val$forWrite"))) {
+      writing(channel);
+    }
+  }
+
+  private static Object entryOf(Object stream) {
+    return requireNonNull(ZipEntries.read(stream, stream instanceof FileChannel ? "val$u" : "e"));
+  }
+
+  static @Nullable Object updating(@Nullable Object zip, @Nullable Object arguments) {
+    if (zip != null && arguments instanceof Object[] given) {
+      entries(zip).update(zip, given[0], writersTickets(zip), COPYING.get());
+    }
+    return null;
+  }
+
+  static @Nullable Object deleting(@Nullable Object zip, @Nullable Object arguments) {
+    if (zip != null && arguments instanceof Object[] given) {
+      entries(zip).delete(zip, given[0]);
+    }
+    return null;
+  }
+
+  static @Nullable Object copying(@Nullable Object zip, @Nullable Object arguments) {
+    if (arguments instanceof Object[] given) {
+      COPYING.set(new ZipEntries.Copy(ByteBuffer.wrap((byte[]) given[1]), (Boolean) given[0]));
+    }
+    return null;
+  }
+
+  static void copied(@Nullable Object result) {
+    COPYING.remove();
+  }
+
+  private static ZipEntries entries(Object zip) {
+    return ENTRIES.computeIfAbsent(zip, ZipEntries::new);
+  }
+
+  private static List<Ticket> writersTickets(Object zip) {
+    Writer writer = DeferredOutput.writer();
+    if (writer == null) {
+      return List.of();
+    }
+    var unused = GUARDS.computeIfAbsent(zip, writer::guard);
+    return writer.tickets();
+  }
+
+  static void closing(@Nullable Object zip) throws IOException {
+    Guard guard = zip == null ? null : GUARDS.get(zip);
+    DeferredOutput.enterCall(
+        zip instanceof FileSystem files && guard != null && files.isOpen()
+            ? new Closing(zip, guard).begin()
+            : () -> {});
+  }
+
+  /** One call of {@code close}. */
+  private static final class Closing {
+    private final Object zip;
+    private final Guard guard;
+    private final ZipEntries entries;
+
+    Closing(Object zip, Guard guard) {
+      this.zip = zip;
+      this.guard = guard;
+      entries = entries(zip);
+    }
+
+    /** Each round that fails has left out an entry, or met a new ticket. */
+    Permit.Scope begin() throws IOException {
+      while (true) {
+        List<Ticket> tickets;
+        try (Permit.Scope locked = ZipEntries.lock(zip)) {
+          tickets = entries.tickets(zip);
+        }
+        try {
+          Permit.Scope held = hold(tickets);
+          if (held != null) {
+            return held;
+          }
+        } catch (Refused refused) {
+          leaveOut(tickets, refused);
+        }
+      }
+    }
+
+    /** Null if an entry with another ticket has come meanwhile. */
+    private Permit.@Nullable Scope hold(List<Ticket> tickets) throws Refused {
+      Permit.Scope permit =
+          tickets.isEmpty() ? Exemptions.enter() : DeferredOutput.beginUnder(guard, tickets);
+      Permit.Scope locked = ZipEntries.lock(zip);
+      if (!Set.copyOf(tickets).containsAll(entries.tickets(zip))) {
+        locked.close();
+        permit.close();
+        return null;
+      }
+      return () -> {
+        locked.close();
+        permit.close();
+        reportLeftOut();
+      };
+    }
+
+    private void leaveOut(List<Ticket> tickets, Refused refused) throws IOException {
+      Ticket named = refused.ticket();
+      if (refused.reason() != Refused.Reason.REVOKED || named == null) {
+        throw DeferredOutput.unsent(refused);
+      }
+      Set<Ticket> revoked = new HashSet<>(List.of(named));
+      guard.findRevoked(tickets).stream().forEach(i -> revoked.add(tickets.get(i)));
+      try (Permit.Scope locked = ZipEntries.lock(zip)) {
+        if (!ZipEntries.isSaved(zip)) {
+          entries.leaveOut(zip, revoked, refused);
+        }
+      }
+    }
+
+    private void reportLeftOut() {
+      Refused why = entries.whyLeftOut();
+      if (why != null && ZipEntries.isSaved(zip)) {
+        throw new UncheckedIOException(
+            DeferredOutput.failure(
+                "the zip file is saved, but without %d of its new entries"
+                    .formatted(entries.leftOut()),
+                why));
+      }
+    }
+  }
+}

@@ -13,5 +13,5 @@ A block that caught `LeaseExpired` from `write` committed one of its two rows.
 It forgives only `psycopg.Error`.
 
 ## Test
-`test_a_refused_write_keeps_the_others_from_committing`. It failed on 0.3.0, and passes now. The finder's script was not
-run again.
+`test_a_refused_write_keeps_the_others_from_committing`. It failed on 0.3.0, and passes now. Its script then exited
+with 0.

@@ -16,7 +16,7 @@ The check is in `protect.sql`, and runs after each checked statement on the rela
 
 ## Test
 `SetUpIT.aRunningServiceReadsNoRowThroughWhatWasJustMade`, and `test_an_unsafe_set_up_is_refused` in Python. It failed
-on 0.3.0, and passes now. The finder's script was not run again.
+on 0.3.0, and passes now. Its script then exited with 0.
 
 ## Cost
 Each statement reads `pg_locks`, and a Python query has one more step. Neither was timed.

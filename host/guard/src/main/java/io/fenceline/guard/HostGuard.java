@@ -8,6 +8,7 @@ import io.fenceline.guard.internal.core.Counts;
 import io.fenceline.guard.internal.core.KernelTimer;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.OpenGuards;
+import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Interception;
 import io.fenceline.guard.internal.shm.Table;
@@ -122,7 +123,11 @@ final class HostGuard implements Guard {
       awaitNextLease(fixed, options.budget());
     }
     for (long waited = 0; waited < NEW_TICKET_WAIT_NANOS; ) {
-      OpenEffect permit = attached().core.tryBegin(fixed, options);
+      // With no permit for its last bytes, an open effect's abort would reset a socket that others
+      // share.
+      boolean lastFlush = options.sends() && !Origin.entered().isEmpty();
+      OpenEffect permit =
+          (lastFlush ? attachedEvenIfClosing() : attached()).core.tryBegin(fixed, options);
       if (permit != null) {
         permit.setGuard(this);
         return permit;
@@ -231,6 +236,10 @@ final class HostGuard implements Guard {
 
   private Attachment attached() throws Refused {
     requireOpen();
+    return attachedEvenIfClosing();
+  }
+
+  private Attachment attachedEvenIfClosing() throws Refused {
     Attachment attachment = guardThread.current();
     if (attachment == null) {
       throw Refused.leaseExpired(guardThread.whyDetached());

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.Callable;
+import java.io.BufferedOutputStream;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
@@ -357,5 +359,62 @@ class DeferredOutputIT extends OnCluster {
       }
     }
     return contents;
+  }
+
+  @Test
+  void bytesThatAnotherJobFlushesStayUnderTheirOwnTicket() throws Exception {
+    FileSystem zip = zip("shared.zip");
+    Path encrypted = directory.resolve("secret");
+    OutputStream cipher = encrypted(encrypted);
+    try (Peer peer = new Peer()) {
+      URI uri = URI.create("http://127.0.0.1:" + peer.address().getPort());
+      var request = (HttpURLConnection) uri.toURL().openConnection();
+      request.setDoOutput(true);
+      request.setReadTimeout(1_000);
+      OutputStream entry;
+      try (Permit.Scope onlyAName = Gate.exempt()) {
+        entry = Files.newOutputStream(zip.getPath("r"));
+      }
+      for (OutputStream kept : List.of(entry, cipher, request.getOutputStream())) {
+        OutputStream out = new BufferedOutputStream(kept);
+        Callable<Boolean> other =
+            () -> {
+              guard.run(othersTicket, permit -> out.write('b'));
+              return true;
+            };
+        guard.<Exception>run(
+            ticket,
+            permit -> {
+              out.write(RECORD);
+              inBackground(other).get();
+            });
+      }
+      entry.close();
+
+      revoke();
+
+      assertThatThrownBy(zip::close).satisfies(OnCluster::assertRevoked);
+      assertThatThrownBy(cipher::close).satisfies(OnCluster::assertRevoked);
+      assertThatThrownBy(request::getResponseCode).satisfies(OnCluster::assertRevoked);
+    }
+    assertThat(entries("shared.zip")).isZero();
+    assertThat(encrypted).isEmptyFile();
+  }
+
+  @Test
+  void bufferOverAZipEntryTakesAUnitsBytesUnderItsTickets() throws Exception {
+    FileSystem zip = zip("shared.zip");
+    OutputStream out;
+    try (Permit.Scope onlyAName = Gate.exempt()) {
+      out = new BufferedOutputStream(Files.newOutputStream(zip.getPath("r")));
+    }
+    assertThatThrownBy(() -> out.write(RECORD)).hasMessageContaining("no permit");
+    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+      out.write(RECORD);
+    }
+    revoke();
+    guard.run(othersTicket, permit -> out.close());
+    assertThatThrownBy(zip::close).satisfies(OnCluster::assertRevoked);
+    assertThat(entries("shared.zip")).isZero();
   }
 }

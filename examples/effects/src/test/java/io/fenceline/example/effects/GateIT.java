@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Executor;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -121,14 +123,17 @@ class GateIT extends OnCluster {
   @Test
   void taskThatALibraryWrapsIsRefusedWithARemedyThatWorks() throws Exception {
     Path path = directory.resolve("wrapped");
-    ExecutorService guava = MoreExecutors.listeningDecorator(Executors.newSingleThreadExecutor());
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    Executor guava = MoreExecutors.newSequentialExecutor(pool);
     Callable<Path> task = () -> Files.writeString(path, "valid");
-    assertThatThrownBy(() -> guard.<Exception>run(ticket, permit -> guava.submit(task).get()))
-        .hasMessageContainingAll(path.toString(), "HandOff");
+    var bare = new FutureTask<>(task);
+    guard.run(ticket, permit -> guava.execute(bare));
+    assertThatThrownBy(bare::get).hasMessageContainingAll(path.toString(), "HandOff");
     assertThat(Gate.refusedDestinations()).contains("file:" + path);
-    guard.<Exception>run(ticket, permit -> guava.submit(HandOff.callable(task)).get());
-    assertThat(path).hasContent("valid");
-    guava.shutdown();
+    var carried = new FutureTask<>(task);
+    guard.run(ticket, permit -> guava.execute(HandOff.runnable(carried)));
+    assertThat(carried.get()).hasContent("valid");
+    pool.shutdown();
   }
 
   @Test

@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Callable;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -246,5 +249,65 @@ class GuardedFileIT extends OnCluster {
       out.write("ann");
     }
     assertThat(path).hasContent("ann");
+  }
+
+  @Test
+  void revokedJobsWriteFailsNoOtherJobThatSharesItsWriter() throws Exception {
+    Path shared = directory.resolve("apart");
+    try (var out = new BufferedWriter(new OutputStreamWriter(GuardedFile.append(shared), UTF_8))) {
+      Future<?> revoked =
+          begin(permit -> {
+            while (permit.abortedBy() == null) {
+              Thread.onSpinWait();
+            }
+            out.write("ann");
+          });
+      guard.<Exception>run(
+          othersTicket,
+          permit -> {
+            out.write("bob");
+            inBackground(this::revoke).get();
+            assertRevoked(revoked);
+          });
+      guard.run(othersTicket, permit -> out.write(" again"));
+    }
+    assertThat(shared).hasContent("bob again");
+  }
+
+  @Test
+  void writerKeepsTheOrderOfAJobAndTheTaskThatItWaitsFor() throws Exception {
+    Path shared = directory.resolve("ordered");
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    try (var out = new BufferedWriter(new OutputStreamWriter(GuardedFile.append(shared), UTF_8))) {
+      guard.<Exception>run(
+          ticket,
+          permit -> {
+            out.write("<list>");
+            pool.submit(() -> out.append("<row/>")).get();
+            out.write("</list>");
+          });
+    }
+    pool.shutdown();
+    assertThat(shared).hasContent("<list><row/></list>");
+  }
+
+  @Test
+  void halfOfASurrogatePairStaysWithItsOwnJob() throws Exception {
+    Path shared = directory.resolve("pairs");
+    String pair = Character.toString(0x20BB7);
+    try (var out = new BufferedWriter(new OutputStreamWriter(GuardedFile.append(shared), UTF_8))) {
+      Callable<?> other =
+          () -> guard.call(List.of(othersTicket), EffectOptions.DEFAULT, permit -> out.append("bob "));
+      guard.<Exception>run(
+          ticket,
+          permit -> {
+            out.write(pair.charAt(0));
+            inBackground(other).get();
+            out.write(pair.charAt(1));
+            out.write(pair.charAt(0));
+          });
+      guard.run(ticket, permit -> out.write(pair.charAt(1)));
+    }
+    assertThat(shared).content(UTF_8).isEqualTo("bob " + pair + pair);
   }
 }

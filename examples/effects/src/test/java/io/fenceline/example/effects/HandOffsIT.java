@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Series;
@@ -407,5 +410,28 @@ class HandOffsIT extends OnCluster {
     queued.forEach(OnCluster::assertRevoked);
     guava.shutdown();
     netty.shutdown();
+  }
+
+  @Test
+  void taskKeepsItsTicketsIfAHandlerQueuesItAndNotIfThatDropsIt() throws Exception {
+    BlockingQueue<List<Ticket>> seen = new LinkedBlockingQueue<>();
+    Job job = new Job(() -> seen.add(Permit.current().tickets()));
+    var queue = new ArrayBlockingQueue<Runnable>(1);
+    var pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, queue);
+    CountDownLatch room = new CountDownLatch(1);
+    var unused = pool.submit(() -> room.await(1, TimeUnit.MINUTES));
+    pool.execute(() -> {});
+
+    pool.setRejectedExecutionHandler((task, full) -> {});
+    guard.run(ticket, permit -> pool.execute(job));
+    pool.setRejectedExecutionHandler((task, full) -> {
+      queue.clear();
+      queue.add(task);
+    });
+    guard.run(othersTicket, permit -> pool.execute(job));
+
+    room.countDown();
+    assertThat(seen.poll(10, TimeUnit.SECONDS)).containsExactly(othersTicket);
+    pool.shutdown();
   }
 }

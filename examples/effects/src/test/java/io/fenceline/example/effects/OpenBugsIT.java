@@ -6,6 +6,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -120,6 +123,18 @@ class OpenBugsIT extends OnCluster {
   void libraryOfTheSameOrganisationIsNotTakenForTheApplication() {
     ApplicationCode.addPackage("com.google.someone.service");
     assertThat(ApplicationCode.contains(MoreExecutors.class)).as("a library's class").isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "wrapped-task-is-refused", failsWith = "the valid task")
+  void taskInALibrarysOwnQueueWritesUnderItsEffectsTickets() throws Exception {
+    CompletableFuture<Throwable> failure = new CompletableFuture<>();
+    Runnable task =
+        () -> failure.complete(catchThrowable(() -> Files.writeString(directory.resolve("valid"), "valid")));
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    guard.run(ticket, permit -> MoreExecutors.newSequentialExecutor(pool).execute(task));
+    pool.shutdown();
+    assertThat(failure.get()).as("the valid task").isNull();
   }
 
   @Test

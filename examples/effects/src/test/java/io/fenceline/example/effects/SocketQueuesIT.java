@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import javax.net.ssl.SSLContext;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.nio.channels.SocketChannel;
+import java.nio.ByteBuffer;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
@@ -239,6 +245,103 @@ class SocketQueuesIT extends OnCluster {
       Wait.until("the bytes", PATIENCE, () -> Files.exists(sent));
       revoke();
       peer.assertNothingMoreArrives();
+    }
+  }
+
+  @Test
+  void exitingWaitsForTheJobsThatAShutdownHookLetsFinish() throws Exception {
+    try (Peer peer = new Peer();
+        Child sender =
+            Child.java(
+                directory.resolve("log"),
+                LateSender.class.getName(),
+                host.directory(),
+                ticket,
+                peer.address().getPort())) {
+      sender.awaitOutput("returned");
+      assertWaits(sender.process().onExit());
+      assertThat(peer.in().readAllBytes()).hasSize(1 + Peer.BYTES);
+      sender.finish();
+    }
+  }
+
+  @Test
+  void interruptThatClosesAChannelDoesNotWaitForThePeer() throws Exception {
+    try (Peer peer = new Peer()) {
+      SocketChannel shared = SocketChannel.open(peer.address());
+      shared.socket().setSendBufferSize(4 * Peer.BYTES);
+      guard.run(othersTicket, permit -> shared.write(ByteBuffer.wrap(RECORDS)));
+      Future<?> reading = inBackground(() -> shared.read(ByteBuffer.allocate(1)));
+      Thread.sleep(300);
+      Future<Boolean> cancelling = inBackground(() -> reading.cancel(true));
+      assertThat(cancelling.get(10, TimeUnit.SECONDS)).isTrue();
+      assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
+    }
+  }
+
+  @Test
+  void closingTheGuardDuringAJobKeepsTheBytesOfThoseThatReturned() throws Exception {
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect()) {
+      Guard own = host.guard("closing");
+      OutputStream out = new BufferedOutputStream(socket.getOutputStream());
+      own.run(othersTicket, permit -> out.write(RECORDS));
+      Future<?> closing;
+      try (Permit open = own.begin(ticket, EffectOptions.DEFAULT)) {
+        out.write(1);
+        closing = inBackground(Executors.callable(own::close));
+        while (open.abortedBy() == null) {
+          Thread.onSpinWait();
+        }
+      }
+      assertWaits(closing);
+      assertThat(peer.in().readNBytes(Peer.BYTES + 1)).hasSize(Peer.BYTES + 1);
+      closing.get();
+    }
+  }
+
+  @Test
+  void bufferedStreamWhoseConnectionIsResetWhileItClosesFails() throws Exception {
+    Peer peer = new Peer();
+    OutputStream out = new BufferedOutputStream(new GuardedSocketStream(peer.connect()));
+    guard.run(ticket, permit -> out.write(RECORDS));
+    Future<?> closing = Peer.startClosing(out);
+    assertThat(peer.in().read()).isZero();
+    peer.close();
+    assertThatThrownBy(closing::get).hasMessageContaining("before its peer had all the bytes");
+  }
+
+  @Test
+  void tlsSocketThatGivesUpWaitingSaysSoAsItCloses() throws Exception {
+    try (Peer peer = new Peer()) {
+      Socket socket = peer.connect();
+      socket.setSoTimeout(100);
+      guard.run(ticket, permit -> socket.getOutputStream().write(RECORDS));
+      Socket tls = SSLContext.getDefault().getSocketFactory().createSocket(socket, "peer", 1, true);
+      try (Permit.Scope handshake = Gate.exempt()) {
+        assertThatIOException().isThrownBy(tls::close).withMessageContaining("gave up");
+      }
+    }
+  }
+
+  /** Runs its last job in a shutdown hook. */
+  static final class LateSender {
+    private LateSender() {}
+
+    public static void main(String[] args) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(args[0]), "sender", "test", "tests"));
+      own.awaitLease(PATIENCE);
+      Ticket ticket = Ticket.parse(args[1]);
+      OutputStream out = Peer.connect(Integer.parseInt(args[2])).getOutputStream();
+      own.run(ticket, permit -> out.write(1));
+      Callable<Boolean> last =
+          () -> {
+            Thread.sleep(500);
+            own.run(ticket, permit -> out.write(new byte[Peer.BYTES]));
+            System.out.println("returned");
+            return true;
+          };
+      Runtime.getRuntime().addShutdownHook(new Thread(new FutureTask<>(last)));
     }
   }
 

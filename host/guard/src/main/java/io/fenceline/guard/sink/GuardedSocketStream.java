@@ -7,6 +7,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.WriteGate;
+import io.fenceline.guard.internal.intercept.Layers;
 import io.fenceline.guard.internal.intercept.SocketHooks;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,15 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedSocketStream extends OutputStream {
   private final Socket socket;
   private final OutputStream out;
+  private final TcpSocket connection;
   private final SocketSink sink;
 
   /** The socket must be connected. */
   public GuardedSocketStream(Socket socket) throws IOException {
     this.socket = socket;
     out = socket.getOutputStream();
-    sink =
-        new SocketSink(
-            TcpSocket.find(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress()));
+    connection = TcpSocket.find(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress());
+    sink = new SocketSink(connection);
   }
 
   @Override
@@ -40,7 +41,9 @@ public final class GuardedSocketStream extends OutputStream {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws IOException {
-    if (WriteGate.isExemptAlone() || SocketHooks.followsBuffersOf(socket)) {
+    if (WriteGate.isExemptAlone()
+        || SocketHooks.followsBuffersOf(socket)
+        || Layers.isHeld(socket)) {
       // A refusal beneath a buffer would lose other jobs' bytes too, so the hooks hold this write.
       try {
         send(bytes, offset, length);
@@ -54,6 +57,11 @@ public final class GuardedSocketStream extends OutputStream {
     try (Permit.Scope writing = sink.writing(permit.guard(), tickets)) {
       send(bytes, offset, length);
     } catch (Refused refused) {
+      if (sink.abortedBy() == null && Layers.isBeneathEffectsStream()) {
+        // The hooks hold it under the effect's own permit, as they would on a plain socket.
+        out.write(bytes, offset, length);
+        return;
+      }
       IOException failure = explain(Sinks.asIo(refused), tickets);
       // After a reset for another's sake, the job may go on with a new connection.
       throw failure.getCause() != null ? Losses.record(failure) : Losses.recordIfPrinting(failure);
@@ -87,10 +95,23 @@ public final class GuardedSocketStream extends OutputStream {
     try (socket;
         sink) {
       IOException failure = drain();
+      failure = failure == null ? closeAfterHeldBytes() : failure;
       if (failure != null) {
         throw Losses.recordIfPrinting(failure);
       }
     }
+  }
+
+  /** The socket's own {@code close} waits for the bytes that the hooks hold. */
+  private @Nullable IOException closeAfterHeldBytes() throws IOException {
+    if (connection.descriptor() < 0) {
+      return null;
+    }
+    long endOffset = connection.leastEndOffset();
+    socket.close();
+    return connection.hasEnded() && connection.acknowledgedBytes() < endOffset
+        ? new IOException(SocketSink.ENDED_EARLY)
+        : null;
   }
 
   private @Nullable IOException drain() throws IOException {

@@ -42,6 +42,8 @@ public final class SocketSink implements AutoCloseable {
   /** How long closing and exiting wait for a peer that takes none of its bytes. */
   public static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  static final String ENDED_EARLY = "the connection ended before its peer had all the bytes";
+
   /** With this many tickets open, the socket is drained before more are taken on. */
   private static final int MAX_OPEN_TICKETS = 256;
 
@@ -119,11 +121,24 @@ public final class SocketSink implements AutoCloseable {
         add(new Hold(permit, missing, permit::close), used);
       }
       covered = true;
-      return () -> endWriting(used, true);
+      return () -> {
+        endWriting(used, true);
+        awaitSentIfExiting();
+      };
     } finally {
       if (!covered) {
         endWriting(used, false);
       }
+    }
+  }
+
+  private void awaitSentIfExiting() {
+    try {
+      if (Unfinished.isExiting()) {
+        awaitSent(PATIENCE);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -221,9 +236,8 @@ public final class SocketSink implements AutoCloseable {
 
   private synchronized void endWriting(Set<Hold> used, boolean wrote) {
     try {
-      // In this order an acknowledgement between the two readings errs on the late side.
       boolean counts = wrote && !used.isEmpty() && abort == null;
-      long endOffset = counts ? socket.unacknowledgedBytes() + socket.acknowledgedBytes() : 0;
+      long endOffset = counts ? socket.endOffset() : 0;
       for (Hold hold : used) {
         hold.writers--;
         hold.endOffset = Math.max(hold.endOffset, endOffset);
@@ -305,9 +319,7 @@ public final class SocketSink implements AutoCloseable {
         && holds.stream().anyMatch(hold -> hold.endOffset > acknowledged && !isRevoked(hold))) {
       lostByGuard = why != null;
       loss =
-          why == null
-              ? "the connection ended before its peer had all the bytes"
-              : Unfinished.recordDrop(peer, String.valueOf(why.getMessage()));
+          why == null ? ENDED_EARLY : Unfinished.recordDrop(peer, String.valueOf(why.getMessage()));
     }
   }
 
@@ -398,6 +410,11 @@ public final class SocketSink implements AutoCloseable {
   /** The same for all of a guard's sockets, with {@link #PATIENCE}. It gives up quietly. */
   public static void awaitSent(Guard guard) {
     Unfinished.await(guard);
+  }
+
+  /** The same for all of this JVM's, which is about to halt. The guard calls it by itself. */
+  public static void drainAtExit() {
+    Unfinished.exit();
   }
 
   /** Where the bytes end that have been written under such permits. */

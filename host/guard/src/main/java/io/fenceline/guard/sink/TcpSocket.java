@@ -156,6 +156,16 @@ public final class TcpSocket implements AutoCloseable {
     return info().get(0) == TCP_CLOSE;
   }
 
+  /** Where the bytes written so far end. An acknowledgement during the call makes it later. */
+  synchronized long endOffset() throws IOException {
+    return unacknowledgedBytes() + acknowledgedBytes();
+  }
+
+  /** The same. An acknowledgement during the call makes it earlier. */
+  synchronized long leastEndOffset() throws IOException {
+    return acknowledgedBytes() + unacknowledgedBytes();
+  }
+
   /** How many bytes the peer has acknowledged so far. */
   synchronized long acknowledgedBytes() throws IOException {
     return info().getLong(TCPI_BYTES_ACKED);

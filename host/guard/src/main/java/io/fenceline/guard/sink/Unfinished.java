@@ -2,6 +2,7 @@ package io.fenceline.guard.sink;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.intercept.Interception;
 import io.fenceline.guard.internal.linux.Daemons;
 import java.time.Duration;
 import java.util.Collection;
@@ -44,10 +45,12 @@ final class Unfinished {
     if (!HOOKED.get() && !HOOKED.getAndSet(true)) {
       try {
         Runtime.getRuntime()
-            .addShutdownHook(Daemons.named("fenceline-drain").newThread(Unfinished::exit));
+            .addShutdownHook(
+                Daemons.named("fenceline-drain").newThread(Unfinished::exitUnlessHooked));
       } catch (IllegalStateException alreadyExiting) {
-        // Closing the socket or the guard still waits for the bytes.
-        exiting = true;
+        if (!Interception.isInstalled()) {
+          exiting = true;
+        }
       }
     }
   }
@@ -56,7 +59,21 @@ final class Unfinished {
     SINKS.remove(sink);
   }
 
-  private static void exit() {
+  /**
+   * An ordinary hook runs beside the program's. The interception calls {@link #exit} after them.
+   */
+  private static void exitUnlessHooked() {
+    if (!Interception.isInstalled()) {
+      exit();
+    }
+  }
+
+  /** Whether the last wait has begun, so that each write must now wait for its own bytes. */
+  static boolean isExiting() {
+    return exiting;
+  }
+
+  static void exit() {
     exiting = true;
     print();
     await(SINKS, permit -> true, SocketSink.PATIENCE)

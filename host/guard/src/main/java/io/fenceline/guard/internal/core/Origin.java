@@ -39,8 +39,8 @@ public final class Origin {
     return () -> ENTERED.set(before);
   }
 
-  /** The effects for which this thread is working. Some may have closed. */
-  static List<OpenEffect> entered() {
+  /** The effects for which this thread is working, the innermost first. Some may have closed. */
+  public static List<OpenEffect> entered() {
     Origin origin = ENTERED.get();
     return origin == null ? List.of() : origin.effects;
   }

@@ -9,8 +9,10 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.WriteGate;
+import io.fenceline.guard.internal.intercept.Layers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -55,7 +57,7 @@ public final class RecordFile extends OutputStream {
     Piece piece = currentPiece();
     if (piece != null) {
       piece.add(bytes, offset, length);
-    } else if (WriteGate.isExemptAlone() || isForAll(Permit.current())) {
+    } else if (WriteGate.isExemptAlone() || isForAll(Permit.current()) || Layers.isHeld(file)) {
       append(bytes, offset, length);
     } else {
       List<Ticket> tickets = WriteGate.ticketsOfSink("a guarded file");
@@ -87,12 +89,17 @@ public final class RecordFile extends OutputStream {
   }
 
   /**
-   * For a write through a buffer, in which the bytes of an enclosing effect would have come first.
+   * For a write through a buffer, in which the bytes of an enclosing effect, or of one that handed
+   * this task on, would have come first.
    */
   public void followEnclosingEffects() throws IOException {
     Piece own = currentPiece();
     if (own != null && !own.throughBuffer) {
       own.throughBuffer = true;
+      List<OpenEffect> origins = Origin.entered();
+      for (int i = origins.size() - 1; i >= 0; i--) {
+        landIfThroughBuffer(origins.get(i));
+      }
       landEnclosing(own.effect.enclosing());
     }
   }
@@ -100,10 +107,14 @@ public final class RecordFile extends OutputStream {
   private void landEnclosing(@Nullable NestedPermit permit) throws IOException {
     if (permit != null) {
       landEnclosing(permit.enclosing());
-      Piece piece = pieces.get(permit);
-      if (piece != null && piece.throughBuffer) {
-        piece.land();
-      }
+      landIfThroughBuffer(permit);
+    }
+  }
+
+  private void landIfThroughBuffer(Permit permit) throws IOException {
+    Piece piece = pieces.get(permit);
+    if (piece != null && piece.throughBuffer) {
+      piece.land();
     }
   }
 
@@ -175,12 +186,16 @@ public final class RecordFile extends OutputStream {
     private int size;
     private boolean gathers = true;
     private boolean finished;
-    private boolean ended;
+    private volatile boolean ended;
     private @Nullable IOException failure;
     private volatile boolean throughBuffer;
 
     private Piece(OpenEffect effect) {
       this.effect = effect;
+    }
+
+    public boolean hasEnded() {
+      return ended;
     }
 
     private synchronized void add(byte[] bytes, int offset, int length) throws IOException {

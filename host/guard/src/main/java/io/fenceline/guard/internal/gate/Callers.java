@@ -65,6 +65,8 @@ public final class Callers {
 
   private static final String URL_CLIENT = "sun.net.www.";
 
+  private static final String INTERRUPTER = "java.nio.channels.spi.AbstractInterruptibleChannel$";
+
   private static final String DRIVER = "org.postgresql.";
 
   /** The calls of PostgreSQL's driver that send none of the application's data, and commit none. */
@@ -153,6 +155,14 @@ public final class Callers {
             .anyMatch(frame ->
                 !frame.getDeclaringClass().getModule().equals(Object.class.getModule())
                     || frame.getClassName().startsWith(URL_CLIENT)));
+  }
+
+  /** Whether an interrupt made the call, which closes the channel that its thread is using. */
+  public static boolean isInterrupting() {
+    return STACK.walk(all ->
+        beneathHooks(all)
+            .takeWhile(Callers::isJdk)
+            .anyMatch(frame -> frame.getClassName().startsWith(INTERRUPTER)));
   }
 
   /** Whether PostgreSQL's driver is only keeping up a connection, for a pool or after a failure. */

@@ -16,7 +16,7 @@ import java.util.List;
 final class BufferPoints {
   private static final String GZIP = "java/util/zip/GZIPOutputStream";
   private static final String ZIP = "java/util/zip/ZipOutputStream";
-  private static final String OBJECTS = "java/io/ObjectOutputStream";
+  static final String OBJECTS = "java/io/ObjectOutputStream";
 
   private BufferPoints() {}
 
@@ -29,6 +29,7 @@ final class BufferPoints {
         at(List.of(CHUNKS, COMPRESSOR), "close").afterwards(FileHooks::flushed),
         at(ZIP, "closeEntry").afterwards(FileHooks::flushed),
         at(PLAIN_BUFFERS, "write").onEnter(DIVERTED, OverSinks::diverting),
+        at(ENCODER, "implWrite").onEnter(OverSinks::encoding),
         at(ENCODER, "implWrite").afterwards(OverSinks::encoded),
         at(List.of(COMPRESSOR, CIPHER, OBJECTS), "<init>").afterwards(OverSinks::made),
         at(
@@ -42,6 +43,9 @@ final class BufferPoints {
             .onEnter(OverSinks::using),
         at(OBJECTS, "writeObject", "writeUnshared", "reset").onEnter(OverSinks::using),
         at(OBJECTS, HookPoint.PRIMITIVE_WRITES.toArray(String[]::new)).onEnter(OverSinks::using),
+        at(CIPHER, "write").onEnter(FileHooks::encoding),
+        at(OBJECTS, "writeObject", "writeUnshared").onEnter(FileHooks::encoding),
+        at(OBJECTS, HookPoint.PRIMITIVE_WRITES.toArray(String[]::new)).onEnter(FileHooks::encoding),
         at(COMPRESSOR, "write").onEnter(FileHooks::compressing),
         at(COMPRESSOR, "write").onEnter(Compressors::writing).onExit(Compressors::leave),
         at(List.of(COMPRESSOR, GZIP, ZIP), "finish", "close")
@@ -61,6 +65,10 @@ final class BufferPoints {
         at(ENCODER, "writeBytes").onEnter(FAILURE, FailedWrites::dropped),
         at(COMPRESSOR, "deflate").onEnter(FAILURE, FailedWrites::dropped),
         at(GZIP, "finish").onEnter(FAILURE, FailedWrites::dropped),
+        // The third overload calls one of these, whose hooks may refuse before anything has moved.
+        at(CIPHER, "write(I)V", "write([BII)V").onEnter(FAILURE, FailedWrites::inChain),
+        at(OBJECTS + "$BlockDataOutputStream", "drain", "write([BIIZ)V")
+            .onEnter(FAILURE, FailedWrites::inChain),
         at(List.of("java/io/FileOutputStream", HookPoint.CHANNEL), "write")
             .onEnter(FAILURE, FailedWrites::inFile),
         at(List.of(HookPoint.SOCKET, "sun/nio/ch/SocketChannelImpl"), "write", "blockingWriteFully")

@@ -23,6 +23,8 @@ final class Buffers {
 
   /** Whose bytes they are. Any thread may call it. */
   interface Owner {
+    DeferredOutput.Writer writer();
+
     /** Some of the bytes have not been written. */
     void lose(IOException why);
 
@@ -56,22 +58,23 @@ final class Buffers {
   @SuppressWarnings("ReferenceEquality")
   private Share join(Flushable buffer) {
     if (PrintStreams.ownerOrSelf(buffer) != buffer) {
-      return put(buffer, null);
+      return put(buffer, null, List.of());
     }
     List<Object> stack = Descriptors.stack(buffer);
     SharedOutput output = SharedOutput.of(Descriptors.bottom(stack));
-    for (Object lower : stack.subList(1, stack.size())) {
-      if (lower instanceof DeflaterOutputStream compressor
+    ZipHooks.writingThrough(stack);
+    for (int i = 1; i < stack.size(); i++) {
+      if (stack.get(i) instanceof DeflaterOutputStream compressor
           && !filled.containsKey(compressor)
           && Compressors.leadsOut(compressor)) {
-        put(compressor, output);
+        put(compressor, output, stack.subList(i, stack.size()));
       }
     }
-    return put(buffer, output);
+    return put(buffer, output, stack);
   }
 
-  private Share put(Flushable buffer, @Nullable SharedOutput output) {
-    Share share = new Share(this, output);
+  private Share put(Flushable buffer, @Nullable SharedOutput output, List<Object> stack) {
+    Share share = new Share(this, output, Monitors.heldBeneath(stack));
     filled.put(buffer, share);
     if (output != null) {
       output.add(share);
@@ -139,10 +142,15 @@ final class Buffers {
   }
 
   private @Nullable RuntimeException flush(Flushable buffer) {
+    Share share = shareOf(buffer);
+    return share == null
+        ? null
+        : Monitors.<@Nullable RuntimeException>holding(share.monitors, () -> flushOrEmpty(buffer));
+  }
+
+  private @Nullable RuntimeException flushOrEmpty(Flushable buffer) {
     try {
-      if (shareOf(buffer) == null) {
-        return null;
-      } else if (buffer instanceof DeflaterOutputStream compressor) {
+      if (buffer instanceof DeflaterOutputStream compressor) {
         Compressors.flush(compressor);
       } else {
         PrintStreams.ownerOrSelf(buffer).flush();

@@ -2,7 +2,6 @@ package io.fenceline.guard.internal.intercept;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.guard.internal.gate.Losses;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,8 +29,6 @@ final class Compressors {
   /** By deflater, since a pool may give one to several streams in turn. */
   private static final WeakIdentityMap<Use> USES = new WeakIdentityMap<>();
 
-  private static final WeakIdentityMap<Start> STARTS = new WeakIdentityMap<>();
-
   /** One for each hooked call that this thread is in, and null where that took no lock. */
   private static final ThreadLocal<List<@Nullable Use>> CALLS =
       ThreadLocal.withInitial(ArrayList::new);
@@ -43,9 +40,6 @@ final class Compressors {
     WeakReference<@Nullable Object> stream = new WeakReference<>(null);
   }
 
-  /** A stream's output, and how many gaps that had before the stream's first guarded byte. */
-  private record Start(SharedOutput output, int gaps) {}
-
   private Compressors() {}
 
   static boolean leadsOut(DeflaterOutputStream stream) {
@@ -54,20 +48,12 @@ final class Compressors {
 
   /** Call it before an effect writes. It throws if no reader could get to those bytes. */
   static void follow(DeflaterOutputStream stream) throws IOException {
-    if (STARTS.get(stream) == null) {
-      SharedOutput output = SharedOutput.of(Descriptors.bottom(Descriptors.stack(stream)));
-      USES.computeIfAbsent(deflater(stream), Use::new);
-      STARTS.computeIfAbsent(stream, () -> new Start(output, output.gaps()));
-    } else if (isDamaged(stream)) {
-      throw Losses.recordIfPrinting(
-          new IOException(
-              "an earlier write to this compressed stream failed, so nothing after it could be read. Open the output again"));
+    ChainedStreams.follow(stream);
+    // A subclass may let go of its deflater when it is closed.
+    Object deflater = Interception.read(DEFLATER, stream);
+    if (deflater != null && USES.get(deflater) == null) {
+      USES.computeIfAbsent(deflater, Use::new);
     }
-  }
-
-  private static boolean isDamaged(DeflaterOutputStream stream) {
-    Start start = STARTS.get(stream);
-    return start != null && start.output().gaps() != start.gaps();
   }
 
   static void using(@Nullable Object stream) {
@@ -129,7 +115,7 @@ final class Compressors {
   private static void drain(DeflaterOutputStream stream, OutputStream out) throws IOException {
     byte[] chunk = new byte[4096];
     try {
-      if (isDamaged(stream)) {
+      if (ChainedStreams.isDamaged(stream)) {
         throw new IOException("another job's write to this compressed stream failed");
       }
       for (int length = chunk.length; length == chunk.length; ) {
@@ -146,7 +132,7 @@ final class Compressors {
   static boolean discardIfDamaged(DeflaterOutputStream stream) {
     Use use = enter(stream);
     try {
-      boolean damaged = isDamaged(stream);
+      boolean damaged = ChainedStreams.isDamaged(stream);
       if (damaged && use != null && hasBytes(use, stream)) {
         deflater(stream).reset();
       }

@@ -14,6 +14,7 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import javax.crypto.CipherOutputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,7 @@ final class DeferredOutput {
   }
 
   static void writing(@Nullable Object output) {
-    Writer writer = output == null ? null : writer();
+    Writer writer = output == null ? null : writersOf(output);
     if (output != null && writer != null) {
       of(output, writer).add(writer.tickets());
     }
@@ -65,7 +66,7 @@ final class DeferredOutput {
       return null;
     }
     // Once sending has begun, the permit has earlier writers' tickets too.
-    Writer writer = writer();
+    Writer writer = writersOf(stream);
     sending(stream);
     DeferredOutput deferred = writer == null ? ALL.get(stream) : of(stream, writer);
     if (deferred != null) {
@@ -76,6 +77,23 @@ final class DeferredOutput {
     return null;
   }
 
+  /** This thread's, and all who have bytes in a buffer that this write may be emptying. */
+  private static @Nullable Writer writersOf(Object output) {
+    SharedOutput shared = SharedOutput.find(Descriptors.bottom(Descriptors.stack(output)));
+    List<Writer> all =
+        Stream.concat(
+                Stream.ofNullable(writer()),
+                shared == null
+                    ? Stream.of()
+                    : shared.holders().stream().map(holder -> holder.owner.writer()))
+            .toList();
+    return all.isEmpty()
+        ? null
+        : new Writer(
+            all.get(0).guard(),
+            all.stream().flatMap(each -> each.tickets().stream()).distinct().toList());
+  }
+
   /** An effect, or a unit of work whose write the gate is holding. */
   static @Nullable Writer writer() {
     EffectIo io = EffectIo.current();
@@ -83,7 +101,7 @@ final class DeferredOutput {
     if (current != null && HeldWrite.isUnderWay()) {
       return new Writer(current.guard(), WriteGate.tickets());
     }
-    return io == null ? null : new Writer(io.effect.guard(), io.effect.tickets());
+    return io == null ? null : io.writer();
   }
 
   static @Nullable Object posting(@Nullable Object client, @Nullable Object body)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.sink.SocketSink;
 import java.io.Flushable;
 import java.io.IOException;
@@ -76,6 +77,11 @@ final class EffectIo implements Buffers.Owner {
   }
 
   @Override
+  public DeferredOutput.Writer writer() {
+    return new DeferredOutput.Writer(effect.guard(), effect.tickets());
+  }
+
+  @Override
   public void lose(IOException why) {
     if (!over) {
       effect.lose(why);
@@ -84,7 +90,7 @@ final class EffectIo implements Buffers.Owner {
 
   @Override
   public Permit.Scope cover(SocketSink sink) throws IOException {
-    try {
+    try (Permit.Scope working = new Origin(effect).enter()) {
       return over ? () -> {} : sink.writing(effect.guard(), effect.tickets());
     } catch (Refused | IllegalStateException noNewPermit) {
       return lend(sink);

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.DeflaterOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +36,11 @@ final class FailedWrites {
     if (output == null || Outputs.isLog(stream)) {
       return null;
     }
-    if (stack.stream().skip(1).noneMatch(DeflaterOutputStream.class::isInstance)) {
-      output.addGap();
-    }
+    output.addGap(stack.size());
     List<Buffers> own = ownBuffers();
-    output.failOthers(own, cause);
+    if (!OverSinks.keepsWritersApart(stack)) {
+      output.failOthers(own, cause);
+    }
     if (cause instanceof IOException failure) {
       own.forEach(buffers -> buffers.failed(output, failure));
       Losses.recordIfPrinting(failure);
@@ -49,6 +48,13 @@ final class FailedWrites {
       own.forEach(buffers -> buffers.failed(output, new IOException(cause)));
     }
     return null;
+  }
+
+  /**
+   * A cipher or an object stream, whose state has moved on. An unchecked one is for a bad argument.
+   */
+  static @Nullable Object inChain(@Nullable Object stream, @Nullable Object thrown) {
+    return thrown instanceof IOException ? dropped(stream, thrown) : null;
   }
 
   private static List<Buffers> ownBuffers() {

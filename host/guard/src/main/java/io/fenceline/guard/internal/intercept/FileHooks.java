@@ -42,6 +42,22 @@ final class FileHooks {
     }
   }
 
+  /** A cipher or an object stream. A refusal from beneath would damage it, so it comes here. */
+  static void encoding(@Nullable Object stream) throws IOException {
+    EffectIo io = EffectIo.current();
+    if (stream == null || (io == null && !HeldWrite.isUnderWay())) {
+      return;
+    }
+    if (stream instanceof ObjectOutputStream objects
+        ? ObjectStreams.needsDrain(objects)
+        : leadsOut(JdkBuffers.next(stream))) {
+      ChainedStreams.follow(stream);
+      if (io != null) {
+        stopIfIgnoring(io.effect, stream, io.effect.graceNanos());
+      }
+    }
+  }
+
   static @Nullable Object wrotePrimitive(@Nullable Object stream, @Nullable Object unused)
       throws IOException {
     EffectIo io = EffectIo.current();
@@ -49,7 +65,6 @@ final class FileHooks {
         && stream instanceof ObjectOutputStream objects
         && ObjectStreams.needsDrain(objects)) {
       ObjectStreams.drain(objects);
-      stopIfIgnoring(io.effect, stream, io.effect.graceNanos());
     }
     return null;
   }
@@ -131,8 +146,8 @@ final class FileHooks {
     }
   }
 
-  /** An exception from beneath a buffer would lose or repeat other jobs' bytes. */
-  private static boolean isBeneathBuffer() {
+  /** An exception from beneath a buffer would lose, repeat or garble other jobs' bytes. */
+  static boolean isBeneathBuffer() {
     return StackWalker.getInstance()
         .walk(frames ->
             frames
@@ -142,6 +157,8 @@ final class FileHooks {
                 .anyMatch(type ->
                     HookPoint.BUFFERS.contains(type)
                         || type.equals(HookPoint.COMPRESSOR)
+                        || type.equals(HookPoint.CIPHER)
+                        || type.equals(BufferPoints.OBJECTS)
                         || type.equals("io/fenceline/guard/internal/intercept/ObjectStreams")
                         || type.equals("java/io/PrintStream")));
   }

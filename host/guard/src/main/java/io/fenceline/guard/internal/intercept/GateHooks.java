@@ -38,7 +38,16 @@ final class GateHooks {
    */
   static void writingStream(@Nullable Object stream) throws IOException {
     boolean passes = stream == null || (WriteGate.passesThread() && !Outputs.anyPoisoned());
-    write(passes ? null : Descriptors.beneath(stream), stream);
+    Object entry =
+        passes || stream == null || !ZipHooks.anyExists()
+            ? null
+            : ZipHooks.entryBeneath(Descriptors.stack(stream));
+    if (entry != null) {
+      writingZip(entry);
+      ZipHooks.writing(entry);
+    } else {
+      write(passes ? null : Descriptors.beneath(stream), stream);
+    }
   }
 
   static @Nullable Object writingDescriptor(@Nullable Object unused, @Nullable Object arguments)
@@ -143,7 +152,16 @@ final class GateHooks {
   /** A zip file system, or the stream of an entry. It keeps all in memory until it is closed. */
   static void writingZip(@Nullable Object subject) throws IOException {
     Object zip = subject == null || WriteGate.passesThread() ? null : ZipHooks.zipOf(subject);
-    hold(zip == null ? null : ZIPS.computeIfAbsent(zip, () -> Outputs.of(Path.of(zip.toString()))));
+    if (zip == null || HeldWrite.covers(zip)) {
+      hold(null);
+      return;
+    }
+    Output output = ZIPS.computeIfAbsent(zip, () -> Outputs.of(Path.of(zip.toString())));
+    try {
+      HeldWrite.enter(zip, WriteGate.admit(output, WriteGate::briefly));
+    } catch (IOException refusal) {
+      throw Losses.recordIfPrinting(refusal);
+    }
   }
 
   /** A way out that gives no name for where it leads. */

@@ -113,8 +113,8 @@ final class HeldSocket {
 
   /**
    * Makes a socket's {@code close} wait for its peer. The kernel would send the rest by itself, but
-   * the guard must drop it if the lease runs out, and nobody could then be told. An event loop is
-   * never made to wait.
+   * the guard must drop it if the lease runs out, and nobody could then be told. Neither an event
+   * loop nor an interrupt is made to wait.
    */
   static void closed(@Nullable Object socket) throws IOException {
     if ((OPEN.isEmpty() && DROPPED.isEmpty())
@@ -123,6 +123,9 @@ final class HeldSocket {
     }
     List<Object> stack = Descriptors.stack(socket);
     HeldSocket held = OPEN.get(Descriptors.bottom(stack));
+    if ((held != null || !DROPPED.isEmpty()) && Callers.isInterrupting()) {
+      return;
+    }
     IOException drop = DROPPED.remove(Descriptors.bottom(stack));
     boolean isNews = held != null && held.tell();
     if ((!isNews && drop == null) || Callers.isJdkService()) {
@@ -139,7 +142,7 @@ final class HeldSocket {
       drop = unsent;
     }
     if (drop != null) {
-      throw Losses.recordIfPrinting(drop);
+      throw TlsCloses.remember(Losses.recordIfPrinting(drop));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.fenceline.guard.internal.intercept;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.sink.SocketSink;
 import java.io.Flushable;
@@ -20,6 +22,7 @@ final class HeldWrite implements Buffers.Owner {
   private final @Nullable HeldWrite outer = CURRENT.get();
   private final @Nullable Object target;
   private final Permit.Scope permit;
+  private final Permit work = requireNonNull(Permit.current());
   private final Buffers buffers = new Buffers(this);
   private int innerCalls;
   private volatile @Nullable IOException lost;
@@ -85,6 +88,11 @@ final class HeldWrite implements Buffers.Owner {
       all.add(call.buffers);
     }
     return all;
+  }
+
+  @Override
+  public DeferredOutput.Writer writer() {
+    return new DeferredOutput.Writer(work.guard(), work.tickets());
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param owners class names as in class files, or their ends from a slash on; none for the classes
  *     of tasks, met as they come
- * @param methods all overloads are meant
+ * @param methods all overloads are meant, unless a descriptor follows the name
  * @param enter gets the receiver, or null if there is none yet, and the operand
  * @param exit runs however the method ends, unless {@code enter} threw. It gets the object
  *     returned, or null.
@@ -180,6 +180,7 @@ record HookPoint(
                   List.of("java/net/Socket", "java/nio/channels/spi/AbstractInterruptibleChannel"),
                   "close")
               .afterwards(HeldSocket::closed),
+          at(TlsCloses.OWNERS, "close").onEnter(TlsCloses::entering).onExit(TlsCloses::leaving),
           at(SOCKET, "implRead").onEnter(SocketHooks::reading).onExit(SocketHooks::returned),
           at(HTTP + "HttpClientImpl", "send")
               .onEnter(HttpClientHooks::waiting)
@@ -249,7 +250,8 @@ record HookPoint(
           at(CONCURRENT + "ThreadPoolExecutor", "execute")
               .onEnter(Operand.ARGUMENT, TaskHooks::queueing),
           at(CONCURRENT + "ThreadPoolExecutor", "reject")
-              .onEnter(Operand.ARGUMENT, TaskHooks::rejecting),
+              .onEnter(Operand.ARGUMENT, Rejections::entering)
+              .onExit(Rejections::leaving),
           tasks(FUTURE + "$DelayedExecutor", "execute"),
           tasks(CONCURRENT + "ExecutorCompletionService", "submit"),
           at(
@@ -257,6 +259,9 @@ record HookPoint(
                   "invokeAny",
                   "invokeAll")
               .onEnter(Operand.ARGUMENT, TaskHooks::invoking),
+          at("java/lang/ApplicationShutdownHooks", "runHooks")
+              .onEnter(Operand.ALL_ARGUMENTS, ExitHooks::starting)
+              .onExit(ExitHooks::ended),
           at("java/util/Timer", "sched").onEnter(Operand.ARGUMENT, TaskHooks::scheduling),
           at("java/lang/Thread", "start").onEnter(TaskHooks::starting),
           at(List.of(), "run").onEnter(Operand.INSTEAD, NamedTasks::running),

@@ -105,6 +105,10 @@ public final class Interception implements ClassFileTransformer {
     }
   }
 
+  public static boolean isInstalled() {
+    return installed != null;
+  }
+
   /** Puts the hook into the {@code run} method that an application's class declares. */
   static void hookTask(Class<?> type) {
     Interception self = requireNonNull(installed);

@@ -63,7 +63,7 @@ final class JdkBuffers {
         });
   }
 
-  /** What a {@code BufferedWriter} or a {@code BufferedOutputStream} writes to. */
+  /** What a {@code BufferedWriter} or a {@code FilterOutputStream} writes to. */
   static @Nullable Object next(Object buffer) {
     return Interception.read(buffer instanceof BufferedWriter ? WRITER_OUT : STREAM_OUT, buffer);
   }

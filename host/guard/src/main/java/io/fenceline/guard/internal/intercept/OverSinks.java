@@ -3,6 +3,7 @@ package io.fenceline.guard.internal.intercept;
 import io.fenceline.guard.internal.file.RecordFile;
 import java.io.Flushable;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,14 @@ final class OverSinks {
     return JdkBuffers.next(buffer);
   }
 
+  static void encoding(@Nullable Object encoder) {
+    RecordFile file = fileBeneath(encoder);
+    RecordFile.Piece piece = file == null ? null : file.currentPiece();
+    if (piece != null && encoder != null) {
+      SplitCharacters.beforeWrite(encoder, piece);
+    }
+  }
+
   static void encoded(@Nullable Object encoder) throws IOException {
     RecordFile file = fileBeneath(encoder);
     if (file != null && encoder != null) {
@@ -53,6 +62,12 @@ final class OverSinks {
     if (file != null && stream != null) {
       file.continueStream(MAKERS.get(stream));
     }
+  }
+
+  /** Whether none of these streams holds one writer's bytes while another is writing. */
+  static boolean keepsWritersApart(List<Object> stack) {
+    return stack.stream().anyMatch(RecordFile.class::isInstance)
+        && stack.stream().noneMatch(ChainedStreams::isOne);
   }
 
   private static @Nullable RecordFile fileBeneath(@Nullable Object stream) {

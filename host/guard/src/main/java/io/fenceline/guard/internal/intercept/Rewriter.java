@@ -124,7 +124,9 @@ final class Rewriter {
               boolean meant =
                   !point.owners().isEmpty()
                       || (descriptor.equals("()V") && !owner.startsWith("java/"));
-              if (meant && point.methods().contains(name)) {
+              if (meant
+                  && (point.methods().contains(name)
+                      || point.methods().contains(name + descriptor))) {
                 Hooked hooked = new Hooked(method, i, owner, access, name, descriptor);
                 if (point.operand() != HookPoint.Operand.ARGUMENT || hooked.argument != null) {
                   met.add(i);

@@ -4,9 +4,10 @@ import io.fenceline.guard.Refused;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +28,16 @@ final class SharedOutput {
     /** Null for a buffer that keeps nothing between calls. */
     final @Nullable SharedOutput output;
 
+    /** The streams beneath the buffer that the writer had locked, from the top down. */
+    final List<Object> monitors;
+
     /**
      * Whether the writer's last call there failed, which told it that its bytes are not written.
      */
     volatile boolean failed;
 
-    Share(Buffers holder, @Nullable SharedOutput output) {
+    Share(Buffers holder, @Nullable SharedOutput output, List<Object> monitors) {
+      this.monitors = monitors;
       this.holder = holder;
       this.output = output;
     }
@@ -41,7 +46,8 @@ final class SharedOutput {
   /** A share goes with its buffer, if that becomes garbage. */
   private final Set<Share> shares = Collections.newSetFromMap(new WeakHashMap<>(4));
 
-  private final AtomicInteger gaps = new AtomicInteger();
+  /** How often bytes were lost, by the number of layers from there down. */
+  private final NavigableMap<Integer, Integer> gaps = new TreeMap<>();
 
   private SharedOutput() {}
 
@@ -87,12 +93,14 @@ final class SharedOutput {
     }
   }
 
-  /** Notes that bytes may be missing, after which no reader could follow a compressed stream. */
-  void addGap() {
-    gaps.incrementAndGet();
+  /** Notes that a stream at that height has lost bytes, which harms it and those above it. */
+  synchronized void addGap(int height) {
+    gaps.merge(height, 1, Integer::sum);
   }
 
-  int gaps() {
-    return gaps.get();
+  synchronized int gapsUpTo(int height) {
+    return gaps.isEmpty()
+        ? 0
+        : gaps.headMap(height, true).values().stream().mapToInt(Integer::intValue).sum();
   }
 }

@@ -49,7 +49,7 @@ final class TaskHooks {
 
   /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
   static @Nullable Object queueing(@Nullable Object pool, @Nullable Object task) {
-    if (task == null || !isHandedOff(task)) {
+    if (task == null || NamedTasks.isResubmitted(task) || !isHandedOff(task)) {
       return task;
     }
     if (isNameless(task.getClass())) {
@@ -70,14 +70,6 @@ final class TaskHooks {
     return type.isHidden()
         || isAgents(type)
         || (type.isAnonymousClass() && type.getSuperclass() == Object.class);
-  }
-
-  /** The pool will not run it, so its next run must not get this submitter's tickets. */
-  static @Nullable Object rejecting(@Nullable Object pool, @Nullable Object task) {
-    if (task != null && isHandedOff(task)) {
-      NamedTasks.takeBack(task);
-    }
-    return task;
   }
 
   static @Nullable Object invoking(@Nullable Object pool, @Nullable Object tasks) {

@@ -16,6 +16,7 @@ import java.nio.file.FileSystem;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,11 @@ import org.jspecify.annotations.Nullable;
  * revoked ticket, and runs as an effect under the tickets of the rest.
  */
 final class ZipHooks {
+  private static final List<String> ENTRY_STREAMS =
+      Stream.of("$EntryOutputStream", "$DeflatingEntryOutputStream", "$EntryOutputChannel", "$1")
+          .map(HookPoint.ZIP::concat)
+          .toList();
+
   private static final WeakIdentityMap<ZipEntries> ENTRIES = new WeakIdentityMap<>();
 
   /** Only a file system that has been written under a ticket is here. */
@@ -50,6 +56,25 @@ final class ZipHooks {
     if (stream != null && zip != null) {
       entries(zip).write(entryOf(stream), writersTickets(zip));
     }
+  }
+
+  /** Bytes are entering the first of these streams. Another thread may take them on from there. */
+  static void writingThrough(List<Object> stack) {
+    writing(anyExists() ? entryBeneath(stack) : null);
+  }
+
+  /** The stream or channel of an entry that lies beneath the first of these, or null. */
+  static @Nullable Object entryBeneath(List<Object> stack) {
+    return stack.stream()
+        .skip(1)
+        .filter(lower -> ENTRY_STREAMS.contains(lower.getClass().getName().replace('.', '/')))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Spares other programs the search for one beneath each stream. */
+  static boolean anyExists() {
+    return !ENTRIES.isEmpty();
   }
 
   static void openedChannel(@Nullable Object channel) {

@@ -1,0 +1,23 @@
+# A task that a library wraps had no permit
+
+## Who found it
+A reviewer, a model, who read the manual and the code of release 0.3.0.
+
+## How it showed
+A valid write was refused in a task that an effect gave to one of Guava's listening executors.
+
+## Cause
+The pool gets the library's future, which the guard cannot tell from a worker that serves every patient.
+
+## Fix
+The task is now carried before it is wrapped: in Guava's future, and in `AbstractExecutorService.submit`, which most
+libraries' executors extend. A refusal then fails the future.
+
+A task in a library's own queue, and an asynchronous client, stay refused, and that is still a known issue. The only
+object that reaches the JDK there is a worker that drains everyone's work, and to follow it would put one patient's
+bytes under another's permit.
+
+## Test
+`HandOffsIT.taskThatALibraryWrapsWritesUnderItsEffectsTickets` was an expected failure.
+`OpenBugsIT.taskInALibrarysOwnQueueWritesUnderItsEffectsTickets` shows what is left. `GateIT`'s test of the refusal's
+remedy now uses such a queue.

@@ -38,7 +38,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Streams in which each byte depends on those before stay readable for the jobs that share them. */
+/**
+ * Streams in which each byte depends on those before stay readable for the jobs that share them.
+ */
 @Tag("java17")
 class ChainedStreamsIT extends OnCluster {
   enum Kind {
@@ -97,14 +99,20 @@ class ChainedStreamsIT extends OnCluster {
     Path path = directory.resolve("shared");
     return switch (bottom) {
       case CHANNEL -> new Destination(Files.newOutputStream(path), () -> Files.readAllBytes(path));
-      case GUARDED_FILE -> new Destination(GuardedFile.append(path), () -> Files.readAllBytes(path));
+      case GUARDED_FILE ->
+          new Destination(GuardedFile.append(path), () -> Files.readAllBytes(path));
       case GUARDED_SOCKET ->
           new Destination(new GuardedSocketStream(peer.connect()), () -> peer.in().readAllBytes());
     };
   }
 
   @ParameterizedTest
-  @CsvSource({"CIPHER,CHANNEL", "CIPHER,GUARDED_SOCKET", "OBJECTS,CHANNEL", "OBJECTS,GUARDED_SOCKET"})
+  @CsvSource({
+    "CIPHER,CHANNEL",
+    "CIPHER,GUARDED_SOCKET",
+    "OBJECTS,CHANNEL",
+    "OBJECTS,GUARDED_SOCKET"
+  })
   void effectThatWritesAfterItsAbortDamagesNothing(Kind kind, Bottom bottom) throws Exception {
     try (Peer peer = new Peer()) {
       Destination destination = open(bottom, peer);
@@ -151,7 +159,12 @@ class ChainedStreamsIT extends OnCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"GZIP,GUARDED_FILE", "GZIP,GUARDED_SOCKET", "CIPHER,GUARDED_FILE", "OBJECTS,GUARDED_FILE"})
+  @CsvSource({
+    "GZIP,GUARDED_FILE",
+    "GZIP,GUARDED_SOCKET",
+    "CIPHER,GUARDED_FILE",
+    "OBJECTS,GUARDED_FILE"
+  })
   void unitThatIsRevokedDuringItsWriteDamagesNothing(Kind kind, Bottom bottom) throws Exception {
     try (Peer peer = new Peer()) {
       Destination destination = open(bottom, peer);

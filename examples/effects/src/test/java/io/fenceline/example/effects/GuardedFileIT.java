@@ -8,9 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Callable;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -28,7 +25,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -297,7 +297,9 @@ class GuardedFileIT extends OnCluster {
     String pair = Character.toString(0x20BB7);
     try (var out = new BufferedWriter(new OutputStreamWriter(GuardedFile.append(shared), UTF_8))) {
       Callable<?> other =
-          () -> guard.call(List.of(othersTicket), EffectOptions.DEFAULT, permit -> out.append("bob "));
+          () ->
+              guard.call(
+                  List.of(othersTicket), EffectOptions.DEFAULT, permit -> out.append("bob "));
       guard.<Exception>run(
           ticket,
           permit -> {

@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Series;
@@ -24,12 +21,15 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.Timer;
 import java.util.TimerTask;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,6 +43,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.RecursiveTask;
@@ -432,6 +433,17 @@ class HandOffsIT extends OnCluster {
 
     room.countDown();
     assertThat(seen.poll(10, TimeUnit.SECONDS)).containsExactly(othersTicket);
+    pool.shutdown();
+  }
+
+  @Test
+  void effectThatFillsTheGuardCanStillJoinItsTask() throws Exception {
+    List<Ticket> all = Collections.nCopies(Guard.MAX_OPEN_TICKETS, ticket);
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    guard.<Exception>run(
+        all,
+        EffectOptions.DEFAULT,
+        permit -> assertThat(pool.submit(() -> true).get(10, TimeUnit.SECONDS)).isTrue());
     pool.shutdown();
   }
 }

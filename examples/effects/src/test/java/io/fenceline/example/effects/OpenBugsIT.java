@@ -6,9 +6,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -32,6 +29,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.logging.FileHandler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
@@ -130,7 +130,9 @@ class OpenBugsIT extends OnCluster {
   void taskInALibrarysOwnQueueWritesUnderItsEffectsTickets() throws Exception {
     CompletableFuture<Throwable> failure = new CompletableFuture<>();
     Runnable task =
-        () -> failure.complete(catchThrowable(() -> Files.writeString(directory.resolve("valid"), "valid")));
+        () ->
+            failure.complete(
+                catchThrowable(() -> Files.writeString(directory.resolve("valid"), "valid")));
     ExecutorService pool = Executors.newSingleThreadExecutor();
     guard.run(ticket, permit -> MoreExecutors.newSequentialExecutor(pool).execute(task));
     pool.shutdown();

@@ -15,11 +15,13 @@ import io.fenceline.guard.UnitOfWork;
 import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
 import java.io.FileOutputStream;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.Socket;
 import java.nio.channels.AsynchronousSocketChannel;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
@@ -306,6 +308,54 @@ class SharedBuffersIT extends OnCluster {
           .isThrownBy(() -> out.write(SECRET))
           .withMessageContaining("no permit");
       assertThat(peer.in().read()).isNegative();
+    }
+  }
+
+  /** It keeps nothing, and is no {@code FilterOutputStream}. */
+  private static OutputStream passingOn(OutputStream real) {
+    return new OutputStream() {
+      @Override
+      public void write(int b) throws IOException {
+        real.write(b);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        real.write(bytes, offset, length);
+      }
+    };
+  }
+
+  @Test
+  void bufferAboveTheApplicationsOwnStreamTakesNothingFromARevokedUnit() throws Exception {
+    Path path = directory.resolve("shared");
+    try (OutputStream file = new FileOutputStream(path.toFile())) {
+      OutputStream out = new BufferedOutputStream(passingOn(file));
+      revoke();
+      try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+        assertRevoked(catchThrowable(() -> out.write(SECRET)));
+      }
+      guard.run(othersTicket, permit -> out.write('b'));
+    }
+    assertThat(path).hasContent("b");
+  }
+
+  @Test
+  void bytesThatAnotherJobFlushesThroughTheApplicationsOwnStreamStayHeld() throws Exception {
+    try (Peer peer = new Peer()) {
+      Socket socket = peer.connect();
+      var out = new BufferedOutputStream(passingOn(socket.getOutputStream()), 2 * Peer.BYTES);
+      Callable<Throwable> other =
+          () -> catchThrowable(() -> guard.run(othersTicket, next -> out.write(1)));
+      guard.<Exception>run(
+          ticket,
+          permit -> {
+            out.write(new byte[Peer.BYTES]);
+            assertThat(inBackground(other).get()).isNull();
+          });
+      revoke();
+      peer.assertNothingMoreArrives();
+      assertThatIOException().as("the other job's byte was dropped too").isThrownBy(socket::close);
     }
   }
 }

@@ -13,6 +13,7 @@ import io.fenceline.guard.internal.shm.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -185,12 +186,16 @@ public final class GuardCore {
     if (!ready) {
       return null;
     }
-    requireEntries(Math.max(1, tickets.size()));
+    Map<Ticket, Integer> lent = slot.hasRoomFor(tickets.size()) ? Map.of() : Origin.entriesIn(this);
+    requireEntries(
+        lent.isEmpty() || tickets.isEmpty()
+            ? Math.max(1, tickets.size())
+            : (int) tickets.stream().filter(ticket -> !lent.containsKey(ticket)).count());
     OpenEffect effect = new OpenEffect(this, tickets, options);
     effect.deadlineNanos = endNanos - exitNanos(effect.sends);
     boolean allowed = false;
     try {
-      if (lane.add(effect, tickets.isEmpty() ? everyGrant(effect) : tickets)) {
+      if (lane.add(effect, tickets.isEmpty() ? everyGrant(effect) : tickets, lent)) {
         now = clock.bootNanos();
       }
       allowed = confirm(effect, options, endNanos, now);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A guard's open effects, with their entries and the kill timer. Callers hold its monitor. */
@@ -14,6 +15,10 @@ final class Lane {
   private final GuardSlot slot;
   private final KillTimer timer;
   private final List<OpenEffect> open = new ArrayList<>();
+
+  /** For each entry that is shared, how many effects have it besides one. */
+  private final Map<Integer, Integer> sharers = new HashMap<>();
+
   private volatile int size;
   private long armedForNanos = UNARMED;
 
@@ -30,9 +35,13 @@ final class Lane {
     this.timer = timer;
   }
 
-  /** Shows the tickets and arms the timer. Returns whether that took a call to the timer. */
-  boolean add(OpenEffect effect, List<Ticket> shown) {
-    effect.entries = slot.show(shown);
+  /**
+   * Shows the tickets and arms the timer. Returns whether that took a call to the timer.
+   *
+   * @param lent entries that show some of those tickets already, and that the effect is to share
+   */
+  boolean add(OpenEffect effect, List<Ticket> shown, Map<Ticket, Integer> lent) {
+    effect.entries = lent.isEmpty() ? slot.show(shown) : share(shown, lent);
     effect.index = open.size();
     open.add(effect);
     size = open.size();
@@ -40,6 +49,32 @@ final class Lane {
       index(byBeginner, effect);
     }
     return effect.direct && setTimer(count(effect.deadlineNanos, armedForNanos));
+  }
+
+  private int[] share(List<Ticket> shown, Map<Ticket, Integer> lent) {
+    int[] own = slot.show(shown.stream().filter(ticket -> !lent.containsKey(ticket)).toList());
+    int[] entries = new int[shown.size()];
+    for (int i = 0, next = 0; i < entries.length; i++) {
+      Integer entry = lent.get(shown.get(i));
+      entries[i] = entry == null ? own[next++] : entry;
+      if (entry != null) {
+        sharers.merge(entry, 1, Integer::sum);
+      }
+    }
+    return entries;
+  }
+
+  /** Lets go of those entries, and returns the ones that no other effect has. */
+  private int[] unshare(int[] entries) {
+    IntStream.Builder last = IntStream.builder();
+    for (int entry : entries) {
+      if (sharers.containsKey(entry)) {
+        sharers.computeIfPresent(entry, (unused, others) -> others == 1 ? null : others - 1);
+      } else {
+        last.add(entry);
+      }
+    }
+    return last.build().toArray();
   }
 
   /** Stops timing an effect that has just closed. */
@@ -91,7 +126,7 @@ final class Lane {
     }
     effect.index = -1;
     size = open.size();
-    slot.hide(effect.entries);
+    slot.hide(sharers.isEmpty() ? effect.entries : unshare(effect.entries));
   }
 
   /** For {@code assert}, after each wake-up of the guard. */

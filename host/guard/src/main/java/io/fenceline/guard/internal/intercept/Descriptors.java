@@ -2,6 +2,7 @@ package io.fenceline.guard.internal.intercept;
 
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.gate.Callers;
 import java.io.FileDescriptor;
 import java.io.OutputStream;
@@ -18,8 +19,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the descriptor beneath a stream, by the fields with which the JDK's streams and the guard's
- * sinks are stacked.
+ * Finds the descriptor beneath a stream, by the fields with which the JDK's streams, the guard's
+ * sinks and the application's own streams are stacked.
  */
 final class Descriptors {
   private static final List<Class<?>> LINK_TYPES =
@@ -39,7 +40,10 @@ final class Descriptors {
         protected Field[] computeValue(Class<?> type) {
           Class<?> parent = type.getSuperclass();
           List<Field> links = new ArrayList<>(parent == null ? List.of() : List.of(get(parent)));
-          boolean known = Callers.isJdk(type) || type.getName().startsWith("io.fenceline.guard.");
+          boolean known =
+              Callers.isJdk(type)
+                  || type.getName().startsWith("io.fenceline.guard.")
+                  || ApplicationCode.contains(type);
           for (Field field : known ? type.getDeclaredFields() : new Field[0]) {
             if (!Modifier.isStatic(field.getModifiers())
                 && LINK_TYPES.stream().anyMatch(link -> link.isAssignableFrom(field.getType()))) {

@@ -79,7 +79,8 @@ final class FileHooks {
         || out instanceof GuardedSocketStream
         || (out != null
             && out.getClass().getClassLoader() == null
-            && !(out instanceof ByteArrayOutputStream));
+            && !(out instanceof ByteArrayOutputStream))
+        || Descriptors.beneath(out) != null;
   }
 
   static void flushed(@Nullable Object buffer) {

@@ -369,6 +369,27 @@ class GuardCoreTest {
   }
 
   @Test
+  void taskInAFullGuardSharesItsOriginsEntriesUntilBothHaveClosed() throws Exception {
+    host.lease(3_000);
+    Permit origin = begin(direct, ticket(2, 0), ticket(3, 0));
+    List<Ticket> rest = Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS - 2, ticket(1, 0));
+    Permit full = guard.tryBegin(rest, direct);
+    Permit task;
+    try (Permit.Scope working = new Origin(origin).enter()) {
+      assertThatThrownBy(() -> begin(direct, ticket(2, 0), ticket(4, 0)))
+          .isInstanceOfSatisfying(Refused.class, why -> assertThat(why.isGuardFull()).isTrue());
+      begin(direct, ticket(3, 0)).close();
+      task = begin(direct, ticket(2, 0));
+    }
+    full.close();
+    assertThat(host.openGrants()).containsExactlyInAnyOrder(2, 3);
+    origin.close();
+    assertThat(host.openGrants()).containsExactly(2);
+    task.close();
+    assertThat(host.openGrants()).isEmpty();
+  }
+
+  @Test
   void effectThatCanNeverFitIsNotToldToRetry() throws Exception {
     host.lease(3_000);
     List<Ticket> tooMany = Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS + 1, ticket(1, 0));

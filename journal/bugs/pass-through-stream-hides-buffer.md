@@ -1,0 +1,19 @@
+# An application's own stream hid the buffer above it
+
+## Who found it
+An independent tester, a model, during work on release 0.4.0.
+
+## How it showed
+A `BufferedWriter` lay over a stream of the program's that only passed bytes on. A revoked unit wrote into it unchecked,
+and an effect's bytes stayed in a socket after their receipt.
+
+## Cause
+The guard followed only the JDK's and its own streams down to their descriptor.
+
+## Fix
+It follows the application's streams too. A library's are still not followed unless they extend `FilterOutputStream`,
+since they may keep bytes or have threads of their own. That is part of refused-bytes-leave-with-next-patient.
+
+## Test
+`SharedBuffersIT.bufferAboveTheApplicationsOwnStreamTakesNothingFromARevokedUnit` and
+`bytesThatAnotherJobFlushesThroughTheApplicationsOwnStreamStayHeld`. Without the fix, that failed.

@@ -18,5 +18,7 @@ dumpable, which the package must not decide for it.
 The second export in `slow.py`, under `PythonIT.anExportIsKeptWhileItsWorkerRestsAndNotOnceNobodyHoldsIt`. It failed
 with the export of 0.3.0. The tester's script was not run again.
 
+`PythonIT.aWorkerThatIsNotDumpableCanWrite` is an expected failure, for setuid-worker-cannot-write.
+
 ## Cost
 Each open export has a thread.

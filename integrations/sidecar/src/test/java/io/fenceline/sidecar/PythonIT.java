@@ -10,6 +10,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -272,6 +273,23 @@ class PythonIT {
     assertThat(log).hasContent("written");
   }
 
+  @Test
+  @KnownBug(name = "setuid-worker-cannot-write", failsWith = "the file after both writes")
+  void aWorkerThatIsNotDumpableCanWrite(@TempDir Path files) throws Exception {
+    // Root may look at any process's descriptors, unless it gives that up.
+    List<String> ordinary =
+        Caller.ownUser() == 0 ? List.of("setpriv", "--bounding-set=-sys_ptrace") : List.of();
+    int port = FreePorts.one();
+    Path log = files.resolve("log");
+    try (Child own = startSidecar(ordinary, "ordinary", port);
+        Child worker =
+            python(ordinary, "undumpable.py", port, log, cluster.grant("undumpable", "idle"))) {
+      worker.process().waitFor();
+    }
+    assertThat(log).content().startsWith("before");
+    assertThat(log).content().as("the file after both writes").isEqualTo("before after");
+  }
+
   private interface Fault {
     void apply() throws Exception;
   }
@@ -324,11 +342,18 @@ class PythonIT {
   }
 
   private static Child startSidecar(String name, int port, String... options) throws Exception {
+    return startSidecar(List.of(), name, port, options);
+  }
+
+  private static Child startSidecar(List<String> launcher, String name, int port, String... options)
+      throws Exception {
     List<String> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of("--host-dir=" + host.directory(), "--name=" + name, "--owner=tests"));
     arguments.addAll(List.of("--api-port=" + port, "--export-dir=" + exports));
     Path log = directory.resolve(name + ".log");
-    Child child = Child.java(log, SidecarCommand.class.getName(), arguments.toArray());
+    List<String> command = new ArrayList<>(launcher);
+    command.addAll(Child.javaCommand(SidecarCommand.class.getName(), arguments.toArray()));
+    Child child = Child.start(log, command);
     child.awaitOutput("holds a lease");
     return child;
   }

@@ -9,7 +9,7 @@ import psycopg
 from psycopg.pq import TransactionStatus
 from psycopg.rows import tuple_row
 
-from ._api import READY, Error, Revoked, listed
+from ._api import READY, Error, Refused, Revoked, listed
 from ._sidecar import Sidecar
 from ._statement import Parameters, Row, Statement, raise_if_unchecked
 
@@ -18,6 +18,10 @@ __all__ = ["CommitMissed", "Database", "OutcomeUnknown", "Parameters", "Row"]
 # The states of what a table can do and a view cannot, such as MERGE before PostgreSQL 17.
 _VIEW_LIMITS = ("0A000", "42703", "42704", "42803", "42809")
 _VIEW_REMEDY = "where it needs a protected table and not its view, name NAME_stored"
+
+_CAME_LATE = "22023"
+_MOST_WINDOWS = 10
+_MISSED = "the commit missed its window, and was rolled back"
 
 
 class CommitMissed(Error):
@@ -125,6 +129,19 @@ class Database:
         self._require_open()
         if self._unsettled:
             raise Error("a write was refused or interrupted, so the transaction is rolled back")
+        for missed in range(_MOST_WINDOWS):
+            try:
+                if self._commit_within_window(tickets):
+                    return
+            except Refused:
+                if not missed:
+                    raise
+                break
+            self._connection.execute(self._protocol["reopen"], prepare=False)
+        raise CommitMissed(_MISSED)
+
+    def _commit_within_window(self, tickets: list[str]) -> bool:
+        """Returns False if the server found it late, and the transaction can be reopened."""
         server = f"{self._connection.info.host}:{self._connection.info.port}"
         durability = None
         for attempt in itertools.count():
@@ -146,8 +163,12 @@ class Database:
             if failure.sqlstate not in self._protocol["late"]:
                 raise OutcomeUnknown("the commit may or may not have happened") from failure
             self._api.give_back(answer["permit"])
-            raise CommitMissed("the commit missed its window, and was rolled back") from failure
+            # An older sidecar's SQL sets no savepoint to go back to.
+            if failure.sqlstate == _CAME_LATE and "reopen" in self._protocol:
+                return False
+            raise CommitMissed(_MISSED) from failure
         self._api.give_back(answer["permit"])
+        return True
 
     def _open_window(self) -> tuple[Any, ...]:
         try:

@@ -127,6 +127,19 @@ final class Borrowed implements AutoCloseable {
       throw SqlStates.unchecked("a condition cannot hold a second statement");
     }
     List<DriverStatement.Entry> batch = driver.batch();
+    try {
+      return execute(driver, sql, batch);
+    } catch (StatementCheck.NeedsSplitting mixed) {
+      for (DriverStatement.Entry entry : batch) {
+        execute(driver, sql, List.of(entry));
+      }
+      return Lineage.NONE;
+    }
+  }
+
+  private Lineage execute(DriverStatement driver, String sql, List<DriverStatement.Entry> batch)
+      throws SQLException, Refused {
+    PreparedStatement statement = (PreparedStatement) driver.statement;
     DriverStatement.Execute run = batch.isEmpty() ? statement::execute : statement::executeBatch;
     var request = new StatementCheck.Request(null, List.of(), !batch.isEmpty(), 1, false);
     session.transaction().hasRun = true;

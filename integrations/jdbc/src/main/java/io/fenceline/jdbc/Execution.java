@@ -42,6 +42,10 @@ final class Execution implements StatementCheck.Server {
   private final List<DriverStatement.Entry> batch;
   private final DriverStatement.Execute execute;
   private boolean isSeveral;
+
+  /** Whether it does more than control the transaction and its settings. */
+  private boolean mayRead;
+
   private boolean ownsTransaction;
   private boolean isKnownPlannable;
 
@@ -97,6 +101,14 @@ final class Execution implements StatementCheck.Server {
     transaction.usedProtected |= !request.bound().isEmpty();
     List<NativeQuery> parts = sql.indexOf(';') >= 0 ? driver.split(sql) : List.of();
     isSeveral = parts.size() > 1;
+    mayRead =
+        !isControl || parts.stream().anyMatch(part -> !new SqlText(part.nativeSql).isControl());
+    if (isSeveral
+        && mayRead
+        && session.driver.getTransactionState() != TransactionState.FAILED
+        && parts.stream().anyMatch(part -> new SqlText(part.nativeSql).endsTransaction())) {
+      requireAllSafe();
+    }
     if (!session.driver.getAutoCommit()) {
       return inTransaction(request, isControl);
     }
@@ -109,7 +121,7 @@ final class Execution implements StatementCheck.Server {
       return bare();
     }
     if (!transaction.isSensitive() && batch.isEmpty()) {
-      return withoutTickets(request, isControl, text.isCall());
+      return withoutTickets(request, text.isCall());
     }
     return inOwnTransaction(request, isControl);
   }
@@ -118,13 +130,14 @@ final class Execution implements StatementCheck.Server {
    * A first try is not the same as none, so this avoids one that could leave anything behind. What
    * cannot run in a transaction says so before it starts, unless it is a call.
    */
-  private Lineage withoutTickets(Request request, boolean isControl, boolean isCall)
-      throws SQLException, Refused {
+  private Lineage withoutTickets(Request request, boolean isCall) throws SQLException, Refused {
     Catalog catalog = session.source.catalog;
-    if (isControl || !session.isIdle()) {
+    if (!mayRead || !session.isIdle()) {
       return bare();
     }
-    Catalog.Listing listing = catalog.listing(session.driver);
+    // These may commit bare, and then nothing shows what they have read.
+    Catalog.Listing listing =
+        isCall || isSeveral ? catalog.load(session.driver) : catalog.listing(session.driver);
     boolean hasFaults = !listing.faulty().isEmpty();
     if (isSeveral && !hasFaults) {
       isKnownPlannable =
@@ -138,8 +151,17 @@ final class Execution implements StatementCheck.Server {
     } catch (SQLException failure) {
       if (!NEEDS_NO_TRANSACTION.contains(String.valueOf(failure.getSQLState()))) {
         throw failure;
+      } else if (isCall) {
+        requireAllSafe();
       }
       return bare();
+    }
+  }
+
+  /** For SQL that ends its own transaction, and with it the locks that show what it has read. */
+  private void requireAllSafe() throws SQLException {
+    for (Catalog.Table table : session.source.catalog.load(session.driver).faulty()) {
+      table.requireSafe();
     }
   }
 
@@ -230,6 +252,9 @@ final class Execution implements StatementCheck.Server {
     } else if (failure != null) {
       throw failure;
     }
+    if (mayRead && canUndo() && session.source.catalog.listing(session.driver).isInstalled()) {
+      send("SELECT fenceline_guard.require_safe()").orThrow();
+    }
     return Lineage.NONE;
   }
 
@@ -266,6 +291,11 @@ final class Execution implements StatementCheck.Server {
   public boolean canUndo() {
     return !session.driver.getQueryExecutor().isClosed()
         && session.driver.getTransactionState() == TransactionState.OPEN;
+  }
+
+  @Override
+  public boolean isBatch() {
+    return batch.size() > 1;
   }
 
   @Override

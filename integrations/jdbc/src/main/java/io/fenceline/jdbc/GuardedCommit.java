@@ -23,6 +23,7 @@ import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Query;
 import org.postgresql.core.QueryExecutor;
 import org.postgresql.core.SqlCommand;
+import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.AutoSave;
 import org.postgresql.util.PSQLState;
 import org.postgresql.util.PSQLWarning;
@@ -37,6 +38,15 @@ final class GuardedCommit {
   /** How long the server waits for the commit and its locks, on its own clock. */
   private static final int WINDOW_MILLIS = 400;
 
+  /** After how much silence the server ends a committing session, to free its locks. */
+  private static final int SILENCE_MILLIS = 5_000;
+
+  /** How many windows a commit may miss. */
+  private static final int MAX_WINDOWS = 10;
+
+  /** Takes back the failure of a message that came late, and leaves the transaction as it was. */
+  static final String REOPEN = "ROLLBACK TO fenceline_commit";
+
   /** For a commit that arrives at the last moment. It waits for no lock, disk or standby. */
   private static final int FINISH_MILLIS = 200;
 
@@ -49,8 +59,8 @@ final class GuardedCommit {
 
   /**
    * Deferred triggers and constraints would run, and wait, inside the commit. So would the flush to
-   * disk and to standbys, with the rows still hidden. The timer is running when the answer comes.
-   * It gives the transaction's own durability however often it is run.
+   * disk and to standbys, with the rows still hidden. It gives the transaction's own durability
+   * however often it is run.
    */
   static final String OPEN_WINDOW =
       """
@@ -60,7 +70,7 @@ final class GuardedCommit {
         set_config('synchronous_commit', 'off', true),
         set_config('idle_in_transaction_session_timeout', '%s', true), %s\
       """
-          .formatted(WINDOW_MILLIS, NOW_MILLIS);
+          .formatted(SILENCE_MILLIS, NOW_MILLIS);
 
   /** The errors of a commit that missed its window: the timer, the clock, and the lock's limit. */
   static final Set<String> LATE =
@@ -125,7 +135,22 @@ final class GuardedCommit {
    */
   void commit(List<Ticket> tickets, @Nullable Window opened) throws Refused, SQLException {
     requireUsable(driver);
-    Window first = opened == null ? openWindow() : opened;
+    boolean isInTime = commitWithin(opened == null ? openWindow() : opened, tickets);
+    try {
+      for (int missed = 1; !isInTime && missed < MAX_WINDOWS; missed++) {
+        DriverStatement.send(driver, REOPEN).orThrow();
+        isInTime = commitWithin(openWindow(), tickets);
+      }
+    } catch (Refused meanwhile) {
+      throw missedWindow();
+    }
+    if (!isInTime) {
+      throw missedWindow();
+    }
+  }
+
+  /** False if the server found the message late, and the transaction can be reopened. */
+  private boolean commitWithin(Window first, List<Ticket> tickets) throws Refused, SQLException {
     long openedMillis = first.openedMillis;
     for (long since = System.nanoTime(); !isLeasedByServersClock(clock, openedMillis); ) {
       requirePossible(guard, tickets);
@@ -139,26 +164,30 @@ final class GuardedCommit {
       try {
         sendWhole(statement, message);
       } catch (SQLException failure) {
+        if (PSQLState.INVALID_PARAMETER_VALUE.getState().equals(failure.getSQLState())
+            && driver.getTransactionState() == TransactionState.FAILED) {
+          return false;
+        }
         throw explain(failure, permit);
       } catch (RuntimeException | Error failure) {
         permit.outcomeUnknown();
         throw failure;
       }
       requireReplicated(statement.getWarnings());
+      return true;
     }
   }
 
   /**
-   * Any message stops the server's timer, and the driver may put one of its own first. So the
-   * commit reads the clock too, and makes the time that is left its limit for locks, one of which
-   * NOTIFY takes inside COMMIT. A negative limit is an error, and the odd bit keeps it from being
-   * 0, which means none.
+   * The commit reads the server's clock, and makes the time that is left its limit for locks, one
+   * of which NOTIFY takes inside COMMIT. A negative limit is an error, and the odd bit keeps it
+   * from being 0, which means none.
    *
    * <p>The second transaction writes to the WAL alone, and its commit makes the first durable. It
    * is in the same message, since a pooler may give the next message to another server.
    */
   static String message(long openedMillis, String durability) {
-    return "SELECT set_config('lock_timeout', (least("
+    return "SAVEPOINT fenceline_commit; SELECT set_config('lock_timeout', (least("
         + (openedMillis + WINDOW_MILLIS)
         + " - "
         + NOW_MILLIS
@@ -197,16 +226,20 @@ final class GuardedCommit {
   private static SQLException explain(SQLException failure, Permit permit) {
     String state = String.valueOf(failure.getSQLState());
     if (LATE.contains(state)) {
-      return new SqlStates.Stated(
-          "the commit missed its window of " + WINDOW_MILLIS + " ms, and was rolled back",
-          SqlStates.TOO_LATE,
-          null);
+      return missedWindow();
     }
     if (state.equals(PSQLState.SERIALIZATION_FAILURE.getState())) {
       return failure;
     }
     permit.outcomeUnknown();
     return unconfirmed(Redacted.copyOf(failure, "the commit", List.of()));
+  }
+
+  private static SQLException missedWindow() {
+    return new SqlStates.Stated(
+        "the commit missed its window of " + WINDOW_MILLIS + " ms, and was rolled back",
+        SqlStates.TOO_LATE,
+        null);
   }
 
   /** A wait for a standby that someone cancels ends with a mere warning. */

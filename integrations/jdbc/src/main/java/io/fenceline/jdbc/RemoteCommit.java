@@ -20,6 +20,9 @@ public final class RemoteCommit {
   /** The SQL states with which the commit has surely not happened, because it came late. */
   public static final Set<String> LATE = GuardedCommit.LATE;
 
+  /** To run if the commit failed with state 22023. The window can then be opened again. */
+  public static final String REOPEN = GuardedCommit.REOPEN;
+
   /** An open permit, and the text to send under it as one simple-protocol message. */
   public record Permitted(Permit permit, String sql) {}
 

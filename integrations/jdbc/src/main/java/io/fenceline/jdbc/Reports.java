@@ -68,6 +68,15 @@ final class Reports {
   /** Of each deleted row that a trigger was handed. */
   final Set<String> handedOver = new LinkedHashSet<>();
 
+  /** Of each row that an upsert under other tickets met, and whose old values a trigger reads. */
+  final Set<String> overwritten = new LinkedHashSet<>();
+
+  /** Of each row that a trigger stored. */
+  final Set<String> storedByTriggers = new LinkedHashSet<>();
+
+  /** A function that the statement was stopped for, since no rollback undoes a call of it. */
+  @Nullable String lastingCall;
+
   /** The number of the last message, or -1 once one has been missed. */
   int seen;
 
@@ -112,6 +121,9 @@ final class Reports {
       case 'Q' -> returned.add(rest);
       case 'q' -> returnedNested.add(rest);
       case 'G' -> handedOver.add(rest);
+      case 'o' -> overwritten.add(rest);
+      case 't' -> storedByTriggers.add(rest);
+      case 'E' -> lastingCall = rest;
       case 'V' -> volatileNames.add(rest);
       case 'A' -> locks.add(rest);
       case 'T' -> uses = Math.max(uses, Integer.parseInt(rest));

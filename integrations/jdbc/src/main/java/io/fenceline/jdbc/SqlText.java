@@ -39,6 +39,10 @@ final class SqlText {
     return first.equals("begin") || first.equals("start");
   }
 
+  boolean endsTransaction() {
+    return Set.of("abort", "commit", "end", "rollback").contains(first);
+  }
+
   /** Whether it runs code that may commit. The driver's escape for a call starts with a brace. */
   boolean isCall() {
     return first.equals("call") || first.equals("do") || first.equals("{");

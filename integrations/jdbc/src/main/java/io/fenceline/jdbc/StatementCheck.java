@@ -63,6 +63,11 @@ final class StatementCheck {
       return false;
     }
 
+    /** Whether it is several executions, which could be made one at a time. */
+    default boolean isBatch() {
+      return false;
+    }
+
     /** Whether the last run may send what it read at the commit, though it stores none of it. */
     boolean mayNotify() throws SQLException;
 
@@ -303,6 +308,11 @@ final class StatementCheck {
       throw undone(
           SqlStates.unchecked(
               "a SECURITY DEFINER function uses a protected table as its owner or as a superuser, which cannot be checked; give the function another owner"));
+    } else if (reports.lastingCall != null) {
+      throw undone(
+          SqlStates.unchecked(
+              "this statement uses a protected table and may call %s, where a revoked row's value would outlast a rollback; read first, and make that call in a second statement"
+                  .formatted(reports.lastingCall)));
     }
     boolean metRevoked = hideRevoked();
     boolean wasSurvey = settings.surveyShare > 0;
@@ -509,13 +519,22 @@ final class StatementCheck {
   /** Only an update that uses one table once is sure to keep each row's values in that row. */
   private void requireNoCopy(Set<Ticket> read) throws SQLException {
     if (reports.uses > 1 || reports.has(Fact.NESTED_READ) || reports.has(Fact.INSERTED)) {
-      for (String row : reports.stored) {
-        if (!Set.copyOf(TicketsColumn.parse(row)).containsAll(read)) {
-          throw request.statements > 1
-              ? new NeedsSplitting()
-              : SqlStates.unchecked(
-                  "this statement stores a row without the tickets of every row that it reads; give it those, or read first and write each row under its own");
-        }
+      requireTickets(
+          reports.stored,
+          read,
+          "this statement stores a row without the tickets of every row that it reads; give it those, or read first and write each row under its own");
+    }
+    requireTickets(
+        reports.storedByTriggers,
+        Reports.tickets(reports.overwritten),
+        "a trigger reads the rows that this upsert overwrites, and stores a row without their tickets; have it add OLD.tickets, and upsert one row in each statement");
+  }
+
+  private void requireTickets(Set<String> rows, Set<Ticket> needed, String refusal)
+      throws SQLException {
+    for (String row : rows) {
+      if (!Set.copyOf(TicketsColumn.parse(row)).containsAll(needed)) {
+        throw server.isBatch() ? new NeedsSplitting() : SqlStates.unchecked(refusal);
       }
     }
   }

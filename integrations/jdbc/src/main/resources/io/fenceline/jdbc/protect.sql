@@ -179,6 +179,59 @@ BEGIN
     USING ERRCODE = 'P0004', HINT = 'Row security must apply to that owner. Call the function through GuardedDataSource.';
 END $$;
 
+-- A function whose effect no rollback undoes, and that this SQL may call, or null. It follows names
+-- through functions, views and the triggers of what is written, in any schema.
+CREATE OR REPLACE FUNCTION fenceline_guard.lasting_call(statement text) RETURNS text
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  sources text[] := ARRAY[statement];
+  followed text[] := '{}';
+  words name[];
+  calls name[];
+  lasting text;
+BEGIN
+  WHILE sources <> '{}' LOOP
+    followed := followed || sources;
+    SELECT array_agg(word), array_agg(word) FILTER (WHERE token[3] IS NOT NULL) INTO words, calls
+    FROM unnest(sources) AS source, regexp_matches(source COLLATE "C", '(?:"([^"\n]+)"|([^\x01-@[-^`{-~][^\x01-#%-/:-@[-^`{-~]*))(\s*\()?', 'g') AS token,
+      CAST(coalesce(token[1], lower(token[2])) AS name) AS word;
+    SELECT min(proname) FILTER (WHERE provolatile = 'v' AND (proname = 'setval' OR lanispl AND NOT lanpltrusted OR probin ~ '\m(dblink|http|pg_net|pg_background)\M')),
+        array_agg(CASE WHEN prosqlbody IS NULL THEN prosrc ELSE pg_get_function_sqlbody(p.oid) END)
+          FILTER (WHERE p.oid >= 16384 AND pronamespace <> 'fenceline_guard'::regnamespace) INTO lasting, sources
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE proname = ANY (calls);
+    IF lasting IS NOT NULL THEN
+      RETURN lasting;
+    END IF;
+    sources := ARRAY(SELECT unnest(sources)
+      UNION SELECT pg_get_viewdef(v.oid) FROM pg_class v WHERE relname = ANY (words) AND relkind = 'v' AND v.oid >= 16384
+        AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = ((left(v.relname, 56) || '_stored')::name, v.relnamespace) AND relrowsecurity)
+      UNION SELECT (SELECT quote_ident(proname) FROM pg_proc p WHERE p.oid = tgfoid) || '()' FROM pg_class c JOIN pg_trigger ON tgrelid = c.oid
+      WHERE words && '{insert,update,delete,merge}' AND relname = ANY (words || ARRAY(SELECT (left(unnest(words), 56) || '_stored')::name))
+        AND NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, '~fenceline_')
+        AND (tgtype & 4 <> 0 AND 'insert' = ANY (words) OR tgtype & 8 <> 0 AND 'delete' = ANY (words) OR tgtype & 16 <> 0 AND 'update' = ANY (words))
+      EXCEPT SELECT unnest(followed));
+  END LOOP;
+  RETURN NULL;
+END $$;
+
+-- A first run meets revoked rows, so it must be refused before it can pass one to such a function.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_undoable() RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  mark text := hashtextextended(current_query(), 0);
+  lasting text;
+BEGIN
+  IF current_setting('fenceline.sent', true) <> '' AND current_setting('fenceline.undoable', true) IS DISTINCT FROM mark THEN
+    lasting := fenceline_guard.lasting_call(current_query());
+    IF lasting IS NOT NULL THEN
+      RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'E' || lasting;
+      RAISE 'no rollback undoes a call of %', lasting USING ERRCODE = 'FL003';
+    END IF;
+    RETURN set_config('fenceline.undoable', mark, true) IS NOT NULL;
+  END IF;
+  RETURN true;
+END $$;
+
 -- Runs once for each use of a table, before its first row. The route is "view", "policy", or
 -- "invoker" for a view that leads on to the policy. A call stack with a second line that names SQL,
 -- in any language, shows a use within a function, which the statement's plan would not show.
@@ -201,6 +254,7 @@ BEGIN
   ELSIF route = 'invoker' AND row_security_active(stored) THEN
     RETURN true;
   END IF;
+  done := uses = 'nested' OR fenceline_guard.require_undoable();
   IF current_setting('fenceline.baseline') = ''
       AND (pg_current_xact_id_if_assigned() IS NOT NULL OR fenceline_guard.option('writes') IS NOT NULL) THEN
     done := set_config('fenceline.baseline', fenceline_guard.plain_writes(), true) IS NULL;
@@ -360,6 +414,15 @@ BEGIN
   RETURN EXISTS (SELECT FROM fenceline_guard.owners_triggers(part, 8)) OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = part AND ev_type = '4');
 END $$;
 
+-- The same for the old values of a row that is updated. A trigger in PL/pgSQL that never says OLD, as
+-- one that sets the time, learns nothing of them.
+CREATE OR REPLACE FUNCTION fenceline_guard.reads_old_rows(part regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM fenceline_guard.owners_triggers(part, 16) JOIN pg_proc p ON p.oid = tgfoid
+    JOIN pg_language l ON l.oid = prolang WHERE tgoldtable IS NOT NULL OR tgtype & 1 = 1 AND (lanname <> 'plpgsql' OR prosrc ~* '\mold\M'));
+END $$;
+
 -- Before each statement that writes. The owner may update and delete in the stored table itself,
 -- as foreign keys do. An insert could have come through the view, so it must be part of a migration.
 CREATE OR REPLACE FUNCTION fenceline_guard.open_write() RETURNS trigger
@@ -393,6 +456,8 @@ BEGIN
   IF TG_OP <> 'DELETE' THEN
     done := set_config(fenceline_guard.slot('proposed', TG_RELID), '', true) || set_config('fenceline.updated_' || pg_trigger_depth(), '', true) IS NULL;
   END IF;
+  -- An upsert or a foreign key's action reaches stored rows with no scan of the view.
+  done := TG_OP = 'INSERT' OR fenceline_guard.require_undoable();
   IF TG_OP = 'UPDATE' THEN
     done := set_config('fenceline.sets_tickets_' || pg_trigger_depth(), TG_NARGS::text, true) IS NULL;
   END IF;
@@ -538,15 +603,17 @@ BEGIN
   -- A foreign key's action reaches rows that no filter has reported. A row that a trigger is handed
   -- ("G") may be copied, so the commit needs its tickets.
   IF NOT fenceline_guard.is_hidden(tickets) THEN
-    done := fenceline_guard.require_not_clearing() AND (pg_trigger_depth() = 1 OR fenceline_guard.report('P', tickets))
+    done := NOT fenceline_guard.is_protected(part) OR fenceline_guard.require_not_clearing() AND (pg_trigger_depth() = 1 OR fenceline_guard.report('P', tickets))
       AND (NOT fenceline_guard.watches_deletes(part) OR fenceline_guard.report('G', tickets));
   ELSIF fenceline_guard.watches_deletes(part) THEN
     RAISE 'a foreign key would hand a revoked row of % to a trigger; purge that table first', part USING ERRCODE = 'FL003';
   END IF;
   FOR link IN SELECT * FROM fenceline_guard.links(part, false) LOOP
     IF link.is_protected THEN
-      EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND NOT (tableoid = $2 AND ctid = ANY ($3))')
-        INTO children USING deleted, part, place || nullif(current_setting('fenceline.purging_' || part::oid, true), '')::tid[];
+      EXECUTE fenceline_guard.places_query(link.other, link.condition || ' AND NOT (tableoid = $2 AND ctid = $3)')
+        INTO children USING deleted, part, place;
+      children := (SELECT jsonb_agg(child) FROM jsonb_array_elements(children) AS child
+        WHERE ((child ->> 'place')::tid = ANY (nullif(current_setting('fenceline.purging_' || (child ->> 'part'), true), '')::tid[])) IS NOT TRUE);
       SELECT any_live OR stuck IS NOT NULL, stuck IS NOT NULL INTO needed, blocked FROM fenceline_guard.clear(children, 'P');
       IF blocked AND NOT fenceline_guard.is_hidden(tickets) THEN
         RAISE 'a revoked row of % refers to this one, and cannot be deleted here; purge that table first', link.other
@@ -656,6 +723,33 @@ BEGIN
   RETURN CASE WHEN collides THEN to_jsonb(proposed) END;
 END $$;
 
+-- What a row gains by a foreign key's action, or null if this update is none. A null or a default
+-- is nobody's data, and nor is a key of a table without tickets. Any other key is the work's data.
+CREATE OR REPLACE FUNCTION fenceline_guard.tickets_of_action(part regclass, earlier anyelement, updated anyelement) RETURNS text[]
+LANGUAGE plpgsql AS $$
+DECLARE
+  stack text;
+  action text;
+  link record;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  action := split_part(stack, E'\n', 3);
+  IF action !~ 'UPDATE (ONLY )?".+"\.".+" SET ".+" = (NULL|DEFAULT|\$1).* WHERE \$\d\S* OPERATOR\(' THEN
+    RETURN NULL;
+  ELSIF action !~ '" = \$1' THEN
+    RETURN '{}';
+  END IF;
+  FOR link IN SELECT * FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND confupdtype = 'c' AND fenceline_guard.is_protected(confrelid)
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = part AND attnum = ANY (conkey) AND to_jsonb(earlier) -> attname::text <> to_jsonb(updated) -> attname::text) LOOP
+    IF fenceline_guard.option('work') IS NULL OR fenceline_guard.option('may_be_readers') IS NOT NULL AND NOT earlier.tickets @> fenceline_guard.option('work')::text[] THEN
+      RAISE 'the foreign key % would give rows of % a new key without its tickets; insert the row with the new key, move these rows to it with SET tickets = tickets || ?, and delete the old one',
+        quote_ident(link.conname), part USING ERRCODE = 'FL003';
+    END IF;
+    RETURN fenceline_guard.option('work');
+  END LOOP;
+  RETURN '{}';
+END $$;
+
 -- Keeps a row under the tickets of all the data in it, old and new, and reports them.
 CREATE OR REPLACE FUNCTION fenceline_guard.write_tickets() RETURNS trigger
 LANGUAGE plpgsql AS $$
@@ -666,6 +760,7 @@ DECLARE
   stack text;
   replaced boolean := false;
   added text[] := '{}';
+  from_key text[];
   ticket text;
   done boolean;
 BEGIN
@@ -681,7 +776,7 @@ BEGIN
   ELSIF TG_OP = 'INSERT' THEN
     -- An update that moves a row to another partition ends as an insert of that same row.
     IF (TG_NARGS > 0 AND current_setting('fenceline.updated_' || pg_trigger_depth(), true) = to_jsonb(NEW)::text) IS NOT TRUE THEN
-      done := fenceline_guard.report('I', NEW.tickets);
+      done := fenceline_guard.report('I', NEW.tickets) AND pg_trigger_depth() > 1 AND fenceline_guard.report('t', NEW.tickets);
       IF may_upsert THEN
         done := set_config(fenceline_guard.slot('proposed', TG_RELID), jsonb_build_object('part', TG_RELID, 'row', NEW::text,
           'holders', nullif(current_setting('fenceline.holders', true), '')::jsonb)::text, true) IS NULL;
@@ -699,9 +794,7 @@ BEGIN
                      WHERE given -> name::text <> proposed -> name::text));
   END IF;
   IF fenceline_guard.is_hidden(OLD.tickets) THEN
-    -- A trigger in PL/pgSQL that never says OLD, as one that sets the time, learns nothing of a row that is replaced.
-    IF NOT replaced OR EXISTS (SELECT FROM fenceline_guard.owners_triggers(TG_RELID, 16) JOIN pg_proc p ON p.oid = tgfoid
-        JOIN pg_language l ON l.oid = prolang WHERE tgoldtable IS NOT NULL OR tgtype & 1 = 1 AND (lanname <> 'plpgsql' OR prosrc ~* '\mold\M')) THEN
+    IF NOT replaced OR fenceline_guard.reads_old_rows(TG_RELID) THEN
       -- A foreign key's action can reach a revoked row, which stays revoked.
       done := fenceline_guard.require_replaced();
       IF pg_trigger_depth() = 1 OR proposed IS NOT NULL THEN
@@ -718,8 +811,15 @@ BEGIN
     IF proposed IS NOT NULL AND (NOT replaced OR OLD.tickets = added) AND strpos(updating, '#') > 0 THEN
       done := fenceline_guard.report(right(updating, 1), OLD.tickets);
     END IF;
+    IF proposed IS NOT NULL AND NOT added @> OLD.tickets THEN
+      done := fenceline_guard.reads_old_rows(TG_RELID) AND fenceline_guard.report('o', OLD.tickets);
+    END IF;
   END IF;
-  IF proposed IS NULL AND NEW.tickets = OLD.tickets
+  from_key := CASE WHEN proposed IS NULL AND pg_trigger_depth() > 1 AND NEW.tickets = OLD.tickets
+    THEN fenceline_guard.tickets_of_action(TG_RELID, OLD, NEW) END;
+  IF from_key IS NOT NULL THEN
+    added := from_key;
+  ELSIF proposed IS NULL AND NEW.tickets = OLD.tickets
       AND (current_setting('fenceline.sets_tickets_' || pg_trigger_depth(), true) = '1' AND fenceline_guard.option('bound') IS NOT NULL) IS NOT TRUE THEN
     -- Too few tickets would let the new values outlive their grant, and a reader's would end the row.
     added := fenceline_guard.option('work');
@@ -746,7 +846,7 @@ BEGIN
   IF TG_NARGS > 0 THEN
     done := set_config('fenceline.updated_' || pg_trigger_depth(), to_jsonb(NEW)::text, true) IS NULL;
   END IF;
-  done := fenceline_guard.report('W', NEW.tickets);
+  done := fenceline_guard.report('W', NEW.tickets) AND pg_trigger_depth() > 1 AND from_key IS NULL AND fenceline_guard.report('t', NEW.tickets);
   RETURN NEW;
 END $$;
 
@@ -884,6 +984,7 @@ BEGIN
     END IF;
     EXECUTE format('CREATE OR REPLACE TRIGGER fenceline_no_patient_data AFTER DELETE ON %1$s FOR EACH STATEMENT WHEN (false)'
       ' EXECUTE FUNCTION pg_catalog.suppress_redundant_updates_trigger(); ALTER TABLE ONLY %1$s DISABLE TRIGGER fenceline_no_patient_data', part);
+    PERFORM fenceline_guard.add_parents_triggers(conrelid) FROM pg_constraint WHERE confrelid = part AND contype = 'f';
   END LOOP;
 END $$;
 
@@ -922,21 +1023,40 @@ BEGIN
 END $$;
 
 -- The columns whose defaults differ between a stored table and its view, with the one that was set later.
-CREATE OR REPLACE FUNCTION fenceline_guard.changed_defaults(part regclass) RETURNS TABLE (name name, expression text, is_of_view boolean)
+CREATE OR REPLACE FUNCTION fenceline_guard.changed_defaults(stored regclass, shown regclass) RETURNS TABLE (name name, expression text, is_of_view boolean)
 LANGUAGE sql STABLE AS $$
   WITH sides AS (
     SELECT attname, attrelid = shown AS is_of_view, attgenerated, pg_get_expr(adbin, adrelid) AS expression, abs(age(coalesce(d.xmin, a.xmin))::int8) AS age
-    FROM fenceline_guard.tables JOIN pg_attribute a ON attrelid IN (stored, shown) AND attnum > 0 AND NOT attisdropped
-      LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum) WHERE stored = part)
+    FROM pg_attribute a LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attrelid IN (stored, shown) AND attnum > 0 AND NOT attisdropped)
   SELECT attname, CASE WHEN v.age < t.age THEN v.expression ELSE t.expression END, v.age < t.age FROM sides v JOIN sides t USING (attname)
   WHERE v.is_of_view AND NOT t.is_of_view AND t.attgenerated = '' AND v.expression IS DISTINCT FROM t.expression $$;
+
+-- Refuses a write through a protected table's view that has not got the table's latest defaults.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_defaults(shown regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  needed oid[] := ARRAY(SELECT refobjid FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refobjid <> shown
+    AND objid = (SELECT r.oid FROM pg_rewrite r WHERE (ev_class, rulename) = (shown, '_RETURN')));
+  ignored name;
+BEGIN
+  IF 'fenceline_guard.open_table'::regproc = ANY (needed) THEN
+    ignored := (SELECT name FROM pg_class c, fenceline_guard.changed_defaults(c.oid, shown)
+      WHERE c.oid = ANY (needed) AND (NOT is_of_view OR expression IS NULL) LIMIT 1);
+  END IF;
+  IF ignored IS NOT NULL THEN
+    RAISE 'the default of %.% was changed outside a migration, and would be ignored; as its owner run SELECT fenceline_guard.protect(%) again',
+      shown, quote_ident(ignored), quote_literal(shown) USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
+END $$;
 
 -- Gives a stored table the defaults that were set on its view, before the view is made again.
 CREATE OR REPLACE FUNCTION fenceline_guard.keep_defaults(part regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
   EXECUTE coalesce((SELECT string_agg(format('ALTER TABLE ONLY %s ALTER %I %s', part, name, coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT')), ';')
-    FROM fenceline_guard.changed_defaults(part) WHERE is_of_view), '');
+    FROM fenceline_guard.tables, fenceline_guard.changed_defaults(stored, shown) WHERE stored = part AND is_of_view), '');
 END $$;
 
 -- Views and SQL functions are bound to a relation, and not to its name. Running these after another
@@ -1037,11 +1157,15 @@ BEGIN
       done text;
     BEGIN
       -- A foreign key's action can reach a revoked row, which needs no room.
-      IF TG_OP = 'UPDATE' AND fenceline_guard.is_hidden(OLD.tickets) THEN
-        RETURN NEW;
+      IF TG_OP = 'UPDATE' THEN
+        IF fenceline_guard.is_hidden(OLD.tickets) THEN
+          RETURN NEW;
+        END IF;
       END IF;
       done := set_config('fenceline.making_room', 'on', true);
-      IF TG_OP = 'DELETE' THEN
+      IF TG_NARGS > 0 THEN
+        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, '{}');
+      ELSIF TG_OP = 'DELETE' THEN
         PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, OLD.tickets);
       ELSIF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.look_up_keys(TG_RELID, %L) THEN
         holders := (%s);
@@ -1075,6 +1199,25 @@ BEGIN
     CREATE OR REPLACE TRIGGER "~fenceline_update" BEFORE UPDATE ON %1$s
       FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'),
     (SELECT '''partitioned''' FROM pg_class WHERE oid = part AND relkind = 'p'));
+  PERFORM fenceline_guard.add_parents_triggers(part);
+END $$;
+
+-- The tables without tickets whose rows this table's can hold back, if the caller may give them triggers.
+CREATE OR REPLACE FUNCTION fenceline_guard.plain_parents(part regclass) RETURNS SETOF regclass
+LANGUAGE sql STABLE AS $$
+  SELECT DISTINCT confrelid::regclass FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND conparentid = 0 AND confdeltype IN ('a', 'r')
+    AND NOT fenceline_guard.is_protected(confrelid) AND has_table_privilege(confrelid, 'TRIGGER') $$;
+
+-- Has each delete from those tables first clear this one's revoked rows out of its way. The triggers
+-- go with this table's function, when a migration drops that.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_parents_triggers(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE coalesce((SELECT string_agg(format($t$CREATE OR REPLACE TRIGGER %I BEFORE DELETE ON %s FOR EACH ROW
+      WHEN (current_setting('fenceline.mode', true) IN ('early', 'late')) EXECUTE FUNCTION %s('parent')$t$,
+      '~fenceline_for_' || left(md5(format('%s.%s', relnamespace::regnamespace, relname)), 8), parent, tgfoid::regproc), ';')
+    FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid, fenceline_guard.plain_parents(part) AS parent
+    WHERE (tgrelid, tgname) = (part, '~fenceline_insert') AND has_function_privilege(tgfoid, 'EXECUTE')), '');
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
@@ -1115,6 +1258,7 @@ BEGIN
     WHERE attrelid = part AND attnum > 0 AND NOT attisdropped), '');
   IF is_new THEN
     PERFORM fenceline_guard.copy_grants(part, shown::regclass);
+    EXECUTE format('COMMENT ON VIEW %s IS %L', shown, format('A dump of this view has no rows. Fenceline keeps them in %s, so dump that too.', part));
     EXECUTE array_to_string(definitions, ';');
     IF pg_trigger_depth() = 0 AND NOT own.relispartition THEN
       RAISE WARNING 'the rows of % are now in %; pg_dump --table, pg_get_serial_sequence and replication need that name', shown, part;
@@ -1159,7 +1303,7 @@ BEGIN
   RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack NOT LIKE E'%\n%SQL%') IS TRUE;
 END $$;
 
--- Locks these tables and the caller's views of them, outermost first. A component that waited for
+-- Locks these tables, their plain parents and the caller's views, outermost first. A component that waited for
 -- one while it held another would fail as a deadlock, so this lets go in time, and starts again.
 CREATE OR REPLACE FUNCTION fenceline_guard.lock_all(parts regclass[]) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -1174,7 +1318,7 @@ BEGIN
       let_go := clock_timestamp() + current_setting('deadlock_timeout')::interval / 2;
       -- LOCK would go on to every table that a view reads. This takes the same lock, and changes nothing.
       FOR command IN WITH RECURSIVE above(id, depth) AS (
-          SELECT unnest(parts)::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
+          SELECT unnest(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))))::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
             JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
             JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth < 2)
         SELECT format('ALTER TABLE %s OWNER TO %s', id::regclass, relowner::regrole) FROM above JOIN pg_class c ON c.oid = id
@@ -1457,9 +1601,7 @@ BEGIN
   ELSIF has_any_column_privilege('public', named, 'SELECT, INSERT, UPDATE') THEN
     RETURN 'PUBLIC may use it, and so bypass the guard';
   END IF;
-  RETURN coalesce(fenceline_guard.quick_fault(part), fenceline_guard.bypass(part),
-    (SELECT format('the default of %I was changed outside a migration, and would be ignored; as its owner run SELECT fenceline_guard.protect(%L) again', name, named)
-      FROM fenceline_guard.changed_defaults(part) WHERE NOT is_of_view OR expression IS NULL LIMIT 1));
+  RETURN coalesce(fenceline_guard.quick_fault(part), fenceline_guard.bypass(part));
 END $$;
 
 -- The tables that this role can reach and that have tickets or a fault. "Is usable" is false for one
@@ -1482,9 +1624,16 @@ LANGUAGE sql STABLE SET jit = off AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.require_safe() RETURNS boolean
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
-  used oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
-    GROUP BY relation HAVING bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')));
-  doubtful oid[] := ARRAY(SELECT c.oid FROM pg_class c WHERE c.oid = ANY (used) AND CASE
+  used oid[];
+  written oid[];
+  doubtful oid[];
+  part regclass;
+  fault text;
+BEGIN
+  SELECT array_agg(relation), array_agg(relation) FILTER (WHERE writes) INTO used, written FROM (
+    SELECT relation, bool_or(mode = 'RowExclusiveLock') AS writes FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
+    GROUP BY relation HAVING bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))) AS locked;
+  doubtful := ARRAY(SELECT c.oid FROM pg_class c WHERE c.oid = ANY (used) AND CASE
     WHEN relkind = 'm' THEN true
     WHEN relkind = 'v' THEN (SELECT bool_or(refclassid = 'pg_class'::regclass AND fenceline_guard.is_protected(refobjid))
         AND (NOT bool_or((refclassid, refobjid) = ('pg_proc'::regclass, 'fenceline_guard.open_table'::regproc))
@@ -1492,9 +1641,6 @@ DECLARE
       FROM (SELECT DISTINCT refclassid, refobjid FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = ('pg_rewrite'::regclass, r.oid) WHERE ev_class = c.oid) AS needed)
     WHEN relkind IN ('r', 'p', 'f') THEN fenceline_guard.quick_fault(c.oid) IS NOT NULL
       OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND fenceline_guard.is_protected(inhrelid) AND NOT fenceline_guard.is_protected(inhparent)) END);
-  part regclass;
-  fault text;
-BEGIN
   IF doubtful <> '{}' THEN
     FOR part IN SELECT oid FROM pg_class WHERE oid IN (SELECT fenceline_guard.beneath(doubtful)) AND relkind IN ('r', 'p', 'f') LOOP
       fault := fenceline_guard.fault(part);
@@ -1503,11 +1649,50 @@ BEGIN
       END IF;
     END LOOP;
   END IF;
+  PERFORM fenceline_guard.require_defaults(oid) FROM pg_class WHERE oid = ANY (written) AND relkind = 'v';
   RETURN true;
 END $$;
 
 ----------------------------------------------------------------------------------------------------
 -- Purging.
+
+-- Deletes a hidden row and all that refer to it, in one statement, since rows that refer to each other
+-- can go only together. It deletes none, and gives false, if one of them must stay.
+CREATE OR REPLACE FUNCTION fenceline_guard.purge_with_referrers(first jsonb) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  rows jsonb := jsonb_build_array(first);
+  next int := 0;
+  part regclass;
+  link record;
+  referrers jsonb;
+  deletes text;
+BEGIN
+  WHILE next < jsonb_array_length(rows) LOOP
+    part := (rows -> next ->> 'part')::oid;
+    IF fenceline_guard.watches_deletes(part) THEN
+      RETURN false;
+    END IF;
+    FOR link IN SELECT * FROM fenceline_guard.links(part, false) WHERE is_protected LOOP
+      EXECUTE fenceline_guard.places_query(link.other, replace(link.condition, '($1)', format('(SELECT referred FROM ONLY %s AS referred WHERE ctid = $1)', part)))
+        INTO referrers USING (rows -> next ->> 'place')::tid;
+      -- The client may find that these are revoked too, and try again.
+      PERFORM fenceline_guard.report('P', tickets) FROM jsonb_to_recordset(referrers) AS f(tickets text[]) WHERE NOT fenceline_guard.is_hidden(tickets);
+      IF FOUND THEN
+        RETURN false;
+      END IF;
+      rows := rows || coalesce((SELECT jsonb_agg(referrer) FROM jsonb_array_elements(referrers) AS referrer WHERE NOT rows @> jsonb_build_array(referrer)), '[]');
+    END LOOP;
+    next := next + 1;
+  END LOOP;
+  SELECT string_agg(format('%I AS (DELETE FROM ONLY %s WHERE ctid = ANY (%L) AND tickets && $1)', id, id::regclass, places), ', ') INTO deletes
+  FROM (SELECT f.part AS id, set_config('fenceline.purging_' || f.part, array_agg(place)::text, true) AS places
+        FROM jsonb_to_recordset(rows) AS f(part oid, place tid) GROUP BY 1) AS by_table;
+  PERFORM set_config('fenceline.clearing', 'on', true);
+  EXECUTE 'WITH ' || deletes || ' SELECT' USING current_setting('fenceline.hidden')::text[];
+  PERFORM set_config('fenceline.clearing', '', true), set_config('fenceline.purging_' || f.part, '', true) FROM jsonb_to_recordset(rows) AS f(part oid);
+  RETURN true;
+END $$;
 
 -- Deletes the hidden rows that have these keys, and gives how many it deleted and how many it had to
 -- leave. It passes over locked rows. The owner's triggers are off meanwhile, as they could copy a row.
@@ -1549,7 +1734,6 @@ BEGIN
       CONTINUE;
     END IF;
     PERFORM set_config('fenceline.mode', 'early', true);
-    -- Rows that refer to each other can go only together.
     BEGIN
       IF NOT fenceline_guard.watches_deletes(each.part) THEN
         PERFORM set_config('fenceline.clearing', 'on', true), set_config('fenceline.purging_' || each.part::oid, each.places::text, true);
@@ -1559,11 +1743,11 @@ BEGIN
         CONTINUE;
       END IF;
     EXCEPTION WHEN OTHERS THEN
-      -- One of them must stay, so each is tried alone.
+      -- One of them must stay, or is in a cycle with another table's, so each is tried apart.
     END;
     FOREACH place IN ARRAY each.found LOOP
       BEGIN
-        IF (fenceline_guard.clear(jsonb_build_array(place), 'P')).stuck IS NULL THEN
+        IF fenceline_guard.purge_with_referrers(place) THEN
           deleted := deleted + 1;
         ELSE
           stuck := stuck + 1;

@@ -13,6 +13,12 @@ class NewestServerIT {
   class Driver extends DriverIT {}
 
   @Nested
+  class Escapes extends EscapesIT {}
+
+  @Nested
+  class Valid extends ValidWorkIT {}
+
+  @Nested
   class Migrations extends MigrationsIT {}
 
   @Nested

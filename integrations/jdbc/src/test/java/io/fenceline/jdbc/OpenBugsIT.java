@@ -1,9 +1,11 @@
 package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.data.Ticketed;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.harness.Child;
@@ -16,6 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a protected table should do, and does not yet. */
 class OpenBugsIT extends Patients {
@@ -52,82 +56,6 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
-  @KnownBug(name = "setval-keeps-revoked-value", failsWith = "the sequence after the statement")
-  void noRevokedValueStaysInASequence() throws Exception {
-    var unused = catchThrowable(() -> run("SELECT setval('t_id_seq', value) FROM t WHERE id = 1"));
-    assertThat(postgres.number("SELECT last_value FROM s.t_id_seq"))
-        .as("the sequence after the statement")
-        .isNotEqualTo(777);
-  }
-
-  @Test
-  @KnownBug(name = "revoked-child-blocks-plain-parent", failsWith = "the deletion of the parent")
-  void aRevokedRowHoldsBackNoParentWithoutTickets() throws Exception {
-    create(
-        "CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (777), (4); ALTER TABLE t_stored ADD FOREIGN KEY (value) REFERENCES wards");
-    postgres.declareNoPatientData("s.wards");
-    assertThat(catchThrowable(() -> run("DELETE FROM wards WHERE id = 777")))
-        .as("the deletion of the parent")
-        .isNull();
-  }
-
-  @Test
-  @KnownBug(name = "call-reads-new-exposure", failsWith = "what the call gave")
-  void aCallReadsNoRowThroughAViewThatWasJustMade() throws Exception {
-    try (Connection own = source("").getConnection()) {
-      run(own, "TABLE t");
-      create(
-          "CREATE MATERIALIZED VIEW shown AS TABLE t_stored; CREATE PROCEDURE top(OUT n int) LANGUAGE sql AS 'SELECT max(value) FROM s.shown'");
-      List<String> got = new ArrayList<>();
-      var unused = catchThrowable(() -> got.addAll(run(own, "CALL top(NULL)")));
-      assertThat(got).as("what the call gave").doesNotContain("777");
-    }
-  }
-
-  @Test
-  @KnownBug(name = "trigger-relabels-replaced-row", failsWith = "the history after the revoke")
-  void aTriggerCannotKeepAReplacedValueUnderTheNewTicket() throws Exception {
-    create(
-        """
-        CREATE TABLE history (value int, tickets text[] NOT NULL); INSERT INTO t VALUES (3, 888, $CY);
-        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO s.history VALUES (OLD.value, NEW.tickets); RETURN NULL; END';
-        CREATE TRIGGER keep AFTER UPDATE ON t_stored FOR EACH ROW EXECUTE FUNCTION keep()
-        """,
-        "history");
-    var unused =
-        catchThrowable(() ->
-            run(
-                "INSERT INTO t VALUES (3, 5, $BOB) ON CONFLICT (id) DO UPDATE SET value = excluded.value, tickets = excluded.tickets"));
-    cluster.revoke(patient, "cy");
-    assertThat(run("TABLE history")).as("the history after the revoke").isEmpty();
-  }
-
-  @Test
-  @KnownBug(name = "changed-default-is-ignored-briefly", failsWith = "the new row's value")
-  void aRunningServiceNeverIgnoresAChangedDefault() throws Exception {
-    run("TABLE t");
-    create("ALTER TABLE t_stored ALTER value SET DEFAULT 1");
-    postgres.protect("component", "s.t");
-    create("ALTER TABLE t_stored ALTER value SET DEFAULT 2");
-    var unused = catchThrowable(() -> run("INSERT INTO t (id, tickets) VALUES (3, $BOB)"));
-    assertThat(count("t WHERE id = 3 AND value <> 2")).as("the new row's value").isZero();
-  }
-
-  @Test
-  @KnownBug(name = "purge-leaves-cycles", failsWith = "the rows of the cycle")
-  void revokedRowsThatReferToEachOtherArePurgedBesideOneThatMustStay() throws Exception {
-    create(
-        """
-        CREATE TABLE linked (id int PRIMARY KEY, other int REFERENCES linked ON DELETE CASCADE, tickets text[] NOT NULL);
-        INSERT INTO linked VALUES (1, 2, $ANN), (2, 1, $ANN), (3, NULL, $ANN), (4, 3, $BOB)
-        """,
-        "linked");
-    new TablePurge(guard, source(""), "linked").run();
-    assertThat(run("SELECT id FROM linked")).containsExactly("4");
-    assertThat(count("linked WHERE id < 3")).as("the rows of the cycle").isZero();
-  }
-
-  @Test
   @KnownBug(name = "view-refuses-valid-sql", failsWith = "a grouping by the primary key")
   void aQueryMayGroupByThePrimaryKey() {
     assertThat(catchThrowable(() -> run("SELECT value FROM t GROUP BY id")))
@@ -158,26 +86,6 @@ class OpenBugsIT extends Patients {
       assertThat(seen).as("the rows that a reader sees").isEmpty();
     } finally {
       setStandby("");
-    }
-  }
-
-  @Test
-  @KnownBug(name = "stall-fails-valid-commit", failsWith = "a valid commit that was held up")
-  void aValidCommitOutlastsAStall() throws Exception {
-    try (var proxy = new FaultProxy(postgres.port());
-        var remote = pool(proxy.port(), 1, "&currentSchema=s")) {
-      proxy.holdAfter("; COMM");
-      var insert =
-          inBackground(() ->
-              catchThrowable(() -> {
-                try (Connection own = new GuardedDataSource(guard, remote).getConnection()) {
-                  run(own, "INSERT INTO t VALUES (3, 5, $BOB)");
-                }
-              }));
-      await().until(proxy::isHolding);
-      Thread.sleep(1_000);
-      proxy.heal();
-      assertThat(insert.get()).as("a valid commit that was held up").isNull();
     }
   }
 

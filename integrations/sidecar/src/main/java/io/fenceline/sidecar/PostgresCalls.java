@@ -25,6 +25,7 @@ final class PostgresCalls {
           "forbid_commit", RemoteCommit.FORBID_COMMIT,
           "open_window", RemoteCommit.OPEN_WINDOW,
           "late", RemoteCommit.LATE,
+          "reopen", RemoteCommit.REOPEN,
           "explain", RemoteStatement.EXPLAIN);
 
   private static final int MAX_SERVERS = 1_024;

@@ -126,6 +126,24 @@ class PythonIT {
   }
 
   @Test
+  void aValidCommitOutlastsAStall() throws Exception {
+    try (var proxy = new FaultProxy(postgres.port())) {
+      proxy.holdAfter("lock_timeout");
+      String through = database + " sslmode=disable port=" + proxy.port();
+      try (Child worker =
+          python(List.of(), "commit.py", apiPort, through, cluster.grant("stalled", "proxy"))) {
+        worker.await("the commit", proxy::isHolding);
+        Thread.sleep(1_000);
+        proxy.heal();
+        worker.finish();
+      }
+      assertThat(postgres.number("SELECT count(*) FROM landed WHERE number = -100")).isOne();
+    } finally {
+      postgres.execute("DELETE FROM landed WHERE number = -100");
+    }
+  }
+
+  @Test
   void anHttpExportIsCheckedAfterAFrozenServiceAnswers() throws Exception {
     Ticket ann = cluster.grant("ann", "http");
     Ticket bob = cluster.grant("bob", "http");

@@ -26,7 +26,7 @@ import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.ClassUtils;
 
 /** Puts a guarded data source around each pool, beneath Spring's own proxies. */
-final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
+final class DataSources implements BeanPostProcessor, Ordered, TicketScope, HealthConfiguration.Databases {
   private final Supplier<Guard> guard;
   private final Supplier<Reads> reads;
   private final Supplier<FencelineProperties> properties;
@@ -145,6 +145,14 @@ final class DataSources implements BeanPostProcessor, Ordered, TicketScope {
         throw unsafe(name, e);
       }
     });
+  }
+
+  @Override
+  public List<String> withForeignRows() {
+    return names.entrySet().stream()
+        .filter(named -> named.getKey().hasMetForeignRows())
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Starts a purger for each table that the properties name. */

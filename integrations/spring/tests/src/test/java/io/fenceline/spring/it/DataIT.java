@@ -3,7 +3,6 @@ package io.fenceline.spring.it;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -364,7 +363,6 @@ class DataIT {
   }
 
   @Test
-  @KnownBug(name = "health-omits-restored-rows", failsWith = "the health after such a read")
   void healthSaysThatRowsAreFromBeforeARestore() throws Exception {
     App app = site.app(Boot.BOOT3);
     Patient patient = site.patientWithNote();

@@ -1,0 +1,150 @@
+package io.fenceline.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Gate;
+import io.fenceline.harness.Child;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.KnownBug;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Foreign keys, defaults and commits work for live rows, whatever is revoked beside them. */
+class ValidWorkIT extends Patients {
+  @BeforeEach
+  void store() throws Exception {
+    create(
+        "CREATE TABLE t (id serial PRIMARY KEY, value int, tickets text[] NOT NULL); INSERT INTO t VALUES (1, 777, $ANN), (2, 4, $BOB)",
+        "t");
+  }
+
+  @Test
+  void aRevokedRowHoldsBackNoParentWithoutTickets() throws Exception {
+    create(
+        "CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (777), (4); ALTER TABLE t_stored ADD FOREIGN KEY (value) REFERENCES wards");
+    postgres.declareNoPatientData("s.wards");
+    assertThat(catchThrowable(() -> run("DELETE FROM wards WHERE id = 777")))
+        .as("the deletion of the parent")
+        .isNull();
+  }
+
+  @Test
+  void aLiveRowStillHoldsBackItsPlainParentAfterAMigration() throws Exception {
+    create("CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (777), (4)");
+    postgres.declareNoPatientData("s.wards");
+    create(
+        "SELECT fenceline_guard.begin_migration(); ALTER TABLE t ADD FOREIGN KEY (value) REFERENCES wards");
+    create("SELECT fenceline_guard.begin_migration()");
+    assertFails("DELETE FROM wards", "t_value_fkey");
+    assertThat(run("DELETE FROM wards WHERE id = 777")).containsExactly("count 1");
+    assertThat(run("SELECT id FROM t")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM wards WHERE id = 5", "UPDATE wards SET id = 6 WHERE id = 5"})
+  void aPlainParentsActionNeedsNoTicketAndAddsNone(String sql) throws Exception {
+    create(
+        """
+        CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (777), (4), (5); INSERT INTO t VALUES (3, 5, $CY), (4, 5, $CY);
+        ALTER TABLE t_stored ADD FOREIGN KEY (value) REFERENCES wards ON DELETE SET NULL ON UPDATE CASCADE
+        """);
+    postgres.declareNoPatientData("s.wards");
+    try (Connection own = source("").getConnection()) {
+      own.setAutoCommit(false);
+      run(own, sql);
+      own.rollback();
+    }
+    run(sql);
+    cluster.revoke(patient, "bob");
+    try (Connection own = source("").getConnection()) {
+      assertThat(run(own, "SELECT id FROM t WHERE value IS DISTINCT FROM 5")).hasSize(2);
+    }
+  }
+
+  @Test
+  void aProtectedParentsNewKeyNeedsTicketsAndTheErrorSaysHow() throws Exception {
+    create(
+        "CREATE TABLE child (t int REFERENCES t_stored ON UPDATE CASCADE, tickets text[] NOT NULL); INSERT INTO child VALUES (2, $BOB)",
+        "child");
+    try (Connection own = source("").getConnection()) {
+      assertThatThrownBy(
+              () -> run(own, "UPDATE t SET id = 9, tickets = tickets || $CY::text[] WHERE id = 2"))
+          .hasMessageContaining("insert the row with the new key");
+      run(own, "INSERT INTO t VALUES (9, 4, $BOB::text[] || $CY::text[])");
+      run(own, "UPDATE child SET t = 9, tickets = tickets || $CY::text[]");
+      run(own, "DELETE FROM t WHERE id = 2");
+    }
+    assertThat(run("SELECT t FROM child")).containsExactly("9");
+  }
+
+  @Test
+  void revokedRowsThatReferToEachOtherArePurgedBesideOneThatMustStay() throws Exception {
+    create(
+        """
+        CREATE TABLE linked (id int PRIMARY KEY, other int REFERENCES linked ON DELETE CASCADE, tickets text[] NOT NULL);
+        INSERT INTO linked VALUES (1, 2, $ANN), (2, 1, $ANN), (3, NULL, $ANN), (4, 3, $BOB)
+        """,
+        "linked");
+    new TablePurge(guard, source(""), "linked").run();
+    assertThat(run("SELECT id FROM linked")).containsExactly("4");
+    assertThat(count("linked WHERE id < 3")).as("the rows of the cycle").isZero();
+  }
+
+  @Test
+  void aCycleThroughTwoTablesIsPurgedUnlessALiveRowIsInIt() throws Exception {
+    create(
+        """
+        CREATE TABLE a (id int PRIMARY KEY, b int, tickets text[] NOT NULL);
+        CREATE TABLE b (id int PRIMARY KEY, a int REFERENCES a, tickets text[] NOT NULL);
+        INSERT INTO a VALUES (1, 1, $ANN), (2, 2, $ANN), (3, 3, $ANN); INSERT INTO b VALUES (1, 1, $ANN), (2, 2, $BOB), (3, 3, $CY);
+        ALTER TABLE a ADD FOREIGN KEY (b) REFERENCES b ON DELETE CASCADE
+        """,
+        "a",
+        "b");
+    cluster.revoke(patient, "cy");
+    assertThat(new TablePurge(guard, source(""), "a").run()).isEqualTo(2);
+    assertThat(List.of(count("a"), count("a WHERE id = 2"), count("b"))).containsOnly(1L);
+    assertThat(run("SELECT id FROM b")).containsExactly("2");
+  }
+
+  @Test
+  void aRunningServiceNeverIgnoresAChangedDefault() throws Exception {
+    run("TABLE t");
+    create("ALTER TABLE t_stored ALTER value SET DEFAULT 1");
+    postgres.protect("component", "s.t");
+    create("ALTER TABLE t_stored ALTER value SET DEFAULT 2");
+    var unused = catchThrowable(() -> run("INSERT INTO t (id, tickets) VALUES (3, $BOB)"));
+    assertThat(count("t WHERE id = 3 AND value <> 2")).as("the new row's value").isZero();
+  }
+
+  @Test
+  void aValidCommitOutlastsAStall() throws Exception {
+    try (var proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "&currentSchema=s")) {
+      proxy.holdAfter("; COMM");
+      var insert =
+          inBackground(() ->
+              catchThrowable(() -> {
+                try (Connection own = new GuardedDataSource(guard, remote).getConnection()) {
+                  run(own, "INSERT INTO t VALUES (3, 5, $BOB)");
+                }
+              }));
+      await().until(proxy::isHolding);
+      Thread.sleep(1_000);
+      proxy.heal();
+      assertThat(insert.get()).as("a valid commit that was held up").isNull();
+    }
+  }
+}

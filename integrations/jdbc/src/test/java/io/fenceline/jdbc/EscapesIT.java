@@ -3,21 +3,13 @@ package io.fenceline.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.awaitility.Awaitility.await;
 
 import io.fenceline.data.Ticketed;
-import io.fenceline.guard.EffectOptions;
-import io.fenceline.guard.Gate;
-import io.fenceline.harness.Child;
-import io.fenceline.harness.FaultProxy;
-import io.fenceline.harness.KnownBug;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

@@ -26,7 +26,8 @@ import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.util.ClassUtils;
 
 /** Puts a guarded data source around each pool, beneath Spring's own proxies. */
-final class DataSources implements BeanPostProcessor, Ordered, TicketScope, HealthConfiguration.Databases {
+final class DataSources
+    implements BeanPostProcessor, Ordered, TicketScope, HealthConfiguration.Databases {
   private final Supplier<Guard> guard;
   private final Supplier<Reads> reads;
   private final Supplier<FencelineProperties> properties;

@@ -49,7 +49,8 @@ final class HealthConfiguration {
   @ConditionalOnClass(name = "org.springframework.boot.actuate.health.HealthIndicator")
   static final class WithBoot3 {
     @Bean
-    org.springframework.boot.actuate.health.HealthIndicator fencelineHealthIndicator(Guard guard, ObjectProvider<Databases> databases) {
+    org.springframework.boot.actuate.health.HealthIndicator fencelineHealthIndicator(
+        Guard guard, ObjectProvider<Databases> databases) {
       return () -> {
         Report report = Report.of(guard, databases);
         return org.springframework.boot.actuate.health.Health.status(report.status())

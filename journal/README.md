@@ -116,6 +116,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [consent-versions](consent-versions.md): The log remembers the newest version of each Consent, and the grants follow from those.
 - [python](python.md): The sidecar enforces each kind of effect for a Python worker.
 - [sidecar-callers](sidecar-callers.md): Who may call the sidecar, and how it learns that a caller has finished.
+- [tables-own-name](tables-own-name.md): Leaving a protected table its name mends its dump, and opens a leak.
 - [declared-tables](declared-tables.md): A commit's locks show which tables it wrote, and each must be protected or declared.
 - [jobs-and-refusals](jobs-and-refusals.md): One piece of code decides whether a refused job is skipped, waits or fails.
 - [exact-sources](exact-sources.md): A row's tickets change only by the application's word, or by sources that are known exactly.

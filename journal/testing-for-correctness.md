@@ -51,7 +51,5 @@ cost of the fixes has not been measured.
   Retry topics of an unguarded topic may drop the job's data. Records with no value leave unchecked with their headers.
 - **Spring.** A later part of a writing transaction may save a row from an earlier part's entity without its ticket. A
   `@Cacheable` method may take data in an argument outside its key. A recoverer may quote the exception in its letter.
-- **Tables,** each seen once. `UPDATE ... FROM (VALUES ...)` keeps the old ticket. `ON UPDATE CASCADE` fails with a remedy
-  that cannot be applied. A migration that adds a unique column and inserts a constant into an undeclared table is refused.
 - **The black-box check** failed once at a load average of about 165, where no dated grant got an answer, so that its
   planted faults had nothing to alter. Its judge found no violation in that run.

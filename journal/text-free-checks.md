@@ -68,7 +68,7 @@ statement is refused. This also ends a fault that needed no revoke, in which a r
 A cancelled run, or one that picks its keys at random, can still leave a lock. Counting a lock means unlocking it while
 the transaction holds it, so a cancel within those microseconds would cost the session that lock.
 
-`setval` is left open.
+`setval` was left open, and [is now refused by name](bugs/setval-keeps-revoked-value.md).
 
 | option | why not |
 | --- | --- |

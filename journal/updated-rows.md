@@ -59,3 +59,10 @@ the app hid the row from everyone, and a purge deleted it. The starter knows who
 | Add it if its app is one that the row already has | One app can hold a grant to import and another to read |
 | Let `SET tickets = tickets` mean "add none" | In 0.2.0 it adds the effect's, so a program that has it would begin to leak |
 | **Fail if the row would gain a ticket, unless the statement says which** | Chosen. `tickets \|\| ?` adds one, and `'{}'` adds none. It breaks some programs of 0.2.0, loudly. |
+
+## Two leads that were left as they are
+`UPDATE ... FROM (VALUES ...)` keeps a row's old tickets beside the new ones. A plan does not show which list a value is
+from, and the manual says that a value from a column keeps both. An upsert replaces many rows in one statement.
+
+A migration that builds an index and stores a constant in an undeclared table is refused. The counts of scans cannot
+tell that from a copy, and the error names the declaration that lets it pass.

@@ -14,7 +14,7 @@ Only a `CALL` or a `DO` is still tried bare, since it may commit, and it is not 
 lock. See [the design](../declared-tables.md).
 
 ## Test
-`DriverIT.aFunctionTakesItsAdvisoryLockOnce`. It failed on 0.3.0, and passes now. The finder's script was not run again.
+`DriverIT.aFunctionTakesItsAdvisoryLockOnce`. It failed on 0.3.0, and passes now. The finder's script now holds.
 
 ## Cost
 A statement without tickets takes four round trips in auto-commit mode, where it took one.

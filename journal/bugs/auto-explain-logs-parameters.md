@@ -13,4 +13,4 @@ Nothing looked at that module's setting.
 `hide_values` turns it off for the role, and the set-up's check requires that.
 
 ## Test
-`SetUpIT.noPlanWithItsParametersIsLogged`. It failed on 0.3.0, and passes now. The finder's script was not run again.
+`SetUpIT.noPlanWithItsParametersIsLogged`. It failed on 0.3.0, and passes now. The finder's script now holds.

@@ -14,4 +14,4 @@ A row is done once it has a ticket. All children are filled, and `--finish` chec
 
 ## Test
 `BackfillIT.rowsWithEmptyTicketsOrInAnInheritingTableAreNotTakenAsDone`. It failed on 0.3.0, and passes now. The
-finder's script was not run again.
+finder's script now holds.

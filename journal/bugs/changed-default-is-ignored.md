@@ -1,4 +1,4 @@
-# F4, in part: a changed default is ignored
+# F4: a changed default is ignored
 
 ## Who found it
 An independent tester, a model, on release 0.3.0.
@@ -10,9 +10,11 @@ A default that was set on the stored table was ignored, and one on the view was 
 The view has a copy of each default, so that `SET x = DEFAULT` works.
 
 ## Fix
-`protect` and a migration keep whichever was set later, by its catalog row's age. Until then Java refuses a table whose
-stored default is newer, once it has read the catalog again. Python does not notice.
+`protect` and a migration keep whichever was set later, by its catalog row's age. Until then the server refuses each
+write through the view, in Java and Python alike. The first fix left that to `verify()`, which was up to 30 s late, and
+stopped a whole service for one table.
 
 ## Test
-`MigrationsIT.aDefaultThatIsSetOutsideOneIsNeverIgnored`. It failed on 0.3.0, and passes now. The finder's script was
-not run again.
+`MigrationsIT.aDefaultThatIsSetOutsideOneIsNeverIgnored` failed on 0.3.0, and
+`ValidWorkIT.aRunningServiceNeverIgnoresAChangedDefault` after the first fix. Both pass now. The finder's script was not
+run again.

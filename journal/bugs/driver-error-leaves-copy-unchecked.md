@@ -14,5 +14,4 @@ A run that the server finished is checked, and the driver's error is thrown afte
 any other way is rolled back.
 
 ## Test
-`CopiesIT.aRunThatTheDriverComplainsOfIsCheckedToo`. It failed on 0.3.0, and passes now. The finder's script was not run
-again.
+`CopiesIT.aRunThatTheDriverComplainsOfIsCheckedToo`. It failed on 0.3.0, and passes now. The finder's script now holds.

@@ -14,4 +14,4 @@ The deletion also requires the revoked tickets.
 
 ## Test
 `RowTicketsIT.anInsertDoesNotDeleteTheRowThatReplacedARevokedOneMeanwhile`. It passes on 15 and 18, and on 15 without
-the fix too. **It has not been run on 17.6,** so the fix is unproven. The finder's script was not run again.
+the fix too. The finder's script, which showed the loss on 17.6, now holds there.

@@ -13,4 +13,4 @@ A large object has no tickets.
 A commit under tickets that wrote one fails, and a protected table with an `oid` column is refused.
 
 ## Test
-`CopiesIT.aLargeObjectIsRefusedUnderATicket`. It failed on 0.3.0, and passes now. The finder's script was not run again.
+`CopiesIT.aLargeObjectIsRefusedUnderATicket`. It failed on 0.3.0, and passes now. The finder's script now holds.

@@ -14,5 +14,4 @@ recognised.
 Those statements are not described first, and names may be quoted.
 
 ## Test
-`DriverIT.largeStatementsWorkUnderOtherSettings`. It failed on 0.3.0, and passes now. The finder's script was not run
-again.
+`DriverIT.largeStatementsWorkUnderOtherSettings`. It failed on 0.3.0, and passes now. The finder's script now holds.

@@ -13,5 +13,4 @@ Numbers went into SQL by `%d`.
 They go in by `%s`, in the backfill too.
 
 ## Test
-`DriverIT.aCommitWorksInALocaleWithOtherDigits`. It failed on 0.3.0, and passes now. The finder's script was not run
-again.
+`DriverIT.aCommitWorksInALocaleWithOtherDigits`. It failed on 0.3.0, and passes now. The finder's script now holds.

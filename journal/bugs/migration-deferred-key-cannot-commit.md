@@ -13,5 +13,4 @@ The trigger that ends a migration was queued first, and altered the table while 
 That trigger only queues a second step, which runs after the others.
 
 ## Test
-`MigrationsIT.rowsWithADeferredKeyCanBeChanged`. It failed on 0.3.0, and passes now. The finder's script was not run
-again.
+`MigrationsIT.rowsWithADeferredKeyCanBeChanged`. It failed on 0.3.0, and passes now. The finder's script now holds.

@@ -15,4 +15,4 @@ recorded and given back, unless the migration revoked them.
 
 ## Test
 `MigrationsIT.onlyTheCommitEndsIt` and `aGrantOnTheStoredTableStaysUnlessItIsRevoked`. It failed on 0.3.0, and passes
-now. The finder's script was not run again.
+now. The finder's script now holds.

@@ -13,5 +13,5 @@ The policy that passes all rows was left in place if the table had others.
 A migration always drops it, and disables row security with it.
 
 ## Test
-`MigrationsIT.aPolicyThatALaterMigrationEnablesApplies`. It failed on 0.3.0, and passes now. The finder's script was not
-run again.
+`MigrationsIT.aPolicyThatALaterMigrationEnablesApplies`. It failed on 0.3.0, and passes now. The finder's script now
+holds.

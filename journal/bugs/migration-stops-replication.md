@@ -10,8 +10,8 @@ An `UPDATE` in a migration went out under the table's first name, and the subscr
 The table has that name during a migration, and `NAME_stored` otherwise.
 
 ## Fix
-The commit fails if the migration changed a published table's rows, and names the way that works. Leaving the table its
-name would be the better fix, and was not tried.
+The commit fails if the migration changed a published table's rows, and names the way that works. [Leaving the table its
+name](../tables-own-name.md) was tried, and made other things worse.
 
 ## Test
 `MigrationsIT.noChangeIsPublishedUnderTheWrongName`. It failed on 0.3.0, and passes now. The finder's script was not run

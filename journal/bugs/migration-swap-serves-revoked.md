@@ -16,4 +16,4 @@ that has taken an opened table's name, or fails.
 
 ## Test
 `MigrationsIT.aTableThatIsRebuiltIsProtected` and `aCopyThatCannotBeProtectedIsRefused`. It failed on 0.3.0, and passes
-now. The finder's script was not run again.
+now. The finder's script now holds.

@@ -14,4 +14,4 @@ Where it forces that, it adds a policy that passes all rows for the owner. A mig
 
 ## Test
 `MigrationsIT.anOwningComponentKeepsItsRowsThoughAPolicyIsForOthers`. It failed on 0.3.0, and passes now. The finder's
-script was not run again.
+script now holds.

@@ -10,9 +10,11 @@ Rows that referred to each other stayed, and an `ltree` key failed every purge. 
 Each row tried to delete the other first. The key's `=` was not on the purger's search path.
 
 ## Fix
-A batch is first tried as one deletion, and keys are compared by their index's operator. A cycle still stays if it spans
-tables, or shares a batch with a row that must stay.
+A batch is first tried as one deletion, and keys are compared by their index's operator. If that fails, each row is
+deleted in one statement with all the revoked rows that refer to it, in whichever table.
 
 ## Test
-`PurgeIT.rowsThatReferToEachOtherGoWhateverTheKeysType`. It passes, and was not run without the fix. The finder's script
-was not run again.
+`PurgeIT.rowsThatReferToEachOtherGoWhateverTheKeysType` and
+`ValidWorkIT.aCycleThroughTwoTablesIsPurgedUnlessALiveRowIsInIt` pass, and were not run without the fix.
+`revokedRowsThatReferToEachOtherArePurgedBesideOneThatMustStay` was an expected failure, and passes now. The finder's
+script was not run again.

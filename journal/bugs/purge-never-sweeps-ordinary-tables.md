@@ -14,4 +14,4 @@ Only the key's columns go either way. A row with damaged tickets is passed over.
 
 ## Test
 `PurgeIT.noOtherColumnKeepsATableFromBeingPurged`. On 0.3.0 it failed at the damaged row, before it came to those
-columns. It passes now. The finder's script was not run again.
+columns. It passes now. The finder's script now holds.

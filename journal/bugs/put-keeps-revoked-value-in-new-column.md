@@ -14,7 +14,7 @@ The unchecked upsert fails unless the old row has the same tickets, and `put` th
 
 ## Test
 `RowTicketsIT.aPutKeepsNoRevokedValueInAColumnThatWasAddedLater`. It failed on 0.3.0, and passes now. The finder's
-script was not run again.
+script now holds.
 
 ## Cost
 A `put` that changes a row's tickets runs twice.

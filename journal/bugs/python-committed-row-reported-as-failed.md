@@ -14,4 +14,4 @@ Its failure is ignored once the commit is confirmed.
 
 ## Test
 `test_a_confirmed_commit_returns_though_the_connection_is_then_lost`. It failed on 0.3.0, and passes now. The finder's
-script was not run again.
+script now holds.

@@ -13,5 +13,4 @@ Rows are loaded as they arrive, before the run is approved.
 That failure is reported as the run's own, with no value, so the row is hidden and the query runs again.
 
 ## Test
-`test_a_value_that_cannot_be_loaded_is_not_quoted`. It failed on 0.3.0, and passes now. The finder's script was not run
-again.
+`test_a_value_that_cannot_be_loaded_is_not_quoted`. It failed on 0.3.0, and passes now. The finder's script now holds.

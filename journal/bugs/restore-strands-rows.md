@@ -1,4 +1,4 @@
-# B2, in part: backfill is silent about rows from before a restore
+# B2: backfill is silent about rows from before a restore
 
 ## Who found it
 An independent tester, a model, on release 0.3.0.
@@ -11,8 +11,8 @@ It took a protected table as done, and took any epoch but 0 for a revoke.
 
 ## Fix
 It counts the rows with another cluster's tickets, gives them none, and exits with 4. It leaves the restore's skip out
-of the epoch, which has no test. A read's error names the restore. `GuardedDataSource.hasMetForeignRows` is there for
-health, which does not use it yet.
+of the epoch, which has no test. A read's error names the restore, and Spring's health does from then on, which
+`DataIT.healthSaysThatRowsAreFromBeforeARestore` shows.
 
 ## Test
 `BackfillIT.rowsOfAnotherClusterAreCountedAndKept`. It failed on 0.3.0, and passes now. The finder's script was not run

@@ -14,4 +14,4 @@ The result looks ahead to the next live row, and keeps showing the present one. 
 rest are revoked, `next()` fails.
 
 ## Test
-`DriverIT.aResultCountsNoRowThatItSkips`. It failed on 0.3.0, and passes now. The finder's script was not run again.
+`DriverIT.aResultCountsNoRowThatItSkips`. It failed on 0.3.0, and passes now. The finder's script now holds.

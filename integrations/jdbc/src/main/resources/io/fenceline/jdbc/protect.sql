@@ -179,6 +179,14 @@ BEGIN
     USING ERRCODE = 'P0004', HINT = 'Row security must apply to that owner. Call the function through GuardedDataSource.';
 END $$;
 
+-- The names that a parsed view or function uses. To print its SQL would lock its tables, as if they were read.
+CREATE OR REPLACE FUNCTION fenceline_guard.names_in(tree text) RETURNS text
+LANGUAGE sql STABLE STRICT AS $$
+  SELECT concat(CASE WHEN tree ~ ':commandType [2-5] ' THEN 'insert update delete ' END, string_agg(DISTINCT CASE used[1]
+    WHEN 'relid' THEN (SELECT quote_ident(relname) FROM pg_class WHERE oid = used[2]::oid)
+    ELSE (SELECT quote_ident(proname) || '()' FROM pg_proc WHERE oid = used[2]::oid) END, ' '))
+  FROM regexp_matches(tree, '(relid|funcid) (\d+) ', 'g') AS used $$;
+
 -- A function whose effect no rollback undoes, and that this SQL may call, or null. It follows names
 -- through functions, views and the triggers of what is written, in any schema.
 CREATE OR REPLACE FUNCTION fenceline_guard.lasting_call(statement text) RETURNS text
@@ -196,14 +204,14 @@ BEGIN
     FROM unnest(sources) AS source, regexp_matches(source COLLATE "C", '(?:"([^"\n]+)"|([^\x01-@[-^`{-~][^\x01-#%-/:-@[-^`{-~]*))(\s*\()?', 'g') AS token,
       CAST(coalesce(token[1], lower(token[2])) AS name) AS word;
     SELECT min(proname) FILTER (WHERE provolatile = 'v' AND (proname = 'setval' OR lanispl AND NOT lanpltrusted OR probin ~ '\m(dblink|http|pg_net|pg_background)\M')),
-        array_agg(CASE WHEN prosqlbody IS NULL THEN prosrc ELSE pg_get_function_sqlbody(p.oid) END)
+        array_agg(coalesce(fenceline_guard.names_in(prosqlbody::text), prosrc))
           FILTER (WHERE p.oid >= 16384 AND pronamespace <> 'fenceline_guard'::regnamespace) INTO lasting, sources
     FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE proname = ANY (calls);
     IF lasting IS NOT NULL THEN
       RETURN lasting;
     END IF;
     sources := ARRAY(SELECT unnest(sources)
-      UNION SELECT pg_get_viewdef(v.oid) FROM pg_class v WHERE relname = ANY (words) AND relkind = 'v' AND v.oid >= 16384
+      UNION SELECT fenceline_guard.names_in(ev_action::text) FROM pg_class v JOIN pg_rewrite ON ev_class = v.oid WHERE relname = ANY (words) AND relkind = 'v' AND v.oid >= 16384
         AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = ((left(v.relname, 56) || '_stored')::name, v.relnamespace) AND relrowsecurity)
       UNION SELECT (SELECT quote_ident(proname) FROM pg_proc p WHERE p.oid = tgfoid) || '()' FROM pg_class c JOIN pg_trigger ON tgrelid = c.oid
       WHERE words && '{insert,update,delete,merge}' AND relname = ANY (words || ARRAY(SELECT (left(unnest(words), 56) || '_stored')::name))

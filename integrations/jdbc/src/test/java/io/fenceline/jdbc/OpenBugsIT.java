@@ -51,6 +51,17 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
+  @KnownBug(name = "hidden-call-keeps-revoked-value", failsWith = "the sequence after the call")
+  void noRevokedValueStaysInASequenceWhateverSetsIt() throws Exception {
+    create(
+        "CREATE FUNCTION call(name text, n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE format(''SELECT %I(%L, %s)'', name, ''t_id_seq'', n); END'");
+    var unused = catchThrowable(() -> run("SELECT call('setval', value) FROM t WHERE id = 1"));
+    assertThat(postgres.number("SELECT last_value FROM s.t_id_seq"))
+        .as("the sequence after the call")
+        .isNotEqualTo(777);
+  }
+
+  @Test
   @KnownBug(name = "view-refuses-valid-sql", failsWith = "a grouping by the primary key")
   void aQueryMayGroupByThePrimaryKey() {
     assertThat(catchThrowable(() -> run("SELECT value FROM t GROUP BY id")))

@@ -1,0 +1,18 @@
+# D5, open: the dump of one table has no rows
+
+## Who found it
+An independent tester, a model, on release 0.3.0.
+
+## How it showed
+`pg_dump -t t` succeeds with no rows. `pg_get_serial_sequence` and `getPrimaryKeys` find nothing.
+
+## Cause
+The name is a view's, and the rows are in `t_stored`.
+
+## Fix
+None was kept. [The trial](../tables-own-name.md) mended the dump and opened a leak, and shows why the dump cannot be
+made to fail. The view now has a comment, so a dump that holds the schema says that it has no rows and where they are.
+It still exits with 0. The SQL that needs a table and not a view stays refused for the same reason.
+
+## Test
+`OpenBugsIT.aDumpOfOneTableHasItsRows` and `aQueryMayGroupByThePrimaryKey` are expected to fail.

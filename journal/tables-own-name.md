@@ -1,0 +1,37 @@
+# Leaving a protected table its name
+
+## The problem
+`protect` renames a table and gives its name to a view. So `pg_dump -t t` succeeds with no rows, some valid SQL fails,
+and a migration's changes are published under the wrong name.
+
+## The trial
+A patched `protect.sql` left the table its name, put the view in a schema of its own, and had `begin_statement` put that
+schema first on the search path. Both versions were given 200,000 rows of different grants on PostgreSQL 15, and driven
+from `psql`. Each time is from one run on a busy machine. The Java tests were not run on the patch.
+
+| | renamed | own name |
+| --- | --- | --- |
+| rows in the owner's `pg_dump -t t` | **0** | 200,000 |
+| the owner's `pg_get_serial_sequence` | **null** | right |
+| the owner's unchecked `SELECT` from `t` | refused | **gives any row, revoked or not** |
+| `lower(email) = 'u7'` on `t`, indexed | 9 ms, 1 ticket | 5 ms, 1 ticket |
+| the same on `public.t` | 8 ms, 1 ticket | **1,115 ms, about 200,000 tickets** |
+| a component's `GROUP BY` on the key | fails | fails |
+| a component's `pg_get_serial_sequence` | null | null |
+| `current_schema()` in a statement | `public` | **the views' schema** |
+| what names `t_stored`, as 0.3.0's manual advises | works | **fails** |
+
+A report that connects as the owner would read revoked rows in silence. Forcing row security closes that, and then the
+owner's whole `pg_dump` fails, as the trial also showed. A qualified name, as Hibernate's `default_schema` gives, meets
+the policy, which reports every row before the condition sees it. Such a query depends on every grant, so a transaction
+that goes on to write passes the limit of 16,384 tickets. Tables that 0.3.0 renamed would keep the bug as well.
+
+## Making the dump fail
+The server logged every statement of `pg_dump -s`, with `-t t` and without. Apart from lists of OIDs, the first sent only
+two that the second did not: `RESET search_path`, and the look-up of the name in `pg_class`, which is fully qualified.
+So no code of ours runs, and whatever failed the one dump would fail whole dumps too. The look-up itself fails only if
+nothing has the name in the table's schema, and then every qualified query fails with it.
+
+## The choice
+The table stays renamed, since the trial traded one silent fault for a silent leak and broke working programs. The view
+has a comment that says where its rows are, which a dump with the schema includes. The bug stays open.

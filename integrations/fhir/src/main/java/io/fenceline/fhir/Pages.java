@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  * counted against those that end. A page that may be a whole export ends no other.
  */
 final class Pages {
+  /** The digest of its entries tells a page that is given twice from two without links. */
   private record Page(
-      @Nullable String self, @Nullable String next, boolean linksBack, boolean isWhole) {}
+      @Nullable String self,
+      @Nullable String next,
+      boolean linksBack,
+      boolean isWhole,
+      int digest) {}
 
   private final Set<Page> pages = new HashSet<>();
   private final Set<String> linkedTo = new HashSet<>();
@@ -33,10 +39,14 @@ final class Pages {
     }
     String next = links.get("next");
     boolean linksBack = links.containsKey("previous") || links.containsKey("prev");
-    int size = bundle.path("entry").size();
+    long size = matchesIn(bundle);
     long total = bundle.path("total").asLong(Long.MAX_VALUE);
-    Page page = new Page(links.get("self"), next, linksBack, next == null && size >= total);
-    pages.add(page);
+    boolean isWhole = next == null && size >= total;
+    Page page =
+        new Page(links.get("self"), next, linksBack, isWhole, bundle.path("entry").hashCode());
+    if (!pages.add(page)) {
+      return;
+    }
     if (next != null) {
       linkedTo.add(next);
     }
@@ -51,13 +61,16 @@ final class Pages {
   boolean areIncomplete() {
     Set<String> present = new HashSet<>();
     pages.stream().filter(page -> page.self != null).forEach(page -> present.add(page.self));
+    Set<String> linksMatchAt = new HashSet<>();
+    linkedTo.stream().filter(present::contains).forEach(link -> linksMatchAt.add(server(link)));
     long begun = 0;
     long ended = 0;
     for (Page page : pages) {
       boolean matched = linkedTo.contains(page.self);
       if (page.next == null) {
         ended += page.linksBack || matched || (page.self == null && !page.isWhole) ? 1 : 0;
-      } else if (matched && !present.contains(page.next)) {
+      } else if ((matched || linksMatchAt.contains(server(page.next)))
+          && !present.contains(page.next)) {
         return true;
       } else if (page.self != null && !matched && !page.linksBack) {
         begun++;
@@ -73,5 +86,16 @@ final class Pages {
         || begun > ended
         || endedAfterAPage > begun
         || (ended == 0 && !linkedTo.isEmpty());
+  }
+
+  /** A search's {@code total} counts neither included resources nor its outcome. */
+  private static long matchesIn(JsonNode bundle) {
+    return StreamSupport.stream(bundle.path("entry").spliterator(), false)
+        .filter(entry -> !entry.at("/search/mode").asText().matches("include|outcome"))
+        .count();
+  }
+
+  private static String server(String link) {
+    return link.substring(0, link.indexOf('?') + 1);
   }
 }

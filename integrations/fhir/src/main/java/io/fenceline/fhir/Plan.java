@@ -297,9 +297,32 @@ final class Plan {
   /** One that is not live is revoked too, since a run that wanted it may be about to grant it. */
   private void revokeUnlessWanted(Claim claim) {
     Target target = claim.target();
-    if (held.isClaimed(target) && !wanted.containsKey(target) && !isRevoked(target)) {
+    if (held.isClaimed(target)
+        && !wanted.containsKey(target)
+        && !isRevoked(target)
+        && !mayBeKeptByAnotherRun(target)) {
       revokes.put(target, held.isLive(target) ? 1 : 0);
     }
+  }
+
+  /**
+   * While a server commits the replacement of a Consent, the record has the old one as withdrawn and
+   * the new one as provisional. Whichever way that ends, an active Consent gives the grant. So only
+   * a run that takes the grant away itself may revoke it.
+   */
+  private boolean mayBeKeptByAnotherRun(Target grant) {
+    return held.isLive(grant)
+        && change.after().provisional().values().stream().anyMatch(one -> one.gives(grant, now))
+        && change.given().stream().noneMatch(given -> takesAway(given.consent(), grant));
+  }
+
+  private boolean takesAway(Consent version, Target grant) {
+    return (version.provisional() || !version.gives(grant, now))
+        && inEffect.stream()
+            .filter(consent -> consent.id().equals(version.id()))
+            .anyMatch(consent ->
+                consent.withdrawn().contains(grant)
+                    || consent.denials().stream().anyMatch(denial -> denial.touches(grant)));
   }
 
   /**

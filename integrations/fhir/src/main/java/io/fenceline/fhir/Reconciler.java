@@ -195,6 +195,7 @@ final class Reconciler {
     revoke(steps, RevokeHistory.CASE);
     again.addAll(grant(steps));
     again.addAll(changedMeanwhile(steps));
+    again.addAll(revokedMeanwhile(steps));
     return again;
   }
 
@@ -324,6 +325,25 @@ final class Reconciler {
             .filter(now -> !Objects.equals(now.revision(), expected.get(now.name())))
             .map(Stored::name)
             .toList();
+  }
+
+  /**
+   * Another run may have revoked a grant after these steps had found it live, and have finished
+   * before they wrote the record that asks for it.
+   */
+  private List<String> revokedMeanwhile(List<Step> steps) {
+    Map<Target, Integer> reliedOn = new HashMap<>();
+    for (Step step : steps) {
+      if (step.update != null && mode == Mode.APPLY) {
+        step.plan.wanted.keySet().stream()
+            .filter(step.plan.held::isLive)
+            .forEach(grant -> reliedOn.put(grant, step.plan.held.state(grant).epoch()));
+      }
+    }
+    return lookUp(List.copyOf(reliedOn.keySet())).entrySet().stream()
+        .filter(now -> !Objects.equals(now.getValue().epoch(), reliedOn.get(now.getKey())))
+        .map(now -> now.getKey().patient())
+        .toList();
   }
 
   private Map<Target, GrantState> lookUp(List<Target> grants) {

@@ -170,14 +170,17 @@ final class Review {
             .anyMatch(one -> plan.wanted.keySet().stream().anyMatch(one::touches));
   }
 
-  /** Whether the permit is not dated after some withdrawal of its grant, under whatever id. */
+  /**
+   * Whether the permit is not dated after some withdrawal of its grant, under whatever id. That
+   * matters even while another Consent gives the grant, since this one may outlast it.
+   */
   private boolean revives(Consent version, Target grant) {
-    if (held.isLive(grant)) {
-      return false;
-    }
     PatientRecord before = change.before();
     Instant decided = version.decided().first();
     Consent own = before.consents().get(version.id());
+    if (held.isLive(grant) && own != null && own.gives(grant, change.now())) {
+      return false;
+    }
     if (own != null && own.withdrawn().contains(grant)) {
       Instant withdrawn = own.version().updated();
       if (withdrawn != null && !decided.isAfter(withdrawn)) {

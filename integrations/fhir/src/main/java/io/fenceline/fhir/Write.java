@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Objects;
 import org.hl7.fhir.instance.model.api.IBaseResource;
@@ -30,6 +31,9 @@ final class Write {
   /** When the replaced version was written, if the server says. */
   final @Nullable Instant storedAt;
 
+  /** It came with the stored version's own stamp, so it was read from the server. */
+  private final boolean isStoredCopy;
+
   private final String storedNumber;
   private final @Nullable RequestDetails request;
 
@@ -48,6 +52,9 @@ final class Write {
     this.storedNumber =
         stored == null ? "" : Objects.toString(stored.getIdElement().getVersionIdPart(), "");
     this.deletes = resource == null;
+    this.isStoredCopy =
+        storedAt != null
+            && Date.from(storedAt).equals(subject.getMeta().getLastUpdated());
   }
 
   static boolean isConsent(@Nullable IBaseResource resource) {
@@ -75,9 +82,14 @@ final class Write {
         && stored.deepCopy().without("meta").equals(written().without("meta"));
   }
 
-  /** As {@code $meta-add} does, to any version. */
+  /**
+   * As {@code $meta-add} does, to any version. A caller's own body may lack tags that the server
+   * keeps, and saving that again must still give its grants.
+   */
   boolean onlyChangesTags() {
-    return isTheStoredVersion() && !written().equals(stored);
+    boolean named =
+        request != null && Objects.toString(request.getOperation(), "").startsWith("$meta-");
+    return isTheStoredVersion() && (named || (isStoredCopy && !written().equals(stored)));
   }
 
   /**
@@ -104,14 +116,14 @@ final class Write {
     return Objects.toString(subject.getIdElement().getIdPart(), "");
   }
 
-  /** Leaves out what an envelope says. */
+  /** Leaves out what an envelope says, and the source, in which HAPI keeps each request's id. */
   private static ObjectNode toJson(IBaseResource resource) {
     FhirContext fhir = FhirContext.forCached(resource.getStructureFhirVersionEnum());
     try {
       var json = (ObjectNode) JSON.readTree(fhir.newJsonParser().encodeResourceToString(resource));
       json.remove("id");
       if (json.get("meta") instanceof ObjectNode meta) {
-        meta.remove(List.of("versionId", "lastUpdated"));
+        meta.remove(List.of("versionId", "lastUpdated", "source"));
       }
       return json;
     } catch (JsonProcessingException e) {

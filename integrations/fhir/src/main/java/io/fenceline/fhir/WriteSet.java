@@ -66,7 +66,7 @@ final class WriteSet {
       // The record may lack the stored version, if that was written before it was kept.
       Consent earlier = replaced(write).orElse(null);
       if (earlier != null) {
-        compare(earlier, next);
+        compare(earlier, next, now);
       }
       versions.add(next.with(timed(next.consent(), earlier, write, now)));
       byId.put(write.id(), write);
@@ -137,7 +137,7 @@ final class WriteSet {
     }
   }
 
-  private void compare(Consent earlier, Given given) {
+  private void compare(Consent earlier, Given given, Instant now) {
     versions.add(new Given(REPLACED, earlier));
     // The stored version is read as an old one, in which no permit counts as cut short.
     Consent next = given.consent().merelyRunOut(given.pastTheirEnds());
@@ -157,7 +157,7 @@ final class WriteSet {
       notRedated.add(next.id());
     }
     if (earlier.version().dated().equals(next.version().dated())) {
-      earlier.permits().forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
+      earlier.permits().stream().filter(permit -> permit.isInForce(now)).forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
     }
   }
 

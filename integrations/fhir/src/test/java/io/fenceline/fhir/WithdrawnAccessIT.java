@@ -16,6 +16,8 @@ import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,6 +212,7 @@ class WithdrawnAccessIT extends OnePatient {
         "1 2 -,8 9 -,9 - 8",
         "2 - 1",
         "1 2 -,2 3 1,4 - 3",
+        "1 2 -,3 4 2,4 - 3",
       })
   void anExportThatLacksAPageEndsNothing(String pages) {
     load(consent("a", V1));
@@ -232,6 +235,35 @@ class WithdrawnAccessIT extends OnePatient {
     ((ObjectNode) pages[0]).put("total", 3);
     load(pages);
     assertThat(live()).containsExactly(diary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void neitherIncludedResourcesNorARepeatedPageMakeUpForAMissingPage(boolean included) {
+    load(consent("a", V1));
+    JsonNode[] pages = pagesWithAWithdrawal(included ? "1 2 -,c - b" : "1 2 -,c - b,c - b");
+    ObjectNode first = ((ObjectNode) pages[0]).put("total", 3);
+    if (included) {
+      ObjectNode entry = first.withArrayProperty("entry").addObject();
+      entry.putObject("search").put("mode", "include");
+      entry.putObject("resource").put("resourceType", "Patient");
+    }
+    load(pages);
+    assertThat(live()).containsExactly(diary);
+  }
+
+  @Test
+  void aPermitThatRacesAnothersWithdrawalEndsUpWithItsGrant() {
+    load(consent("c0", V1));
+    for (int round = 0; round < 200; round++) {
+      JsonNode withdrawal = consent("c" + round, written(2), INACTIVE);
+      JsonNode next = consent("c" + (round + 1), V1);
+      CompletableFuture<?> other = CompletableFuture.runAsync(() -> load(withdrawal));
+      LockSupport.parkNanos(round % 40 * 500_000L);
+      load(next);
+      other.join();
+      assertThat(live()).as("round %d", round).containsExactly(diary);
+    }
   }
 
   @Test

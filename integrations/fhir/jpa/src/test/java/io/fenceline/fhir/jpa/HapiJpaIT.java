@@ -44,6 +44,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -498,6 +499,82 @@ class HapiJpaIT {
     assertThat(liveApps()).as("the grants of a stored Consent").containsExactly(APP);
   }
 
+  /** The REST server gives every request an id, which HAPI keeps in {@code meta.source}. */
+  @Test
+  void savingAConsentAgainGivesTheGrantThatFailedAfterItsCommit() throws Exception {
+    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
+    try {
+      assertRefused(503, () -> transaction.executeWithoutResult(status -> putThenCutOff()));
+    } finally {
+      proxy.heal();
+    }
+    put(permit("a", APP));
+    assertThat(liveApps()).containsExactly(APP);
+  }
+
+  @Test
+  void anOldPermitUndoesNoWithdrawalByAnEndInThePast() throws Exception {
+    put(permit("a", APP));
+    Consent cutShort = permit("a", APP);
+    cutShort.getProvision().getPeriod().setEndElement(time(Instant.now().minusSeconds(1)));
+    put(cutShort);
+    assertRefused(422, () -> put(permit("a", APP)));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "copy"})
+  void anOldPermitUndoesNoWithdrawalWhileAShorterOneIsLive(String name) throws Exception {
+    put(permit("a", APP));
+    put(withdrawal("a"));
+    Consent brief = permit("b", APP).setDateTimeElement(time(Instant.now()));
+    brief.getProvision().getPeriod().setEndElement(time(Instant.now().plusSeconds(3_600)));
+    put(brief);
+    GrantState before = state();
+    assertRefused(422, () -> put(permit(name, APP)));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void anotherWriteDuringTheCommitOfAReplacementEndsNothing() throws Exception {
+    put(permit("a", APP));
+    GrantState before = state();
+    Consent other = permit("other", APP);
+    other.getProvision().getClass_FirstRep().setCode("Condition");
+    replaceThen(() -> CompletableFuture.runAsync(() -> put(other)).join());
+    assertThat(state()).isEqualTo(before);
+    put(withdrawal("b"));
+    assertThat(state().ticket()).isNull();
+  }
+
+  @Test
+  void aReplacementThatWasRolledBackKeepsNoGrantFromItsWithdrawal() throws Exception {
+    put(permit("a", APP));
+    Runnable fail =
+        () -> {
+          throw new ForbiddenOperationException("the commit fails");
+        };
+    assertRefused(403, () -> replaceThen(fail));
+    put(withdrawal("a"));
+    assertThat(liveApps()).isEmpty();
+  }
+
+  /** Replaces a by b, and runs a task once the log has been told and before HAPI commits. */
+  private void replaceThen(Runnable task) {
+    new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class))
+        .executeWithoutResult(status -> {
+          put(withdrawal("a"));
+          put(permit("b", APP));
+          TransactionSynchronizationManager.registerSynchronization(
+              new TransactionSynchronization() {
+                @Override
+                public void beforeCommit(boolean readOnly) {
+                  task.run();
+                }
+              });
+        });
+  }
+
   @Test
   void generatedHistoriesLeaveNothingWithdrawnLiveAndEndNoNewerGrant() throws Exception {
     int histories = Integer.getInteger("histories", 120);
@@ -535,7 +612,9 @@ class HapiJpaIT {
   }
 
   private void putThenCutOff() {
-    put(permit("a", APP));
+    SystemRequestDetails request = new SystemRequestDetails();
+    request.setRequestId("first");
+    consents.update(permit("a", APP), request);
     TransactionSynchronizationManager.registerSynchronization(
         new TransactionSynchronization() {
           @Override

@@ -153,6 +153,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.
 - [product-and-test-tools](product-and-test-tools.md): The archive holds no drill or journal, and the build keeps test tools out of the product.
 - [cutting](cutting.md): What could be deleted from 0.3.0, and why it was far less than a review had estimated.
+- [contradictions](contradictions.md): Seventeen places where the manual disagreed with itself, and which of them are bugs.
 - [testing-for-correctness](testing-for-correctness.md): What independent testers tried on 0.3.0 and on its fixes, and which leads are left.
 
 ## Measurements

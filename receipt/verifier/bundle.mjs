@@ -152,7 +152,7 @@ export function verifyBundle(file, trust, kept) {
   const log = openLog(header, trust);
   checkLeaf(log, header.manifest_leaf, [1, 'M', manifestFields(manifest)], 'the manifest');
   const counted = 'tally' in header
-    ? `; each signer counted them, and none accepted before ${openTally(header, trust)} is left out`
+    ? `; each signer counted them, and knows of no other accepted before ${openTally(header, trust)}`
     : '; only the node that exported them counted them, so it COULD HAVE LEFT ONE OUT';
 
   /** @type {Map<number, Buffer>} */
@@ -187,13 +187,15 @@ export function verifyBundle(file, trust, kept) {
   // The auditor vouches for what they kept, which may be older than their witnesses and their withdrawals.
   if (kept) checkConsistency(openLog(kept, { ...trust, withdrawn: [], witnesses: [] }, false), log, header.consistency);
   if ('consistency' in header) checkGrowthAlone(log, header.consistency);
+  // Until the first new revoke, only the log's new origin shows a restore.
+  const restored = manifest.through >= IDS_SKIPPED_BY_RESTORE || !header.checkpoint.startsWith(`fenceline/${parts.request.at(-1).cluster}\n`);
   const unchecked = header.consistency ? '; its proof from an earlier checkpoint was not checked, as none was given' : '';
   const uncounted = summary.uncounted ? `, apart from those of ${summary.uncounted} revokes that did not count them` : '';
   return `${summary.revokes} revokes ended ${summary.ended} live grants${uncounted}; the guarded work of all ${summary.components} components ` +
     `stopped by ${summary.last_stale}; ${summary.not_heard_from.length} not heard from` +
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +
-    (manifest.through >= IDS_SKIPPED_BY_RESTORE ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
+    (restored ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
     weakGuards(parts.registry.flatMap((step) => step.joined)) + counted +
     (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}`;
 }

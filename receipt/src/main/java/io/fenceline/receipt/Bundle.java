@@ -50,6 +50,17 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
     return new Checkpoint.Signed(header.checkpoint(), header.endorsement());
   }
 
+  /**
+   * Whether the cluster had been restored before the export. Until its first new revoke, only the
+   * log's new origin shows that.
+   */
+  public boolean followsARestore() {
+    List<Evidence.Request> requests = evidence.requests();
+    String origin = Checkpoint.ORIGIN_PREFIX + requests.get(requests.size() - 1).cluster();
+    return header.manifest().through() >= Receipt.IDS_SKIPPED_BY_RESTORE
+        || !origin.equals(signed().unverified().origin());
+  }
+
   /** Empty if no other node has checked the manifest, as in formats 1 and 2. */
   public Optional<Tally.Signed> tally() {
     return Optional.ofNullable(header.tally()).map(note -> new Tally.Signed(signed(), note));

@@ -36,7 +36,6 @@ public final class BundleText {
   }
 
   private static List<String> lead(Bundle bundle, WeakGuards weak) {
-    Manifest manifest = bundle.header().manifest();
     BundleSummary s = bundle.summary();
     List<String> lead = new ArrayList<>();
     if (s.uncounted() < s.revokes()) {
@@ -81,11 +80,11 @@ public final class BundleText {
         bundle
             .tally()
             .map(tally ->
-                "Each signer has counted these revokes, and none that was accepted before %s is left out."
+                "Each signer has counted these revokes, and its history has no other that was accepted before %s."
                     .formatted(time(tally.unverified().until())))
             .orElse(
                 "Only the node that exported these revokes has counted them, so it COULD HAVE LEFT ONE OUT. Export them again."));
-    if (manifest.through() >= Receipt.IDS_SKIPPED_BY_RESTORE) {
+    if (bundle.followsARestore()) {
       lead.add(
           "The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");
     }

@@ -215,7 +215,7 @@ public record Receipt(
         > fenced.size() + expiredHosts.stream().mapToInt(ExpiredHost::components).sum();
   }
 
-  Revoke revoke() {
+  public Revoke revoke() {
     return new Revoke(
         cluster,
         id,

@@ -54,6 +54,19 @@ class EvidenceIT extends OnLocalCluster {
   }
 
   @Test
+  void aWiderRevokeCoversRowsThatWereAlsoRevokedOneByOne() throws Exception {
+    Files.writeString(shell.file("twice.csv"), "patient,app,scope\nflo,sleep,labs\n");
+    shell.ok("grant --patient flo --app sleep --scope labs");
+    shell.ok("grant --patient gus --app sleep --scope labs");
+    shell.ok("revoke --file twice.csv --case twice");
+    shell.ok("revoke --app sleep --case twice");
+    shell.ok("bundle twice.bundle --case twice");
+
+    assertThat(shell.ok("verify twice.bundle --rows twice.csv" + KEY).out())
+        .contains("in no row: 0");
+  }
+
+  @Test
   void aKeptCheckpointOutlivesTheWithdrawalOfItsKeys() throws Exception {
     shell.ok("grant --patient eve --app old --scope labs");
     shell.ok("revoke --patient eve");

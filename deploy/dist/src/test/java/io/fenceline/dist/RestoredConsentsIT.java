@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.testkit.DocExamples;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,6 +66,43 @@ class RestoredConsentsIT {
     assertThat(shell.fenceline("consent old.json").expect(4).err()).contains("last revoke");
     assertThat(List.of(live("ann"), live("bob"), live("cy"), live("dee")))
         .containsExactly(false, true, false, true);
+  }
+
+  @Test
+  void aConsentsRevokeOrAnEndInTheGapStillBarsOnlyTheOlderPermits(@TempDir Path directory)
+      throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+    List<String> patients = List.of("denied", "ended", "renewed");
+    String old = "";
+    for (String patient : patients) {
+      old += consent(patient, "diary", SIGNED);
+    }
+    Files.writeString(shell.file("old.json"), old);
+    shell.ok("consent old.json");
+    String backup = shell.ok("backup n1 --json").json().get("directory").asText();
+    shell.run(List.of("cp", "-r", backup, "backup")).expect(0);
+    Instant from = Instant.now();
+    String gone = "";
+    for (String patient : List.of("denied", "renewed")) {
+      gone += consent(patient, "diary", Instant.now().toString()).replace("active", "inactive");
+    }
+    Files.writeString(shell.file("gone.json"), gone);
+    shell.ok("consent gone.json");
+    shell.ok(
+        "grant --patient ended --app diary --scope patient/Observation.read --ends "
+            + Instant.now().plusSeconds(10));
+    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> !live("ended"));
+    String renewal = consent("renewed", "diary", Instant.now().toString());
+    shell.ok("bundle gap.bundle --from " + from);
+    restore();
+
+    shell.ok("revoke --evidence gap.bundle");
+    shell.ok("consent --accept-gap");
+    Files.writeString(shell.file("new.json"), old + renewal.replace("renewed-diary", "second"));
+    shell.fenceline("consent new.json").expect(4);
+    assertThat(List.of(live("denied"), live("ended"), live("renewed")))
+        .containsExactly(false, false, true);
   }
 
   private void restore() throws Exception {

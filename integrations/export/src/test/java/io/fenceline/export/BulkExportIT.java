@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import java.io.BufferedReader;
@@ -81,6 +82,18 @@ class BulkExportIT {
       assertThat(socket.getInputStream())
           .asString(UTF_8)
           .endsWith("\r\nfenceline-left-out: 1\r\n\r\n");
+    }
+  }
+
+  @Test
+  @KnownBug(name = "csv-download-omits-in-silence", failsWith = "the count of those left out")
+  void aReaderThatTakesNoTrailersIsToldThatAPatientWasLeftOut() throws Exception {
+    var rows = Rows.grant(cluster, "untold", 3, 1);
+    cluster.revoke("p1", "untold");
+    try (var csv = serve(rows, "text/csv")) {
+      assertThat(get(csv).headers().allValues(HttpExport.LEFT_OUT))
+          .as("the count of those left out")
+          .containsExactly("1");
     }
   }
 

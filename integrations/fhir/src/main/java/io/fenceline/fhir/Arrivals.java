@@ -69,7 +69,7 @@ final class Arrivals {
       return version.denyingAsOf(later(version, pending));
     }
     if (earlier == null) {
-      return version;
+      return asFirstSeen(version, pending);
     }
     Version last =
         pending != null && pending.version().follows(earlier.version())
@@ -94,6 +94,17 @@ final class Arrivals {
       mayDenyAnew.add(version.id());
     }
     return version.denyingAsOf(earlier.decided().last());
+  }
+
+  /** After a restore, the record has the version before it only as a provisional one. */
+  private Consent asFirstSeen(Consent version, @Nullable Consent pending) {
+    if (pending != null && version.deniesOnlyAs(pending)) {
+      return version.denyingAsOf(pending.decided().last());
+    }
+    if (!version.denials().isEmpty() && version.version().number() > 1) {
+      mayDenyAnew.add(version.id());
+    }
+    return version;
   }
 
   private static Instant later(Consent one, Consent other) {

@@ -52,8 +52,15 @@ record Change(
             .map(References::withType));
   }
 
-  /** The first version that no longer gave the grant, or a later one that decided so anew. */
-  Version withdrawal(Consent consent, Target grant) {
+  /** The version that took a grant away, and when that was decided. */
+  record Withdrawal(Version by, Instant decided) {}
+
+  /**
+   * It is by the first version that no longer gave the grant, or by a later one that decided so
+   * anew. Only its {@code dateTime} makes that one new, so it counts from then and not from its
+   * writing.
+   */
+  Withdrawal withdrawal(Consent consent, Target grant) {
     Predicate<Consent> gives = version -> version.gives(grant, now);
     boolean gave = knownAndGiven(consent).anyMatch(gives);
     List<Consent> since =
@@ -61,13 +68,19 @@ record Change(
             .filter(version -> gave || version.withdrawn().contains(grant))
             .toList();
     Version first = since.isEmpty() ? consent.version() : since.get(0).version();
+    Instant decided = first.changedAt();
+    Consent known = known(consent).filter(one -> one.withdrawn().contains(grant)).orElse(null);
+    if (!gave && known != null && first.dated().first().isAfter(known.decided().last())) {
+      decided = first.decidedAt();
+    }
     for (Consent version : since) {
       if (version.withdrawn().contains(grant)
           && version.decided().first().isAfter(first.dated().last())) {
         first = version.version();
+        decided = first.decidedAt().isAfter(decided) ? first.decidedAt() : decided;
       }
     }
-    return first;
+    return new Withdrawal(first, decided);
   }
 
   /** The first version that had the end that the permit has now. */

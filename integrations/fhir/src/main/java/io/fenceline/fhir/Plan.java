@@ -184,7 +184,7 @@ final class Plan {
       } else if (consent.withdrawn().contains(target)) {
         causes.add(consent);
         Instant withdrawn =
-            isNew(consent, target) ? change.withdrawal(consent, target).changedAt() : Instant.EPOCH;
+            isNew(consent, target) ? change.withdrawal(consent, target).decided() : Instant.EPOCH;
         prevails = prevails || prevails(consent, withdrawn, target);
       }
     }
@@ -243,8 +243,8 @@ final class Plan {
               .toList();
     }
     for (Target grant : live) {
-      Version by = change.withdrawal(consent, target);
-      contest(consent, by, by.changedAt(), grant, isNew);
+      Change.Withdrawal withdrawal = change.withdrawal(consent, target);
+      contest(consent, withdrawal.by(), withdrawal.decided(), grant, isNew);
     }
   }
 
@@ -306,9 +306,9 @@ final class Plan {
   }
 
   /**
-   * While a server commits the replacement of a Consent, the record has the old one as withdrawn and
-   * the new one as provisional. Whichever way that ends, an active Consent gives the grant. So only
-   * a run that takes the grant away itself may revoke it.
+   * While a server commits the replacement of a Consent, the record has the old one as withdrawn
+   * and the new one as provisional. Whichever way that ends, an active Consent gives the grant. So
+   * only a run that takes the grant away itself may revoke it.
    */
   private boolean mayBeKeptByAnotherRun(Target grant) {
     return held.isLive(grant)

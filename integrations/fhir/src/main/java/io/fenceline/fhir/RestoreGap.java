@@ -7,6 +7,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Problem;
+import io.fenceline.receipt.Moment;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -43,9 +44,12 @@ public final class RestoreGap {
     return gap;
   }
 
-  /** Whether a revoke is one that loading the Consents makes again, or that an end date made. */
-  public static boolean needsNoReplay(String requester, @Nullable String caseReference) {
-    return RevokeHistory.CASE.equals(caseReference) || RevokeHistory.END_DATE.equals(requester);
+  /** The case under which a dropped revoke is to be sent again. */
+  public static @Nullable String caseOfReplay(
+      String requester, @Nullable String caseReference, Moment requested) {
+    return Replayed.ofFirst(requester, caseReference, requested)
+        .map(Replayed::caseReference)
+        .orElse(caseReference);
   }
 
   /**

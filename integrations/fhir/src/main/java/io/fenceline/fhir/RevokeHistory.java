@@ -22,7 +22,10 @@ record RevokeHistory(FencelineClient client) {
     return any(grant, from, receipt -> true);
   }
 
-  /** Leaves out the revokes that Consents asked for, and the ends that they set. */
+  /**
+   * Leaves out the revokes that Consents asked for, and the ends that they set. A Consent's revoke
+   * that a restore dropped does count, since the record of what led to it is gone.
+   */
   boolean wasRevokedByOthersSince(Claim claim, Instant from) {
     return any(
         claim.target(),
@@ -37,17 +40,26 @@ record RevokeHistory(FencelineClient client) {
   }
 
   private static boolean isEndOf(Claim claim, Receipt receipt) {
-    Moment due = receipt.requested();
-    return receipt.requester().equals(END_DATE)
+    Replayed first =
+        Replayed.of(receipt)
+            .orElse(new Replayed(receipt.requester().equals(END_DATE), receipt.requested()));
+    Moment due = first.requested();
+    return first.isEnd()
         && claim.ends().stream()
             .anyMatch(end -> !end.isBefore(due.earliest()) && !end.isAfter(due.latest()));
+  }
+
+  private static boolean cameFirstBefore(Receipt receipt, Instant time) {
+    return Replayed.of(receipt).filter(one -> one.requested().latest().isBefore(time)).isPresent();
   }
 
   private boolean any(Target grant, Instant from, Predicate<Receipt> counts) {
     Instant since = from.isAfter(Instant.EPOCH) ? from : null;
     for (Long after = 0L; after != null; ) {
       Search.Page page = await(client.search(new Search(grant, since, null, after, 100)));
-      if (page.receipts().stream().filter(one -> covers(one.target(), grant)).anyMatch(counts)) {
+      if (page.receipts().stream()
+          .filter(one -> covers(one.target(), grant) && !cameFirstBefore(one, from))
+          .anyMatch(counts)) {
         return true;
       }
       after = page.next();

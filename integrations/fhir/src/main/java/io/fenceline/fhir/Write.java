@@ -37,24 +37,24 @@ final class Write {
   private final String storedNumber;
   private final @Nullable RequestDetails request;
 
-  @SuppressWarnings("JavaUtilDate") // HAPI has no other type for it.
   Write(
       @Nullable IBaseResource stored,
       @Nullable IBaseResource resource,
       @Nullable RequestDetails request) {
     this.request = request;
-    this.storedAt =
-        stored == null || stored.getMeta().getLastUpdated() == null
-            ? null
-            : Instant.ofEpochMilli(stored.getMeta().getLastUpdated().getTime());
+    this.storedAt = stored == null ? null : lastUpdated(stored);
     this.stored = stored == null ? null : toJson(stored);
     this.subject = Objects.requireNonNull(resource == null ? stored : resource);
     this.storedNumber =
         stored == null ? "" : Objects.toString(stored.getIdElement().getVersionIdPart(), "");
     this.deletes = resource == null;
-    this.isStoredCopy =
-        storedAt != null
-            && Date.from(storedAt).equals(subject.getMeta().getLastUpdated());
+    this.isStoredCopy = storedAt != null && storedAt.equals(lastUpdated(subject));
+  }
+
+  @SuppressWarnings("JavaUtilDate") // HAPI has no other type for it.
+  private static @Nullable Instant lastUpdated(IBaseResource resource) {
+    Date time = resource.getMeta().getLastUpdated();
+    return time == null ? null : Instant.ofEpochMilli(time.getTime());
   }
 
   static boolean isConsent(@Nullable IBaseResource resource) {

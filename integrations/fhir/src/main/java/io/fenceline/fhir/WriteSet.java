@@ -157,7 +157,9 @@ final class WriteSet {
       notRedated.add(next.id());
     }
     if (earlier.version().dated().equals(next.version().dated())) {
-      earlier.permits().stream().filter(permit -> permit.isInForce(now)).forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
+      earlier.permits().stream()
+          .filter(permit -> permit.isInForce(now))
+          .forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
     }
   }
 

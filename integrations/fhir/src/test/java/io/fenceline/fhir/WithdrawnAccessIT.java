@@ -267,6 +267,24 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
+  void correctingAWithdrawalsDateEndsNoGrantThatWasMadeAfterThatDate() {
+    load(consent("a", V1));
+    load(consent("a", written(2), INACTIVE));
+    GrantState newer = grant(diary);
+    load(consent("a", written(3), INACTIVE, "/dateTime='2026-06-01T09:00:00Z'"));
+    assertThat(state()).isEqualTo(newer);
+    load(consent("a", now(), written(4), INACTIVE));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aDenialThatIsFirstSeenInALaterVersionIsNamedIfItLosesByItsDate() {
+    JsonNode permit = consent("b", "/dateTime='2026-06-01T09:00:00Z'");
+    assertThat(load(permit, consent("a", written(2), DENY)).notes)
+        .anyMatch(note -> note.contains("STAYS LIVE"));
+  }
+
+  @Test
   @KnownBug(name = "refused-denial-leaves-access", failsWith = "grants under a refused denial")
   void aDenialThatIsRefusedStillStopsTheAccessThatItCovers() {
     load(consent("yes"));

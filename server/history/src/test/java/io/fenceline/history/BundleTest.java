@@ -265,6 +265,21 @@ class BundleTest extends Nodes {
   }
 
   @Test
+  void aRestoreIsNamedBeforeTheFirstRevokeThatFollowsIt() throws Exception {
+    String words = "has been restored";
+    Incident incident = small("ann");
+    History history = open("n1");
+    Bundle before = incident.export(history, BREACH);
+    incident.script().found(0xdef);
+    Bundle after = incident.export(history, BREACH);
+
+    assertThat(BundleText.render(before).replaceAll("\\s+", " ")).doesNotContain(words);
+    assertThat(second(BundleFile.write(before))).startsWith("VERIFIED").doesNotContain(words);
+    assertThat(BundleText.render(after).replaceAll("\\s+", " ")).contains(words);
+    assertThat(second(BundleFile.write(after))).contains(words);
+  }
+
+  @Test
   void aForkedHistoryFailsAgainstAKeptCheckpoint() throws Exception {
     Incident honest = small("ann");
     History history = open("n1", honest.script());

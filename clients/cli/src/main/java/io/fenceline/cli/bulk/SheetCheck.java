@@ -43,10 +43,10 @@ public final class SheetCheck {
       for (Row row : batch) {
         Target target = canonical(row.target());
         List<Target> wider = widerThan(target).filter(revoked::contains).toList();
+        wanted.addAll(wider);
         if (revoked.contains(target)) {
           wanted.add(target);
         } else if (!wider.isEmpty()) {
-          wanted.addAll(wider);
           coveredByWider++;
         } else {
           missing.add(new Missing(name, row.line(), row.target()));

@@ -15,6 +15,7 @@ import io.fenceline.receipt.BundleVerifier;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
+import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.VerificationException;
 import io.fenceline.receipt.Verifier;
@@ -57,8 +58,13 @@ final class Replay {
     }
   }
 
-  private record Proven(
-      String cluster, long id, Target target, String requester, @Nullable String caseReference) {}
+  /** A revoke, with the case under which it is to be sent again. */
+  private record Proven(String cluster, long id, Target target, @Nullable String caseReference) {
+    static Proven of(Revoke one) {
+      String filed = RestoreGap.caseOfReplay(one.requester(), one.caseReference(), one.requested());
+      return new Proven(one.cluster(), one.id(), one.target(), filed);
+    }
+  }
 
   private final FencelineClient client;
   private final Consumer<Object> notes;
@@ -85,9 +91,7 @@ final class Replay {
   Result run(boolean dryRun) {
     long sent = 0;
     long lacking = 0;
-    List<Proven> all = new ArrayList<>(proven);
-    all.removeIf(one -> RestoreGap.needsNoReplay(one.requester, one.caseReference));
-    for (List<Proven> some : Lists.partition(all, AT_ONCE)) {
+    for (List<Proven> some : Lists.partition(List.copyOf(proven), AT_ONCE)) {
       List<Proven> dropped = dropped(some);
       lacking += dropped.size();
       List<Proven> harmless = endingNothing(dropped);
@@ -105,15 +109,11 @@ final class Replay {
       bytes = in.readNBytes(ReceiptJson.MAX_BYTES + 1);
     }
     if (BundleFile.isBundle(bytes)) {
-      for (var one : new BundleVerifier(verifier).verify(bytes).evidence().revokes()) {
-        proven.add(
-            new Proven(
-                one.cluster(), one.id(), one.target(), one.requester(), one.caseReference()));
+      for (Revoke one : new BundleVerifier(verifier).verify(bytes).evidence().revokes()) {
+        proven.add(Proven.of(one));
       }
     } else {
-      Receipt one = verifier.verify(bytes);
-      proven.add(
-          new Proven(one.cluster(), one.id(), one.target(), one.requester(), one.caseReference()));
+      proven.add(Proven.of(verifier.verify(bytes).revoke()));
     }
   }
 

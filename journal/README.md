@@ -121,6 +121,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [jobs-and-refusals](jobs-and-refusals.md): One piece of code decides whether a refused job is skipped, waits or fails.
 - [exact-sources](exact-sources.md): A row's tickets change only by the application's word, or by sources that are known exactly.
 - [timing-a-withdrawal](timing-a-withdrawal.md): A Consent's `lastUpdated` dates what that version changes, and nothing that it repeats.
+- [late-revokes](late-revokes.md): A revoke that rests on something old names the one ticket that it may end.
 - [who-may-grant-in-keycloak](who-may-grant-in-keycloak.md): A Yes grants only the scopes that the user was shown, in the epochs that stood then.
 
 ## Receipts and history

@@ -44,6 +44,7 @@ final class Bodies {
         revokes,
         (out, revoke) -> {
           out.writeStringField("key", revoke.key());
+          text(out, "only", revoke.only());
           target(out, revoke.target());
         });
   }

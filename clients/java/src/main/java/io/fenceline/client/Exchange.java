@@ -25,6 +25,11 @@ record Exchange(
 
   private static final Map<String, String> JSON_BODY = Map.of("content-type", "application/json");
 
+  /** A further query parameter, unless its value is empty. */
+  static String parameter(String name, String value) {
+    return value.isEmpty() ? "" : "&" + name + "=" + FencelineClient.segment(value);
+  }
+
   static Exchange get(String uri) {
     return of(HttpMethod.GET, uri);
   }

@@ -83,18 +83,39 @@ public final class FencelineClient implements AutoCloseable {
    * the target has been granted since: see {@link Accepted#liveAgain}.
    */
   public Revocation<Receipt> revoke(Target target, String idempotencyKey) {
-    Revocation<Receipt> revocation = Revocation.open(idempotencyKey);
-    transport.revokes.submit(new SingleRevoke(target, revocation));
-    return revocation;
+    return revoke(target, idempotencyKey, null);
   }
 
   /** The same, filed under a case unless that is null. One with a case is sent by itself. */
   public Revocation<Receipt> revoke(
       Target target, String idempotencyKey, @Nullable String caseReference) {
-    if (caseReference == null) {
-      return revoke(target, idempotencyKey);
+    return revoke(target, "", idempotencyKey, caseReference);
+  }
+
+  /**
+   * For a revoke that is sent late, and must not end a newer grant. It fails with {@link
+   * Problem.Kind#NOT_DONE}, and changes nothing, if the target covers a live grant other than the
+   * one that it names with this ticket. A key that has been used gives its first receipt all the
+   * same.
+   *
+   * @param ticket or {@link ApiProtocol#NO_TICKET}
+   */
+  public Revocation<Receipt> revokeOnly(
+      Target target, String ticket, String idempotencyKey, @Nullable String caseReference) {
+    if (ticket.isEmpty()) {
+      throw new IllegalArgumentException("the ticket is empty");
     }
-    Revocation<Accepted> batch = revokeBatch(List.of(target), idempotencyKey, caseReference);
+    return revoke(target, ticket, idempotencyKey, caseReference);
+  }
+
+  private Revocation<Receipt> revoke(
+      Target target, String only, String idempotencyKey, @Nullable String caseReference) {
+    if (caseReference == null) {
+      Revocation<Receipt> revocation = Revocation.open(idempotencyKey);
+      transport.revokes.submit(new SingleRevoke(target, only, revocation));
+      return revocation;
+    }
+    Revocation<Accepted> batch = revokeBatch(List.of(target), only, idempotencyKey, caseReference);
     return new Revocation<>(
         idempotencyKey,
         batch.accepted(),
@@ -115,11 +136,16 @@ public final class FencelineClient implements AutoCloseable {
   /** The same, filed under a case unless that is null. */
   public Revocation<Accepted> revokeBatch(
       List<Target> targets, String idempotencyKey, @Nullable String caseReference) {
+    return revokeBatch(targets, "", idempotencyKey, caseReference);
+  }
+
+  private Revocation<Accepted> revokeBatch(
+      List<Target> targets, String only, String idempotencyKey, @Nullable String caseReference) {
     String filed = caseReference == null ? "" : "&case=" + segment(caseReference);
     RevokeCall<Accepted> call =
         new RevokeCall<>(
             Exchange.revoke(
-                "/v1/revokes/batch?" + WAIT + filed,
+                "/v1/revokes/batch?" + WAIT + filed + Exchange.parameter("only", only),
                 Bodies.targets("targets", targets),
                 idempotencyKey),
             Revocation.open(idempotencyKey),
@@ -424,7 +450,7 @@ public final class FencelineClient implements AutoCloseable {
     return Exchange.get("/v1/receipts/" + id + "?format=full");
   }
 
-  private static String segment(String text) {
+  static String segment(String text) {
     return URLEncoder.encode(text, UTF_8);
   }
 

@@ -4,10 +4,18 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.util.Optional;
 
-/** A revoke of one target, and the futures that its caller holds. */
-record SingleRevoke(Target target, Revocation<Receipt> revocation) {
+/**
+ * A revoke of one target, and the futures that its caller holds.
+ *
+ * @param only empty, or as for {@link FencelineClient#revokeOnly}
+ */
+record SingleRevoke(Target target, String only, Revocation<Receipt> revocation) {
   /** The field names and punctuation around one revoke in a group's body. */
   private static final int FRAMING_BYTES = 48;
+
+  SingleRevoke(Target target, Revocation<Receipt> revocation) {
+    this(target, "", revocation);
+  }
 
   String key() {
     return revocation.idempotencyKey();
@@ -17,6 +25,7 @@ record SingleRevoke(Target target, Revocation<Receipt> revocation) {
   int usualBytes() {
     return FRAMING_BYTES
         + key().length()
+        + only.length()
         + target.patient().length()
         + target.app().length()
         + target.scope().length();
@@ -25,7 +34,10 @@ record SingleRevoke(Target target, Revocation<Receipt> revocation) {
   /** The call that sends it by itself. */
   Call alone() {
     return new RevokeCall<>(
-        Exchange.revoke("/v1/revokes?" + Exchange.WAIT, Bodies.of(target), key()),
+        Exchange.revoke(
+            "/v1/revokes?" + Exchange.WAIT + Exchange.parameter("only", only),
+            Bodies.of(target),
+            key()),
         revocation,
         accepted -> Exchange.receiptWait(accepted.first()),
         (accepted, reply) ->

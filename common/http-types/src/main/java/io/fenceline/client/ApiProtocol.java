@@ -18,6 +18,9 @@ public final class ApiProtocol {
   public static final String JSON_LINES = "application/jsonl";
   public static final String IDEMPOTENCY_KEY = "idempotency-key";
 
+  /** As a revoke's {@code only}: it must end no grant. */
+  public static final String NO_TICKET = "nothing";
+
   /** The kinds of line in which a node answers on a call stream. The last two end a call. */
   public static final String LINE_ACCEPTED = "accepted";
 

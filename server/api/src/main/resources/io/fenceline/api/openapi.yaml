@@ -27,6 +27,7 @@ paths:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/case"
+        - $ref: "#/components/parameters/only"
       requestBody:
         required: true
         content:
@@ -61,6 +62,7 @@ paths:
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/case"
+        - $ref: "#/components/parameters/only"
       requestBody:
         required: true
         content:
@@ -121,8 +123,9 @@ paths:
         reply and `problem` its refusal; either ends the call. Ignore other kinds.
 
         `N revokes {"revokes":[{"key":KEY,"patient":...},...]}` is a group of up to 64 single revokes, each
-        with its own key, outcome and receipt. Its `accepted` has `revokes`: in order, an `accepted` or a
-        `problem` for each. Receipts come as they complete, in `receipts` lines and in `done`, as `runs`.
+        with its own key, outcome and receipt, and perhaps an `only` as in `/v1/revokes`. Its `accepted` has
+        `revokes`: in order, an `accepted` or a `problem` for each.
+        Receipts come as they complete, in `receipts` lines and in `done`, as `runs`.
         A run is a whole `receipt`, and in `alike` the receipts that differ from it only in `id`, `target`,
         `epoch`, `known` and `ended`. One that has not come by `done` is pending. A `problem` line refuses
         the whole group.
@@ -928,6 +931,13 @@ components:
       name: case
       in: query
       description: The case to file it under, which is signed with each receipt. It must not identify a patient.
+      schema: { $ref: "#/components/schemas/Text" }
+    only:
+      name: only
+      in: query
+      description: |
+        A ticket, or `nothing`. The answer is 409, and nothing changes, if a target covers a live grant other
+        than one that it names and that has this ticket. A key that has been used gets its first answer.
       schema: { $ref: "#/components/schemas/Text" }
     first: { name: first, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }
     last: { name: last, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }

@@ -1,15 +1,19 @@
 package io.fenceline.api;
 
+import static io.fenceline.client.ApiProtocol.NO_TICKET;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.ApiProtocol;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
 import io.fenceline.client.GroupReplies;
 import io.fenceline.client.Missed;
 import io.fenceline.client.Problem;
@@ -28,9 +32,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Single revokes that travel together get what each would get alone, on three real nodes. */
 @Timeout(90)
@@ -105,6 +113,42 @@ class RevokeGroupsTest extends OnThreeNodes {
     assertThat(keyless.first()).isEqualTo(fresh.first() + 1);
     assertThat(keyless.ended()).isZero();
     assertThat(await(client.preview(List.of(Targets.patient("ann")))).ended()).isOne();
+  }
+
+  /** One with a case goes alone, and any other in a group. */
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = "late")
+  void aLateRevokeEndsOnlyTheTicketThatItNames(@Nullable String filed) {
+    String name = "only-" + filed;
+    Target grant = Targets.grant(name, name, "labs");
+    String old = await(client.grant(new Grant(grant, 0)));
+    long first = client.revokeOnly(grant, old, name, filed).await().id();
+    assertThat(client.revokeOnly(grant, NO_TICKET, name + 1, filed).await().ended()).isZero();
+    String newer = await(client.grant(new Grant(grant, 2)));
+
+    for (Target target : List.of(grant, Targets.patient(name), Targets.app(name))) {
+      for (String ticket : List.of(old, NO_TICKET)) {
+        assertThatExceptionOfType(FencelineException.class)
+            .isThrownBy(() -> client.revokeOnly(target, ticket, name + 2, filed).await())
+            .matches(refusal -> refusal.problem().is(Problem.Kind.NOT_DONE));
+      }
+    }
+    assertThat(client.revokeOnly(grant, old, name, filed).await().id()).isEqualTo(first);
+    assertThat(http.post("/v1/revokes?only=", "{'patient':'" + name + "'}").raw().statusCode())
+        .isEqualTo(400);
+    assertThat(await(client.lookUp(grant))).isEqualTo(new GrantState(2, newer));
+    assertThat(client.revokeOnly(grant, newer, name + 2, filed).await().ended()).isOne();
+  }
+
+  @Test
+  void aRevokeThatWouldEndAnotherGrantTakesNoNeighbourWithIt() {
+    await(client.grant(Grant.of("spared", "app", "labs")));
+    await(client.grant(Grant.of("beside", "app", "labs")));
+    var outcomes = send("{'key':'s','patient':'spared','only':'nothing'}", "{'patient':'beside'}");
+    assertThat(Objects.requireNonNull(outcomes.get(0).problem()).status()).isEqualTo(409);
+    assertThat(accepted(outcomes.get(1)).ended()).isOne();
+    assertThat(await(client.preview(List.of(Targets.patient("spared")))).ended()).isOne();
   }
 
   @Test

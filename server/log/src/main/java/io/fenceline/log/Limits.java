@@ -135,6 +135,9 @@ public final class Limits {
     if (!revoke.getIdempotencyKey().isEmpty()) {
       Texts.check("the idempotency key", revoke.getIdempotencyKey());
     }
+    if (!revoke.getOnlyTicket().isEmpty()) {
+      Texts.check("the ticket in 'only'", revoke.getOnlyTicket());
+    }
   }
 
   private static void check(ConsentRows request) {

@@ -41,7 +41,8 @@ public final class RequestReader {
           .build();
   private static final List<String> PATIENT_FIELDS = List.of("patient", "app");
   private static final List<String> TARGET_FIELDS = List.of("patient", "app", "scope");
-  private static final List<String> KEYED_FIELDS = List.of("key", "patient", "app", "scope");
+  private static final List<String> KEYED_FIELDS =
+      List.of("key", "patient", "app", "scope", "only");
   private static final List<String> GRANT_FIELDS =
       List.of("patient", "app", "scope", "epoch", "ends", "extends");
 
@@ -63,6 +64,7 @@ public final class RequestReader {
   private boolean inList;
   private int index;
   private String key = "";
+  private String only = "";
 
   private RequestReader(JsonParser parser) {
     this.parser = parser;
@@ -167,11 +169,16 @@ public final class RequestReader {
 
   private RevokeRequest keyed() throws IOException {
     key = "";
+    only = "";
     Target target = item(Shape.TARGET, KEYED_FIELDS).getTarget();
     if (!key.isEmpty() && !ApiProtocol.isIdempotencyKey(key)) {
       throw invalid(ApiProtocol.IDEMPOTENCY_KEY_RULE);
     }
-    return RevokeRequest.newBuilder().addTargets(target).setIdempotencyKey(key).build();
+    return RevokeRequest.newBuilder()
+        .addTargets(target)
+        .setIdempotencyKey(key)
+        .setOnlyTicket(only)
+        .build();
   }
 
   private GrantItem item(Shape shape) throws IOException {
@@ -201,6 +208,7 @@ public final class RequestReader {
         case "app" -> target.setApp(text(name));
         case "scope" -> target.setScope(text(name));
         case "key" -> key = text(name);
+        case "only" -> only = text(name);
         case "ends" -> item.setEndsMicros(micros(name));
         case "extends" -> item.setExtendsMicros(micros(name));
         default -> item.setEpoch(epoch());

@@ -56,9 +56,12 @@ public record RevokeEndpoints(
   public List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.REVOKE);
     return List.of(
-        Endpoint.of("POST /v1/revokes?wait&case", roles, RequestKind.REVOKE, this::revoke),
+        Endpoint.of("POST /v1/revokes?wait&case&only", roles, RequestKind.REVOKE, this::revoke),
         Endpoint.of(
-            "POST /v1/revokes/batch?wait&case", roles, RequestKind.REVOKE_BATCH, this::revokeBatch),
+            "POST /v1/revokes/batch?wait&case&only",
+            roles,
+            RequestKind.REVOKE_BATCH,
+            this::revokeBatch),
         Endpoint.of("POST /v1/revokes/preview", roles, RequestKind.GRANT_BATCH, this::preview));
   }
 
@@ -150,6 +153,7 @@ public record RevokeEndpoints(
     return RevokeRequest.newBuilder()
         .setRequester(call.token().name())
         .setIdempotencyKey(LogClient.keyOf(call))
+        .setOnlyTicket(call.parameters().onlyTicket().orElse(""))
         .setCaseReference(call.parameters().caseReference().orElse(""));
   }
 

@@ -97,6 +97,14 @@ public record RequestFields(Map<String, String> values, String noun) {
     });
   }
 
+  /** A revoke's {@code only}. An empty one must not pass for none, which would end more. */
+  public Optional<String> onlyTicket() {
+    if (text("only").filter(String::isEmpty).isPresent()) {
+      throw invalid("only", "must be a ticket, or '" + ApiProtocol.NO_TICKET + "'");
+    }
+    return text("only");
+  }
+
   /** The {@code wait} parameter, which is 0 if it is absent. */
   public int waitMillis() {
     Matcher parts = DURATION.matcher(text("wait").orElse("0s"));

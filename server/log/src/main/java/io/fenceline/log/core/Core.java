@@ -12,6 +12,7 @@ import io.fenceline.log.intake.Reads;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.Sealer;
@@ -221,7 +222,8 @@ public final class Core {
   /** Has the leader serve a call whose request has passed {@code Limits.check}. Replies once. */
   public void call(Call call, Consumer<Reply> reply) {
     noticeLeader(clock.bootNanos());
-    if (versions.lacksOnlyKeysAndGaps(knownLeader)) {
+    // An older leader's nodes would revoke whatever the condition.
+    if (versions.lacksOnlyKeysAndGaps(knownLeader) && !Requests.isConditional(call.getRequest())) {
       callAnyRelease(withoutKey(call), answer -> reply.accept(withGaps(call, answer)));
     } else if (versions.isOlder(knownLeader)) {
       reply.accept(

@@ -41,6 +41,12 @@ record Epochs(
     return grant.hasGrantedIn() && grant.getGrantedIn() == of(grant);
   }
 
+  /** Only for a live grant. */
+  String ticket(GrantRow grant) {
+    int stamp = cells.get(grant.getNumber()) + apps.revokes(grant.getApp());
+    return stamps.tags().issue(grant.getNumber(), grant.getApp(), stamp).toString();
+  }
+
   /** The revokes, other than its app's, that have covered a grant that has no number. */
   int base(Patient patient, Target grant) {
     if (!patient.hasEarlyRevokes()) {

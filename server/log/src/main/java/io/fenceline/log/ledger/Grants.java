@@ -206,10 +206,7 @@ final class Grants {
     Integer place = live(patient, places);
     if (place != null) {
       GrantRow grant = patient.get(place);
-      state.setEndsMicros(grant.getEndsMicros());
-      int stamp = epochs.cells().get(grant.getNumber()) + apps.revokes(grant.getApp());
-      state.setTicket(
-          epochs.stamps().tags().issue(grant.getNumber(), grant.getApp(), stamp).toString());
+      state.setEndsMicros(grant.getEndsMicros()).setTicket(epochs.ticket(grant));
     }
     return state.build();
   }

@@ -7,6 +7,7 @@ import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -31,6 +32,12 @@ record RevokeRequests(
     Revokes revokes,
     RecentRevokes recent,
     Consumer<Revoked.Builder> revoked) {
+  /** The key stays unused. */
+  private static final Rejection ENDS_ANOTHER =
+      Requests.rejection(
+          Rejection.Kind.KIND_ENDS_ANOTHER,
+          "nothing was revoked, since this would end a live grant that 'only' does not allow");
+
   /**
    * A single revoke or a batch, with one key for the whole.
    *
@@ -56,6 +63,10 @@ record RevokeRequests(
         answer.addAllStillLive(
             revokes.nearMisses().ofMissed(targets, answer.getTally(), ahead::patient));
       }
+      return;
+    }
+    if (endsAnother(request)) {
+      answer.setRejection(ENDS_ANOTHER);
       return;
     }
     Revoked.Builder event = next(request.getRequester(), request.getRequested(), accepted);
@@ -147,6 +158,10 @@ record RevokeRequests(
       if (key != null && earlier != null) {
         outcomes[i] = again(key, earlier, revokes.liveUnder(List.of(target)).getFirst());
       } else if (key == null || !usedHere.containsKey(key.hash())) {
+        if (endsAnother(group.getRevokes(i))) {
+          outcomes[i] = Answer.newBuilder().setRejection(ENDS_ANOTHER).build();
+          continue;
+        }
         fresh.add(i);
         targets.add(target);
         if (key != null) {
@@ -188,6 +203,11 @@ record RevokeRequests(
     if (!items.isEmpty()) {
       revoked.accept(event.addAllItems(items));
     }
+  }
+
+  private boolean endsAnother(RevokeRequest request) {
+    return !request.getOnlyTicket().isEmpty()
+        && !revokes.endOnly(request.getOnlyTicket(), request.getTargetsList());
   }
 
   private Revoked.Builder next(String requester, Moment requested, Moment accepted) {

@@ -93,6 +93,25 @@ record Revokes(Rows rows, Epochs epochs, Apps apps, EarlyRevokes early, RecentRe
     return counts;
   }
 
+  /** Whether these cover no live grant, other than one that they name and that has this ticket. */
+  boolean endOnly(String ticket, List<Target> targets) {
+    List<Integer> live = liveUnder(targets);
+    Patients patients = new Patients(rows, targets);
+    for (int i = 0; i < targets.size(); i++) {
+      if (live.get(i) > 0 && !names(targets.get(i), patients.of(i), ticket)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean names(Target target, Patient patient, String ticket) {
+    return !target.getScope().isEmpty()
+        && epochs.find(patient, target).stream()
+            .map(patient::get)
+            .anyMatch(grant -> epochs.isLive(grant) && epochs.ticket(grant).equals(ticket));
+  }
+
   NearMisses nearMisses() {
     return new NearMisses(rows, epochs);
   }

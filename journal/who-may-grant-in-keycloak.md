@@ -34,8 +34,8 @@ Keeping the row would revoke the old grant a second time, when it may be someone
 ## With the log away
 A withdrawal is stored either way. Answering 204 told the patient that access had stopped, so it now gets 503. A deleted user cannot be deleted again, so that gets 202.
 
-A withdrawal that finds no consent revokes only if a preview shows a live grant. My first version always revoked, which made a repeat raise the epoch. One case remains:
-an approval by CIBA, for an app with no consent and no live grant, is not undone by a withdrawal, which finds nothing to withdraw.
+A withdrawal that finds no consent revokes only if a preview shows a live grant. My first version always revoked, which made a repeat raise the epoch.
+It also revokes while a request by CIBA is open, or an app's first approval would outlive it.
 
 ## Forcing the races
 The tests run a second node on the same database, with no cache in common. Each node then keeps what it read before the other changed it, which is the order that the race needs.

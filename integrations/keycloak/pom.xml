@@ -11,6 +11,8 @@
   <description>A Keycloak provider: consent grants, its withdrawal revokes, and access tokens carry tickets.</description>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- As in that release of Keycloak. -->
+    <resteasy.version>3.33.3.1</resteasy.version>
   </properties>
   <dependencies>
     <dependency>
@@ -47,6 +49,30 @@
         <exclusion>
           <groupId>org.keycloak</groupId>
           <artifactId>keycloak-model-storage</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.quarkus.resteasy.reactive</groupId>
+      <artifactId>resteasy-reactive</artifactId>
+      <version>${resteasy.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.quarkus.resteasy.reactive</groupId>
+      <artifactId>resteasy-reactive-common</artifactId>
+      <version>${resteasy.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
         </exclusion>
       </exclusions>
     </dependency>

@@ -5,6 +5,7 @@ import org.keycloak.models.AuthenticatedClientSessionModel;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.protocol.oidc.grants.ciba.clientpolicy.context.BackchannelAuthenticationRequestContext;
 import org.keycloak.protocol.oidc.grants.ciba.clientpolicy.context.BackchannelTokenRequestContext;
+import org.keycloak.protocol.oidc.grants.device.clientpolicy.context.DeviceTokenRequestContext;
 import org.keycloak.services.clientpolicy.ClientPolicyContext;
 import org.keycloak.services.clientpolicy.ClientPolicyException;
 import org.keycloak.services.clientpolicy.ClientPolicyManager;
@@ -32,6 +33,8 @@ public final class AppRequests extends DefaultClientPolicyManagerFactory {
           Question.polled(keycloak, poll.getParsedRequest());
         } else if (context instanceof TokenRequestContext exchange) {
           requireCodeOfThisSession(exchange);
+        } else if (context instanceof DeviceTokenRequestContext poll) {
+          DeviceCodes.collected(keycloak, poll.getDeviceCodeModel());
         }
       }
     };

@@ -8,11 +8,13 @@ import org.keycloak.models.ClientScopeModel;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.RealmModel;
 import org.keycloak.models.jpa.JpaUserProvider;
+import org.keycloak.models.jpa.entities.ClientScopeEntity;
 
 /** Ends the grants of many consents. There may be millions, so the outbox sends the revokes. */
 final class BulkWithdrawals {
-  /** In place of a ticket, and only within a transaction: the row is about to be outdated. */
-  private static final String MARKED = "-";
+  /** {@link GrantEntity#spareNewer} in a query. */
+  private static final String SPARE_NEWER =
+      "g.ticket = concat('%s', g.ticket)".formatted(GrantEntity.ONLY);
 
   private final KeycloakSession session;
   private final EntityManager entities;
@@ -44,7 +46,9 @@ final class BulkWithdrawals {
         .setParameter("key", key)
         .executeUpdate();
     entities
-        .createQuery("UPDATE GrantEntity g SET g.withdrawn = true WHERE " + condition)
+        .createQuery(
+            "UPDATE GrantEntity g SET g.withdrawn = true, %s WHERE g.withdrawn = false AND %s"
+                .formatted(SPARE_NEWER, condition))
         .setParameter("key", key)
         .executeUpdate();
   }
@@ -52,31 +56,48 @@ final class BulkWithdrawals {
   void renamed(ClientModel client, String oldName) {
     for (GrantEntity grant : unusedWhere(client.getRealm(), "c.clientId = :key", client.getId())) {
       grant.app = oldName;
-      grant.ticket = MARKED;
+      entities.persist(grant.outdate());
       entities.persist(grant);
     }
     outdateWhere("g.clientId = :key AND g.app <> :name", client.getId(), client.getClientId());
   }
 
-  /** It may have been renamed. */
-  void updated(ClientScopeModel scope) {
-    outdateWhere("g.scopeId = :key AND g.scope <> :name", scope.getId(), scope.getName());
+  /** One of the realm's scopes may have been renamed. */
+  void scopeUpdated(String realmId) {
+    entities.flush();
+    List<ClientScopeEntity> renamed =
+        entities
+            .createQuery(
+                """
+                SELECT s FROM ClientScopeEntity s WHERE s.id IN (
+                  SELECT g.scopeId FROM GrantEntity g JOIN ClientScopeEntity t ON t.id = g.scopeId
+                  WHERE g.realmId = :realm AND g.withdrawn = false AND g.ticket IS NOT NULL
+                  AND g.scope <> t.name)
+                """,
+                ClientScopeEntity.class)
+            .setParameter("realm", realmId)
+            .getResultList();
+    for (ClientScopeEntity scope : renamed) {
+      outdateWhere("g.scopeId = :key AND g.scope <> :name", scope.getId(), scope.getName());
+    }
   }
 
   /** {@link GrantEntity#outdate} for many rows. A copy's id starts as no UUID does. */
   private void outdateWhere(String condition, String key, String name) {
-    String marked = "g.ticket = '%s' AND ".formatted(MARKED) + condition;
+    String marked =
+        "g.withdrawn = false AND g.ticket LIKE '%s%%' AND %s"
+            .formatted(GrantEntity.ONLY, condition);
     List<String> steps =
         List.of(
             """
-            UPDATE GrantEntity g SET g.ticket = '%s'
+            UPDATE GrantEntity g SET %s
             WHERE g.withdrawn = false AND g.ticket IS NOT NULL AND %s
             """
-                .formatted(MARKED, condition),
+                .formatted(SPARE_NEWER, condition),
             """
-            INSERT INTO GrantEntity (id, realmId, userId, clientId, scopeId, patient, app, scope, withdrawn)
+            INSERT INTO GrantEntity (id, realmId, userId, clientId, scopeId, patient, app, scope, ticket, withdrawn)
             SELECT concat('r', substring(g.id, 2)), g.realmId, g.userId, g.clientId, g.scopeId,
-              g.patient, g.app, g.scope, true FROM GrantEntity g WHERE %s
+              g.patient, g.app, g.scope, g.ticket, true FROM GrantEntity g WHERE %s
             """
                 .formatted(marked),
             "UPDATE GrantEntity g SET g.ticket = NULL WHERE " + marked);

@@ -211,7 +211,8 @@ final class ConsentProvider extends JpaUserProvider {
     Predicate<Grant> agreed = grant -> Question.wasPut(session, grant);
     if (isCallTo(AccountRestService.class)) {
       requireNotForItself(client, added);
-      agreed = grant -> true;
+      boolean stale = SentConsent.isOlderThan(before);
+      agreed = grant -> !stale || grant.epoch() == 0;
       grants.awaitEarlierWithdrawals(user, client);
       grants.withdrawals.answerIfNotAccepted(Response.Status.SERVICE_UNAVAILABLE);
     }

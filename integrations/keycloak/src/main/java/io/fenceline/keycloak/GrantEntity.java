@@ -1,6 +1,9 @@
 package io.fenceline.keycloak;
 
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
+import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import jakarta.persistence.Column;
 import jakarta.persistence.Entity;
@@ -19,6 +22,9 @@ import org.keycloak.models.UserModel;
 @Entity
 @Table(name = "FENCELINE_GRANT")
 public class GrantEntity {
+  /** Comes before the ticket of a withdrawn row whose revoke must end no other. */
+  static final String ONLY = "=";
+
   @Id
   @Column(name = "ID")
   String id = UUID.randomUUID().toString();
@@ -83,8 +89,9 @@ public class GrantEntity {
    * @return the revoke, to be stored
    */
   GrantEntity outdate() {
-    ticket = null;
     GrantEntity revoke = new GrantEntity();
+    revoke.ticket = ticket;
+    ticket = null;
     revoke.realmId = realmId;
     revoke.userId = userId;
     revoke.clientId = clientId;
@@ -93,7 +100,24 @@ public class GrantEntity {
     revoke.app = app;
     revoke.scope = scope;
     revoke.withdrawn = true;
-    return revoke;
+    return revoke.spareNewer();
+  }
+
+  /**
+   * For a revoke that is not the user's own No. The row's grant may have ended long ago, and
+   * another may have its name by now. A consent that has no ticket yet stands for whichever is
+   * live.
+   */
+  GrantEntity spareNewer() {
+    ticket = ticket == null ? null : ONLY + ticket;
+    return this;
+  }
+
+  /** Sends a withdrawn row's revoke: see {@link Outbox#settled}. */
+  Revocation<Receipt> revoke(FencelineClient fenceline) {
+    return ticket != null && ticket.startsWith(ONLY)
+        ? fenceline.revokeOnly(target(), ticket.substring(ONLY.length()), id, null)
+        : fenceline.revoke(target(), id);
   }
 
   boolean isOutdated() {

@@ -213,7 +213,7 @@ final class Grants {
       if (row.isOutdated() || row.isOf(user, client, scope)) {
         entities.remove(row);
       } else {
-        withdraw(row);
+        withdraw(row.spareNewer());
       }
     }
   }
@@ -255,7 +255,8 @@ final class Grants {
   }
 
   /**
-   * For a withdrawal that finds no consent. It may repeat an earlier one, and then changes nothing.
+   * For a withdrawal that finds no consent. It may repeat an earlier one, and then changes nothing,
+   * unless it has an approval by CIBA to undo.
    */
   void withdrawOthers(UserModel user, ClientModel client, List<ClientScopeModel> scopes) {
     List<Target> wholes =
@@ -268,7 +269,8 @@ final class Grants {
     List<GrantEntity> earlier = rows(user, client, true);
     earlier.forEach(withdrawals::add);
     if (!earlier.stream().map(GrantEntity::target).toList().containsAll(wholes)
-        && await(fenceline.preview(wholes)).ended() > 0) {
+        && (Question.mayBeOpen(session, user, client)
+            || await(fenceline.preview(wholes)).ended() > 0)) {
       withdrawAll(user, client, scopes);
     }
   }
@@ -348,7 +350,7 @@ final class Grants {
       if (row.userId.equals(user.getId()) && Sessions.areLeftBy(entities, row)) {
         Sessions.endLeftBy(session, entities, row, user, client);
       }
-      revokes.add(fenceline.revoke(row.target(), row.id).accepted());
+      revokes.add(Outbox.settled(row.revoke(fenceline).accepted()));
     }
     Target target = grant.target();
     return all(revokes).thenCompose(done -> fenceline.lookUp(target));

@@ -1,13 +1,15 @@
 package io.fenceline.keycloak;
 
-import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +47,20 @@ final class Outbox implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+  }
+
+  /** A step of a row's revoke. It is empty if that spared a newer grant, and so is owed no more. */
+  static <T> CompletableFuture<Optional<T>> settled(CompletableFuture<T> step) {
+    return step.handle((done, failure) -> {
+      try {
+        return Optional.of(FencelineClient.await(step));
+      } catch (FencelineException refusal) {
+        if (refusal.problem().is(Problem.Kind.NOT_DONE)) {
+          return Optional.empty();
+        }
+        throw refusal;
+      }
+    });
   }
 
   /** It pages by id, so that a revoke which Fenceline keeps refusing holds up no other. */
@@ -108,12 +124,15 @@ final class Outbox implements AutoCloseable {
   }
 
   private void send(List<GrantEntity> pending, Set<String> unfinished) {
-    var calls = pending.stream().map(grant -> fenceline.revoke(grant.target(), grant.id)).toList();
+    var calls = pending.stream().map(grant -> grant.revoke(fenceline)).toList();
     List<String> accepted = new ArrayList<>();
     for (var call : calls) {
       try {
-        Accepted revoke = FencelineClient.await(call.accepted());
-        LOG.infof("withdrawal %s has receipt %d", call.idempotencyKey(), revoke.first());
+        String outcome =
+            FencelineClient.await(settled(call.accepted()))
+                .map(revoke -> "has receipt " + revoke.first())
+                .orElse("is dropped, as its grant had ended and a newer one is live");
+        LOG.infof("withdrawal %s %s", call.idempotencyKey(), outcome);
         accepted.add(call.idempotencyKey());
       } catch (FencelineException failure) {
         LOG.errorf(

@@ -30,6 +30,7 @@ import org.keycloak.sessions.AuthenticationSessionModel;
  */
 public final class Question {
   private static final String POLLED = Question.class.getName();
+  private static final String UNTIL = "until";
 
   /** The notes must outlast the request, on any node's clock. */
   private static final int SLACK_SECONDS = 60;
@@ -49,6 +50,7 @@ public final class Question {
           var listed = clientScopesRequested.stream().map(AuthorizationDetails::getClientScope);
           notes(keycloak, login.getAuthenticatedUser(), login.getClient(), listed)
               .forEach(login::setAuthNote);
+          DeviceCodes.putToUser(keycloak, login);
           return super.createOAuthGrant();
         }
       };
@@ -69,7 +71,25 @@ public final class Question {
     if (!notes.isEmpty()) {
       long seconds = request.getExp() - request.getIat() + SLACK_SECONDS;
       session.singleUseObjects().put(POLLED + request.getId(), seconds, notes);
+      long until = request.getExp() + SLACK_SECONDS;
+      if (until > openUntil(session, user, client)) {
+        session.singleUseObjects().put(open(user, client), seconds, Map.of(UNTIL, "" + until));
+      }
     }
+  }
+
+  /** Whether the user may have said Yes on their device, and the app has yet to collect that. */
+  static boolean mayBeOpen(KeycloakSession session, UserModel user, ClientModel client) {
+    return openUntil(session, user, client) > 0;
+  }
+
+  private static long openUntil(KeycloakSession session, UserModel user, ClientModel client) {
+    Map<String, String> noted = session.singleUseObjects().get(open(user, client));
+    return noted == null ? 0 : Long.parseLong(noted.get(UNTIL));
+  }
+
+  private static String open(UserModel user, ClientModel client) {
+    return String.join(" ", POLLED, user.getId(), client.getId());
   }
 
   /** The app polls for the answer to that, which Keycloak stores only now. */

@@ -8,7 +8,6 @@ import org.keycloak.events.admin.AdminEvent;
 import org.keycloak.events.admin.OperationType;
 import org.keycloak.events.admin.ResourceType;
 import org.keycloak.models.ClientModel;
-import org.keycloak.models.ClientScopeModel;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.KeycloakSessionFactory;
 
@@ -28,21 +27,18 @@ public final class Renames implements EventListenerProviderFactory {
     });
   }
 
-  /** Only the administrator's event tells of a change to a scope. */
+  /**
+   * Only the administrator's event tells of a change to a scope. It names the scope only by the
+   * request's address, which can be spelt in many ways.
+   */
   @Override
   public EventListenerProvider create(KeycloakSession session) {
     return new EventListenerProvider() {
       @Override
       public void onEvent(AdminEvent event, boolean withRepresentation) {
-        if (event.getResourceType() != ResourceType.CLIENT_SCOPE
-            || event.getOperationType() != OperationType.UPDATE) {
-          return;
-        }
-        String id = event.getResourcePath().replaceFirst(".*/", "");
-        ClientScopeModel scope =
-            session.realms().getRealm(event.getRealmId()).getClientScopeById(id);
-        if (scope != null) {
-          TicketMapper.grants(session).bulk.updated(scope);
+        if (event.getResourceType() == ResourceType.CLIENT_SCOPE
+            && event.getOperationType() == OperationType.UPDATE) {
+          TicketMapper.grants(session).bulk.scopeUpdated(event.getRealmId());
         }
       }
 

@@ -3,7 +3,6 @@ package io.fenceline.keycloak;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
 import io.fenceline.receipt.Receipt;
-import io.fenceline.receipt.Target;
 import jakarta.ws.rs.WebApplicationException;
 import jakarta.ws.rs.core.MediaType;
 import jakarta.ws.rs.core.Response;
@@ -24,7 +23,7 @@ import org.keycloak.representations.idm.OAuth2ErrorRepresentation;
 final class Withdrawals extends AbstractKeycloakTransaction {
   private final KeycloakSession session;
   private final FencelineClient fenceline;
-  private final Map<String, Target> byKey = new LinkedHashMap<>();
+  private final Map<String, GrantEntity> byKey = new LinkedHashMap<>();
   private Response.@Nullable Status ifNotAccepted;
 
   Withdrawals(KeycloakSession session, FencelineClient fenceline) {
@@ -36,7 +35,7 @@ final class Withdrawals extends AbstractKeycloakTransaction {
     if (byKey.isEmpty()) {
       session.getTransactionManager().enlistAfterCompletion(this);
     }
-    byKey.put(withdrawn.id, withdrawn.target());
+    byKey.put(withdrawn.id, withdrawn);
   }
 
   /** For a request whose own purpose is the withdrawal. */
@@ -47,8 +46,11 @@ final class Withdrawals extends AbstractKeycloakTransaction {
   @Override
   protected void commitImpl() {
     List<Revocation<Receipt>> calls = new ArrayList<>();
-    byKey.forEach((key, target) -> calls.add(fenceline.revoke(target, key)));
-    var receipts = calls.stream().map(Revocation::complete).toArray(CompletableFuture[]::new);
+    byKey.values().forEach(row -> calls.add(row.revoke(fenceline)));
+    var receipts =
+        calls.stream()
+            .map(call -> Outbox.settled(call.complete()))
+            .toArray(CompletableFuture[]::new);
     Grants.answer(CompletableFuture.allOf(receipts), Grants.TIMEOUT);
     if (ifNotAccepted != null && !calls.stream().allMatch(Withdrawals::isAccepted)) {
       var why =
@@ -64,6 +66,7 @@ final class Withdrawals extends AbstractKeycloakTransaction {
   protected void rollbackImpl() {}
 
   private static boolean isAccepted(Revocation<Receipt> call) {
-    return call.accepted().isDone() && !call.accepted().isCompletedExceptionally();
+    CompletableFuture<?> accepted = Outbox.settled(call.accepted());
+    return accepted.isDone() && !accepted.isCompletedExceptionally();
   }
 }

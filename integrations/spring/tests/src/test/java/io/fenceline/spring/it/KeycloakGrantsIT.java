@@ -84,7 +84,8 @@ class KeycloakGrantsIT {
         """
         {"clientId":"app","secret":"app","consentRequired":true,"redirectUris":["http://127.0.0.1/callback"],
          "defaultClientScopes":["basic"],"optionalClientScopes":["%s","offline_access","profile","roles"],
-         "fullScopeAllowed":true,"attributes":{"oidc.ciba.grant.enabled":"true"}}
+         "fullScopeAllowed":true,"attributes":{"oidc.ciba.grant.enabled":"true",
+           "oauth2.device.authorization.grant.enabled":"true"}}
         """
             .formatted(LABS));
     keycloak.addScope(DRUGS, APP);
@@ -134,6 +135,16 @@ class KeycloakGrantsIT {
   }
 
   @Test
+  void aWithdrawalUndoesAnApprovalThatIsTheAppsFirst() throws Exception {
+    String early = approveOnDevice(LABS);
+    withdraw();
+    assertThat(poll(early).statusCode()).isEqualTo(400);
+    assertThat(live()).isEmpty();
+    assertThat(poll(approveOnDevice(LABS)).statusCode()).isEqualTo(200);
+    assertThat(live()).containsExactly(LABS);
+  }
+
+  @Test
   void aPollThatAddsOneScopeAndFindsAnotherRevokedDoesNotWaitForItself() throws Exception {
     login(LABS);
     client.revoke(Targets.grant(patient, APP, LABS)).await();
@@ -148,6 +159,42 @@ class KeycloakGrantsIT {
     Thread.sleep(2_000);
     assertThat(held.beginAgain(patient, LABS).agree().redeem().accessToken()).isNotEmpty();
     assertThat(held.redeem().answer.body()).contains("invalid_grant");
+  }
+
+  @Test
+  void aDeviceThatWasApprovedBeforeAWithdrawalGetsNoTicketOfTheNextConsent() throws Exception {
+    String link = "verification_uri_complete";
+    List<HttpResponse<String>> devices = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      devices.add(keycloak.call(APP, "auth/device", "scope", LABS + " offline_access"));
+    }
+    Login browser = Login.approveDevice(keycloak, patient, APP, Login.field(devices.get(0), link));
+    withdraw();
+    browser.approveDevice(patient, Login.field(devices.get(1), link));
+    browser.approveDevice(patient, Login.field(devices.get(2), link));
+    assertThat(collect(devices.get(0)).body()).contains("session that has ended");
+    assertThat(Login.field(collect(devices.get(1)), "access_token")).isNotEmpty();
+    assertThat(Login.field(collect(devices.get(2)), "access_token")).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConsentThatIsWrittenBackLateGrantsNoRevokedScopeAgain(boolean revokedInFenceline)
+      throws Exception {
+    Login login = login(LABS);
+    String read = keycloak.account(patient, "GET", CONSENT, "").body();
+    if (revokedInFenceline) {
+      client.revoke(Targets.grant(patient, APP, LABS)).await();
+      assertThat(login.refresh().statusCode()).isEqualTo(400);
+    } else {
+      withdraw();
+    }
+    var answer = keycloak.account(patient, "PUT", CONSENT, adding(DRUGS, read));
+    // A withdrawal is a revoke of every scope.
+    assertThat(live()).isEqualTo(revokedInFenceline ? List.of(DRUGS) : List.of());
+    assertThat(answer.body()).doesNotContain(keycloak.scopeId(LABS));
+    keycloak.account(patient, "PUT", CONSENT, adding(LABS, answer.body()));
+    assertThat(live()).contains(LABS);
   }
 
   @Test
@@ -204,6 +251,49 @@ class KeycloakGrantsIT {
     withdraw();
     assertThat(state(APP, LABS).ticket()).isEqualTo(byThePatient);
     assertThat(await(client.grantsOf(Targets.patient("another")))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"unlinked", "scope renamed", "scope deleted", "app renamed", "app deleted"})
+  void aConsentWhoseGrantHadEndedTakesNoNewerOneWithIt(String how) throws Exception {
+    String app = "app-" + patient;
+    String scope = "scope-" + patient;
+    keycloak.addApp(app, true);
+    keycloak.addScope(scope, app);
+    new Login(keycloak, patient, app, scope).accessToken();
+    client.revoke(Targets.grant(patient, app, scope)).await();
+    String newer = await(client.grant(new Grant(Targets.grant(patient, app, scope), 1)));
+    String ofScope = "/client-scopes/" + keycloak.scopeId(scope);
+    String ofApp = "/clients/" + keycloak.clientId(app);
+    switch (how) {
+      case "unlinked" -> link("[]");
+      case "scope renamed" -> keycloak.admin("PUT", ofScope, "{\"name\":\"new-" + scope + "\"}");
+      case "scope deleted" -> keycloak.admin("DELETE", ofScope, "");
+      case "app renamed" -> keycloak.admin("PUT", ofApp, "{\"clientId\":\"new-" + app + "\"}");
+      default -> keycloak.admin("DELETE", ofApp, "");
+    }
+    keycloak.child.await("an empty outbox", () -> !isRevokeOwed());
+    assertThat(state(app, scope)).isEqualTo(new GrantState(1, newer));
+  }
+
+  @Test
+  void aScopeThatIsTakenOutEndsItsGrantWhoeverGaveThat() throws Exception {
+    login(BOTH);
+    client.revoke(Targets.grant(patient, APP, DRUGS)).await();
+    await(client.grant(new Grant(Targets.grant(patient, APP, DRUGS), 1)));
+    assertThat(keycloak.account(patient, "PUT", CONSENT, only(LABS)).statusCode()).isEqualTo(200);
+    assertThat(live()).containsExactly(LABS);
+  }
+
+  @Test
+  void aRenameCountsHoweverItsAddressEnds() throws Exception {
+    String scope = "scope-" + patient;
+    keycloak.addScope(scope, APP);
+    login(scope).accessToken();
+    String address = "/client-scopes/" + keycloak.scopeId(scope) + "/";
+    keycloak.admin("PUT", address, "{\"name\":\"new-" + scope + "\"}");
+    awaitRevoked(APP, scope);
   }
 
   @Test
@@ -368,6 +458,23 @@ class KeycloakGrantsIT {
         APP, "token", "grant_type", "urn:openid:params:grant-type:ciba", "auth_req_id", id);
   }
 
+  private static HttpResponse<String> collect(HttpResponse<String> device) throws Exception {
+    String code = Login.field(device, "device_code");
+    return keycloak.call(
+        APP,
+        "token",
+        "grant_type",
+        "urn:ietf:params:oauth:grant-type:device_code",
+        "device_code",
+        code);
+  }
+
+  private static String adding(String scope, String consent) throws Exception {
+    var more = (ObjectNode) Keycloak.JSON.readTree(consent);
+    more.withArrayProperty("grantedScopes").addObject().put("id", keycloak.scopeId(scope));
+    return more.toString();
+  }
+
   private static String only(String scope) throws Exception {
     return "{\"grantedScopes\":[{\"id\":\"" + keycloak.scopeId(scope) + "\"}]}";
   }
@@ -381,6 +488,15 @@ class KeycloakGrantsIT {
     try (var database = DriverManager.getConnection(databaseUrl());
         var statement = database.createStatement()) {
       statement.execute(sql);
+    }
+  }
+
+  private boolean isRevokeOwed() throws SQLException {
+    String owed = "SELECT FROM fenceline_grant WHERE withdrawn AND patient = '" + patient + "'";
+    try (var database = DriverManager.getConnection(databaseUrl());
+        var statement = database.createStatement();
+        var rows = statement.executeQuery(owed)) {
+      return rows.next();
     }
   }
 

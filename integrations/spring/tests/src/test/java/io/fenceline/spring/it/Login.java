@@ -56,6 +56,17 @@ final class Login {
     return new Login(keycloak, app, cookies).open(user, scope, "code");
   }
 
+  /** Approves a device in a new browser. */
+  static Login approveDevice(Keycloak keycloak, String user, String app, String address)
+      throws Exception {
+    return new Login(keycloak, app, new HashMap<>()).signIn(user, address).agree();
+  }
+
+  /** Approves another in the same browser. */
+  void approveDevice(String user, String address) throws Exception {
+    new Login(keycloak, app, cookies).signIn(user, address).agree();
+  }
+
   private Login open(String user, String scope, String responseType) throws Exception {
     String query =
         Keycloak.encode(
@@ -73,7 +84,11 @@ final class Login {
             CHALLENGE,
             "code_challenge_method",
             "S256");
-    answer = visit(HttpRequest.newBuilder(URI.create(endpoint("auth?" + query))));
+    return signIn(user, endpoint("auth?" + query));
+  }
+
+  private Login signIn(String user, String address) throws Exception {
+    answer = visit(HttpRequest.newBuilder(URI.create(address)));
     if (answer.body().contains("name=\"password\"")) {
       answer = submit(answer, "username", user, "password", user);
     }

@@ -70,6 +70,23 @@ class ConsoleVerdictsIT {
   }
 
   @Test
+  void aReceiptOfAnEarlierRegistryStillNamesAComponentWithNoGate() throws Exception {
+    var options = GuardOptions.of(cluster.table("host"), "batch-1", "job", "ops");
+    try (Guard brief =
+        Guard.open(options.withEnforcement(Enforcement.RECEIVER).withoutInterception())) {
+      assertThat(brief.awaitLease(Cluster.START)).isTrue();
+      grant("al", "steps", "labs");
+      client.revoke(Targets.patient("al")).await();
+      browser.shows("header", "2 components not fully guarded");
+    }
+    browser.shows("header", "1 component not fully guarded");
+
+    browser.search(Map.of("patient", "al"));
+
+    browser.shows("#receipts .warn", "portal-1 and others not fully guarded");
+  }
+
+  @Test
   void aRevokeOfThePatientIsNotCreditedToAnAppThatTheyNeverHad() {
     grant("bo", "other", "labs");
     client.revoke(Targets.patient("bo")).await();

@@ -75,7 +75,8 @@ export async function ask(path, body, timeout = TIMEOUT_MILLIS) {
 export const status = async () => (await ask("v1/status")).json();
 
 /** @returns {Promise<{version: number, components: Member[], absent?: Absent}>} */
-export const registry = async () => (await ask("v1/registry")).json();
+export const registry = async (/** @type {number | undefined} */ version = undefined) =>
+  (await ask(version === undefined ? "v1/registry" : `v1/registry?version=${version}`)).json();
 
 /**
  * The times that restores have dropped from the history, as far as they meet a search's.

@@ -9,6 +9,7 @@ import { absentState, componentState, currentHosts, hostState, nodeState, silent
 
 const REGISTRY_REFRESH_MILLIS = 3000;
 const LINKS_SHOWN = 8;
+const VERSIONS_KEPT = 1000;
 
 /** @type {Map<number, Member>} */
 let members = new Map();
@@ -16,6 +17,9 @@ let members = new Map();
 let unmet = [];
 /** @type {Member[]} */
 let weak = [];
+/** @type {Map<number, Member[]>} */
+const weakByVersion = new Map();
+let isFetchingVersion = false;
 let version = -1;
 let fetchedAt = -Infinity;
 let ifNoMembers = "Loading.";
@@ -41,10 +45,24 @@ export async function refreshRegistry(status) {
 }
 
 /**
- * The components that are not fully guarded, as far as the list that was last read shows them in that registry version.
+ * The components of a registry version that are not fully guarded. Another version than the list's is fetched for a later
+ * drawing, one at a time.
  * @param {number} [asked] none for the list as it is @returns {Member[]}
  */
-export const weakGuardsAt = (asked = version) => (asked === version ? weak : []);
+export function weakGuardsAt(asked = version) {
+  if (asked === version) return weak;
+  if (!weakByVersion.has(asked) && !isFetchingVersion) void fetchWeakGuards(asked);
+  return weakByVersion.get(asked) ?? [];
+}
+
+/** @param {number} asked */
+async function fetchWeakGuards(asked) {
+  isFetchingVersion = true;
+  const registry = await api.registry(asked).catch(() => undefined);
+  if (weakByVersion.size === VERSIONS_KEPT) weakByVersion.clear();
+  if (registry) weakByVersion.set(asked, registry.components.filter(weakness));
+  isFetchingVersion = false;
+}
 
 /** @param {Status} status @param {boolean} current if not, only names are shown */
 export function drawFleet(status, current) {

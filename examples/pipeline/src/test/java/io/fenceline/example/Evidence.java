@@ -38,7 +38,7 @@ final class Evidence {
 
   /**
    * Notes every version of a row in the transaction that writes it. No trigger could do so later,
-   * since the purge fires none.
+   * since the purge fires none. The idle triggers make it take its lock for switching them off.
    */
   static final String KEEP_COMMIT_TIMES =
       """
@@ -47,14 +47,17 @@ final class Evidence {
       CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER AS
         'BEGIN INSERT INTO written VALUES (NEW.tickets); RETURN NULL; END';
       CREATE TRIGGER keep AFTER INSERT OR UPDATE ON observations_stored FOR EACH ROW EXECUTE FUNCTION keep();
-      CREATE TRIGGER keep AFTER INSERT OR UPDATE ON summaries_stored FOR EACH ROW EXECUTE FUNCTION keep()
+      CREATE TRIGGER keep AFTER INSERT OR UPDATE ON summaries_stored FOR EACH ROW EXECUTE FUNCTION keep();
+      CREATE FUNCTION idle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+      CREATE TRIGGER idle AFTER DELETE ON observations_stored FOR EACH ROW EXECUTE FUNCTION idle();
+      CREATE TRIGGER idle AFTER DELETE ON summaries_stored FOR EACH ROW EXECUTE FUNCTION idle()
       """;
 
   private static final String EVERY_ROW_VERSION =
       """
-      SELECT NULL, tickets, pg_xact_commit_timestamp(xmin) FROM written
-      UNION ALL SELECT id, tickets, pg_xact_commit_timestamp(xmin) FROM observations_stored
-      UNION ALL SELECT NULL, tickets, pg_xact_commit_timestamp(xmin) FROM summaries_stored
+      SELECT NULL, tickets, pg_xact_commit_timestamp(xmin), true FROM written
+      UNION ALL SELECT id, tickets, pg_xact_commit_timestamp(xmin), false FROM observations_stored
+      UNION ALL SELECT NULL, tickets, pg_xact_commit_timestamp(xmin), false FROM summaries_stored
       """;
 
   private record Revoke(Instant sent, Instant answered, Receipt receipt) {}
@@ -138,7 +141,7 @@ final class Evidence {
         if (row.getString(1) != null) {
           stored.set(Integer.parseInt(row.getString(1)));
         }
-        countIf(true, "row versions committed");
+        countIf(row.getBoolean(4), "row versions committed");
         for (String ticket : (String[]) row.getArray(2).getArray()) {
           judgeCommit(row.getTimestamp(3).toInstant(), byTicket.get(ticket));
         }

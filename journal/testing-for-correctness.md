@@ -47,9 +47,5 @@ cost of the fixes has not been measured.
   restart may forget damage in the archive. Previews' 429s match the alert on refused revokes.
 - **Hosts.** A host checks its clock's rate against the node that feeds it, so a faulty follower may cost healthy hosts
   their leases.
-- **Kafka.** Three healthy batch jobs reached the recoverer with `CommitFailedException` under faults, with no control.
-  Retry topics of an unguarded topic may drop the job's data. Records with no value leave unchecked with their headers.
-- **Spring.** A later part of a writing transaction may save a row from an earlier part's entity without its ticket. A
-  `@Cacheable` method may take data in an argument outside its key. A recoverer may quote the exception in its letter.
 - **The black-box check** failed once at a load average of about 165, where no dated grant got an answer, so that its
   planted faults had nothing to alter. Its judge found no violation in that run.

@@ -15,9 +15,8 @@ Only an asynchronous return type was refused.
 
 ## Fix
 
-Such a listener is refused at start-up. A task that a listener gives to a Spring executor's `execute` runs again after
-the outage. An `@Async` method that a listener calls and does not wait for is still lost: Spring's invocation cannot be
-run twice without skipping its inner advice, such as a transaction.
+Such a listener is refused at start-up. A task that a listener starts has
+[a fix of its own](refused-task-loses-its-job.md).
 
 ## Test
 

@@ -15,11 +15,12 @@ Spring delivers a record again for as long as its recoverer fails.
 
 ## Fix
 
-A revoked job whose recoverer is refused is skipped. The record with no ticket is still open: it cannot be stored, and
-passing over it would lose it.
+A revoked job whose recoverer is refused is skipped. A record with no usable ticket can never be stored in a
+protected table. If its recoverer fails for that reason, `Recoverers` logs its offset and passes over it, as Spring's
+default handler does. It stays in its topic. After any other failure, it is delivered again.
 
 ## Test
 
 `JobsIT.aRevokedJobThatCannotBeParkedIsSkipped`. It failed on 0.3.0 under both versions of Boot, and passes now.
-`aRecordWithNoTicketThatCannotBeParkedBlocksNothing` is the expected failure for the open half. The tester's script was
+`aRecordWithNoTicketThatCannotBeParkedBlocksNothing` was an expected failure, and passes now. The tester's script was
 not rerun.

@@ -41,8 +41,13 @@ public final class Attempts {
     this.guard = guard;
   }
 
+  /** For a part of the jobs. */
+  Attempts afresh() {
+    return new Attempts(guard);
+  }
+
   /** Why a job with these tickets must be skipped, or null if it must run. */
-  public @Nullable Refused ownRevoke(List<Ticket> own) {
+  public synchronized @Nullable Refused ownRevoke(List<Ticket> own) {
     for (Ticket ticket : own) {
       if (refused.containsKey(ticket)) {
         return refused.get(ticket);
@@ -53,7 +58,7 @@ public final class Attempts {
   }
 
   /** Takes note of how an attempt at so many jobs failed. */
-  public Next after(Exception failure, int jobs) {
+  public synchronized Next after(Exception failure, int jobs) {
     Refused why = Refused.find(failure);
     if (why == null) {
       boolean tooMany =

@@ -1,5 +1,6 @@
 package io.fenceline.kafka;
 
+import static io.fenceline.kafka.Refetches.partitionOf;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
 
@@ -12,6 +13,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Attempts.Next;
+import io.fenceline.kafka.Refetches.Resumed;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -45,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * @param <V> the value's type
  */
 public final class GuardedConsumer<K, V> implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(GuardedConsumer.class.getName());
+
   /** How often a paused consumer looks for a lease. */
   private static final Duration PAUSE = Duration.ofMillis(50);
 
@@ -62,9 +66,20 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private int finished;
 
   /** Where each partition goes on. Kafka's own position is past jobs that have yet to run. */
-  private final Map<TopicPartition, OffsetAndMetadata> resumeAt = new HashMap<>();
+  private final Map<TopicPartition, Long> resumeAt = new HashMap<>();
 
   private final Map<TopicPartition, Long> rewinds = new HashMap<>();
+  private final Map<TopicPartition, SetAside> setAside = new HashMap<>();
+  private final Refetches refetches = new Refetches();
+
+  /** Whether the rest of the poll in progress is to be fetched again. */
+  private boolean refetching;
+
+  /** Ends the poll in progress, if that has set a partition's first record aside. */
+  private SetAside.@Nullable Unhandled firstSetAside;
+
+  /** The cluster of the last job that was finished with, or 0. */
+  private int cluster;
 
   /** Gives jobs to a destination that checks them, such as {@code GuardedTable.putAll}. */
   @FunctionalInterface
@@ -129,7 +144,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   @Override
   public void close() {
     try (consumer) {
-      consumer.commitSync(Map.copyOf(resumeAt));
+      consumer.commitSync(offsets());
     }
   }
 
@@ -148,22 +163,51 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       partitions.forEach(resumeAt::remove);
+      partitions.forEach(setAside::remove);
     }
 
-    /** Or the next owner would start at a later end, past the jobs that came during a pause. */
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-      if (startsAtEarliest || partitions.isEmpty()) {
+      if (partitions.isEmpty()) {
         return;
       }
       var committed = consumer.committed(Set.copyOf(partitions));
       for (TopicPartition partition : partitions) {
-        if (committed.get(partition) == null) {
-          resumeAt.put(partition, new OffsetAndMetadata(consumer.position(partition)));
+        OffsetAndMetadata offset = committed.get(partition);
+        if (offset != null) {
+          takeOverSetAside(partition, offset);
+        } else if (!startsAtEarliest) {
+          // Or the next owner would start at a later end, past the jobs that came during a pause.
+          resumeAt.put(partition, consumer.position(partition));
+          consumer.commitAsync(offsets(), null);
         }
       }
-      consumer.commitAsync(Map.copyOf(resumeAt), null);
     }
+
+    private void takeOverSetAside(TopicPartition partition, OffsetAndMetadata committed) {
+      SetAside aside = SetAside.of(committed);
+      if (aside != null) {
+        setAside.put(partition, aside);
+        // Retention may have removed the record, and Kafka would then reset the position.
+        long earliest = consumer.beginningOffsets(Set.of(partition)).getOrDefault(partition, 0L);
+        consumer.seek(partition, Math.max(earliest, committed.offset()));
+      }
+    }
+  }
+
+  private Map<TopicPartition, OffsetAndMetadata> offsets() {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    resumeAt.forEach((partition, offset) -> {
+      SetAside aside = setAside.get(partition);
+      offsets.put(
+          partition, aside == null ? new OffsetAndMetadata(offset) : aside.commit(offset, cluster));
+    });
+    return offsets;
+  }
+
+  private boolean isFinished(ConsumerRecord<K, V> record) throws InterruptedException {
+    SetAside aside = setAside.isEmpty() ? null : setAside.get(partitionOf(record));
+    return aside != null && aside.isFinished(guard, record);
   }
 
   private <X extends Exception> int step(Duration timeout, Advance<X> advance)
@@ -178,7 +222,8 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     polled.forEach(records::add);
     try {
       resumeIfLeased();
-      while (finished < records.size()) {
+      dropFinished();
+      while (finished < records.size() && !refetching && firstSetAside == null) {
         advance.run();
       }
     } catch (Refused mustWait) {
@@ -186,40 +231,76 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     } finally {
       noteProgress(polled);
     }
-    if (finished > 0) {
-      consumer.commitAsync(Map.copyOf(resumeAt), null);
+    if (finished > 0 || records.size() < polled.count()) {
+      commit();
     }
     return finished;
   }
 
+  private void dropFinished() throws InterruptedException {
+    if (!setAside.isEmpty()) {
+      List<ConsumerRecord<K, V>> left = new ArrayList<>();
+      for (ConsumerRecord<K, V> record : records) {
+        if (!isFinished(record)) {
+          left.add(record);
+        }
+      }
+      records.clear();
+      records.addAll(left);
+    }
+  }
+
+  /** The exception comes once, even to a program that it ends and that is then started again. */
+  private void commit() {
+    SetAside.Unhandled first = firstSetAside;
+    if (first == null) {
+      consumer.commitAsync(offsets(), null);
+    } else {
+      consumer.commitSync(offsets());
+      throw first;
+    }
+  }
+
   /** Kafka hands out all earlier records first, and then fails each poll at this one. */
-  private void passOver(RecordDeserializationException garbled) {
+  private void passOver(RecordDeserializationException garbled) throws InterruptedException {
     TopicPartition partition = garbled.topicPartition();
     var record =
         new ConsumerRecord<K, V>(
             partition.topic(), partition.partition(), garbled.offset(), null, null);
     garbled.headers().forEach(record.headers()::add);
-    Refused revoked = null;
+    if (Jobs.isDeletion(record) || !isFinished(record)) {
+      reportGarbled(record);
+    }
+    rewinds.put(partition, record.offset() + 1);
+    resumeAt.put(partition, record.offset() + 1);
+    commit();
+  }
+
+  private void reportGarbled(ConsumerRecord<K, V> record) {
     // Without the cause, whose message may quote the value.
     var unreadable = new IllegalArgumentException("its key or value cannot be deserialized");
+    List<Ticket> tickets;
     try {
-      revoked = new Attempts(guard).ownRevoke(Jobs.ticketsIn(guard, record.headers()));
+      tickets = Jobs.ticketsIn(guard, record.headers());
     } catch (IllegalArgumentException noTicket) {
       unreadable.addSuppressed(noTicket);
+      reportNoTicket(record, unreadable);
+      return;
     }
+    Refused revoked = new Attempts(guard).ownRevoke(tickets);
     if (revoked != null) {
-      skipped.revoked(partition, record.offset(), revoked);
+      skipped.revoked(partitionOf(record), record.offset(), revoked);
     } else {
       skipped.unreadable(record, unreadable);
     }
-    rewinds.put(partition, record.offset() + 1);
-    resumeAt.put(partition, new OffsetAndMetadata(record.offset() + 1));
-    consumer.commitAsync(Map.copyOf(resumeAt), null);
+    cluster = (int) tickets.get(0).cluster();
   }
 
   private ConsumerRecords<K, V> fetch(Duration timeout) {
     records.clear();
     finished = 0;
+    refetching = false;
+    firstSetAside = null;
     // With group.protocol=consumer an interrupt fails a seek. The next call makes them all again.
     rewinds.forEach(consumer::seek);
     rewinds.clear();
@@ -244,7 +325,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private <X extends Exception> void runJobs(Guard.HandOver<ConsumerRecord<K, V>, X> handler)
       throws Refused, X {
     try (Series series = new Series(guard)) {
-      for (; finished < records.size(); finished++) {
+      for (; finished < records.size() && firstSetAside == null; finished++) {
         ConsumerRecord<K, V> record = records.get(finished);
         Ticketed<ConsumerRecord<K, V>> job;
         try {
@@ -255,6 +336,10 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
           continue;
         }
         this.<X>runJob(series, job, handler);
+        if (refetching) {
+          return;
+        }
+        cluster = (int) job.tickets().get(0).cluster();
       }
     } finally {
       RUNNING.remove();
@@ -278,15 +363,21 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
         if (refused == null) {
           throw failure;
         }
-        attempts = attempts == null ? new Attempts(guard) : attempts;
+        ConsumerRecord<K, V> record = job.uncheckedValue();
+        if (attempts == null) {
+          Resumed resumed = refetches.at(record);
+          attempts = resumed == null ? new Attempts(guard) : resumed.attempts();
+        }
         Next next = attempts.after(refused, 1);
         Refused own = attempts.ownRevoke(job.tickets());
         if (own != null) {
-          ConsumerRecord<K, V> record = job.uncheckedValue();
           skipped.revoked(partitionOf(record), record.offset(), own);
           return;
         }
         stopUnlessAgain(next, refused);
+        if (refetchIfChanged(List.of(job), attempts, next)) {
+          return;
+        }
       }
     }
   }
@@ -314,24 +405,43 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   private <X extends Exception> void runNextBatch(BatchHandler<K, V, X> handler) throws Refused, X {
     List<Ticketed<ConsumerRecord<K, V>>> jobs = nextJobs();
-    Attempts attempts = new Attempts(guard);
+    if (jobs.isEmpty()) {
+      return;
+    }
+    Resumed resumed = refetches.at(jobs.get(0).uncheckedValue());
+    Attempts attempts = resumed == null ? new Attempts(guard) : resumed.attempts();
+    jobs = resumed == null ? jobs : jobs.subList(0, Math.min(jobs.size(), resumed.jobs()));
     while (true) {
       try {
         this.<X>runBatch(jobs, handler);
+        cluster = (int) jobs.get(0).tickets().get(0).cluster();
         return;
       } catch (Exception failure) {
         Refused refused = Refused.find(failure);
         Next next = attempts.after(failure, jobs.size());
-        if (next == Next.SPLIT) {
-          jobs = jobs.subList(0, jobs.size() / 2);
-          attempts = new Attempts(guard);
-        } else if (refused == null) {
-          throw failure;
-        } else {
+        if (next != Next.SPLIT) {
+          if (refused == null) {
+            throw failure;
+          }
           stopUnlessAgain(next, refused);
+        }
+        if (refetchIfChanged(jobs, attempts, next)) {
+          return;
+        } else if (next == Next.SPLIT) {
+          jobs = jobs.subList(0, jobs.size() / 2);
+          attempts = attempts.afresh();
         }
       }
     }
+  }
+
+  private boolean refetchIfChanged(
+      List<Ticketed<ConsumerRecord<K, V>>> jobs, Attempts attempts, Next next) {
+    refetching = jobs.stream().map(Ticketed::uncheckedValue).anyMatch(Refetches::mayChange);
+    if (refetching) {
+      refetches.note(jobs.get(0).uncheckedValue(), jobs.size(), attempts, next);
+    }
+    return refetching;
   }
 
   private <X extends Exception> void runBatch(
@@ -374,7 +484,19 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     if (Jobs.isDeletion(record)) {
       skipped.deleted(record);
     } else {
+      reportNoTicket(record, cause);
+    }
+  }
+
+  private void reportNoTicket(ConsumerRecord<K, V> record, IllegalArgumentException cause) {
+    try {
       skipped.unreadable(record, cause);
+    } catch (SetAside.Unhandled unhandled) {
+      LOG.log(System.Logger.Level.ERROR, unhandled.getMessage() + "; it is set aside");
+      if (!setAside.containsKey(partitionOf(record))) {
+        firstSetAside = unhandled;
+      }
+      setAside.computeIfAbsent(partitionOf(record), unused -> new SetAside()).add(record.offset());
     }
   }
 
@@ -385,14 +507,14 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     for (TopicPartition partition : polled.partitions()) {
       List<ConsumerRecord<K, V>> fetched = polled.records(partition);
       if (!fetched.isEmpty()) {
-        resumeAt.put(
-            partition, new OffsetAndMetadata(fetched.get(fetched.size() - 1).offset() + 1));
+        long next = fetched.get(fetched.size() - 1).offset() + 1;
+        resumeAt.put(partition, next);
+        SetAside aside = setAside.get(partition);
+        if (aside != null && aside.skipFrom(next) > next) {
+          rewinds.putIfAbsent(partition, aside.skipFrom(next));
+        }
       }
     }
-    rewinds.forEach((partition, offset) -> resumeAt.put(partition, new OffsetAndMetadata(offset)));
-  }
-
-  private static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {
-    return new TopicPartition(record.topic(), record.partition());
+    resumeAt.putAll(rewinds);
   }
 }

@@ -20,11 +20,12 @@ public interface Skipped<K, V> {
 
   /**
    * A record has no readable tickets, or a key or value that cannot be deserialized, which is then
-   * null. By default the consumer stops before it, and loses nothing. Return normally to pass over
-   * it.
+   * null. Return normally to pass over it. By default nothing is lost: the consumer stops before a
+   * job that cannot be deserialized, and sets a record with no usable ticket aside until its
+   * partition is next assigned. The poll that sets a partition's first one aside throws.
    */
   default void unreadable(ConsumerRecord<K, V> record, IllegalArgumentException cause) {
-    throw new IllegalArgumentException(
+    throw new SetAside.Unhandled(
         "cannot run offset %d of %s-%d: %s"
             .formatted(record.offset(), record.topic(), record.partition(), cause.getMessage()),
         cause);

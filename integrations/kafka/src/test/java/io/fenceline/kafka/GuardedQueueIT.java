@@ -25,6 +25,8 @@ import io.fenceline.testkit.TestHost;
 import io.fenceline.testkit.TestKafka;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -52,6 +55,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -237,6 +241,39 @@ class GuardedQueueIT {
     assertThat(committed()).isEqualTo(always ? 0 : 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAttemptThatFollowsARefusedOneGetsAnUnusedValue(boolean batch) throws Exception {
+    Ticket other = cluster.grant("other", topic);
+    cluster.revoke("other", topic);
+    producer.send(job(cluster.grant("own", topic), "a"));
+    Guard.HandOver<ConsumerRecord<String, ByteBuffer>, Refused> useUp =
+        record -> {
+          events.add(US_ASCII.decode(record.value()).toString());
+          guard.check(List.of(other));
+        };
+    var config = Map.of("bootstrap.servers", kafka.address(), "group.id", topic);
+    try (var consumer =
+        new GuardedConsumer<>(
+            guard,
+            config,
+            new StringDeserializer(),
+            new ByteBufferDeserializer(),
+            List.of(topic),
+            (partition, offset, why) -> events.add("dropped"))) {
+      GuardedConsumer.BatchHandler<String, ByteBuffer, Refused> useAllUp =
+          jobs -> {
+            useUp.accept(jobs.get(0).uncheckedValue());
+            return new BitSet();
+          };
+      Callable<Boolean> polled =
+          () -> (batch ? consumer.pollBatch(TICK, useAllUp) : consumer.poll(TICK, useUp)) > 0;
+      assertThatThrownBy(() -> Wait.until("the job", Duration.ofMinutes(1), polled))
+          .hasMessageStartingWith("revoked");
+    }
+    assertThat(events).containsExactly("a", "a");
+  }
+
   @Test
   void aValueThatCannotBeDeserializedIsSkippedIfRevokedAndOtherwiseNamed() throws Exception {
     Ticket live = cluster.grant("live", topic);
@@ -293,9 +330,6 @@ class GuardedQueueIT {
   }
 
   @Test
-  @KnownBug(
-      name = "ticketless-record-stops-plain-consumer",
-      failsWith = "the job behind the bare record")
   void aRecordWithoutTicketsHoldsUpNoOtherJob() throws Exception {
     plain.send(new ProducerRecord<>(topic, "bare")).get();
     producer.send(job(cluster.grant("behind", topic), "a"));
@@ -306,6 +340,85 @@ class GuardedQueueIT {
       }
     }
     assertThat(events).as("the job behind the bare record").contains("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsWithoutTicketsAreKeptAndNoJobBehindThemRunsTwice(boolean batch) throws Exception {
+    Ticket ticket = cluster.grant("among", topic);
+    for (String value : List.of("a", "b")) {
+      plain.send(new ProducerRecord<>(topic, "bare")).get();
+      producer.delete(topic, value);
+      producer.send(job(ticket, value));
+    }
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, batch, () -> false))
+          .hasMessageStartingWith("cannot run offset 0 of");
+    }
+    try (var restarted = consumer(guard)) {
+      pollUntil(restarted, guard, batch, () -> events.contains("b"));
+    }
+    assertThat(events).containsExactly("deleted a", "a", "deleted b", "b");
+    assertThat(committed()).isZero();
+
+    events.clear();
+    passOver = true;
+    producer.send(job(ticket, "c"));
+    try (var willing = consumer(guard, Map.of("max.poll.records", 2))) {
+      pollUntil(willing, guard, batch, () -> events.contains("c"));
+    }
+    String why = " it has no fenceline-tickets header";
+    assertThat(events).containsExactly(0 + why, 3 + why, "c");
+    assertThat(committed()).isEqualTo(7);
+  }
+
+  @Test
+  void jobsThatAConsumerOfTheWrongClusterSetAsideRunOnceThatIsMended() throws Exception {
+    Ticket ticket = cluster.grant("misled", topic);
+    producer.send(job(ticket, "a"));
+    producer.delete(topic, "a");
+    producer.send(job(ticket, "b"));
+    producer.delete(topic, "b");
+    var misled =
+        (Guard)
+            Proxy.newProxyInstance(
+                Guard.class.getClassLoader(),
+                new Class<?>[] {Guard.class},
+                (unused, method, arguments) ->
+                    method.getName().equals("isForeign") ? true : method.invoke(guard, arguments));
+    try (var consumer = consumer(misled)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+          .hasMessageEndingWith("its ticket is from another cluster");
+      pollUntil(consumer, guard, false, () -> events.contains("deleted b"));
+    }
+    events.clear();
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.size() >= 4);
+    }
+    assertThat(events).containsExactly("a", "deleted a", "b", "deleted b");
+    assertThat(committed()).isEqualTo(4);
+  }
+
+  @Test
+  void retentionThatRemovesAKeptRecordCostsNoLaterJob() throws Exception {
+    Ticket ticket = cluster.grant("retained", topic);
+    plain.send(new ProducerRecord<>(topic, "bare")).get();
+    producer.send(job(ticket, "a"));
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+          .hasMessageStartingWith("cannot run offset 0 of");
+      pollUntil(consumer, guard, false, () -> events.contains("a"));
+    }
+    producer.send(job(ticket, "b"));
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    try (var consumer = consumer(guard, Map.of("auto.offset.reset", "latest"))) {
+      pollUntil(consumer, guard, false, () -> events.contains("b"));
+    }
+    assertThat(events).containsExactly("a", "b");
+    assertThat(committed()).isEqualTo(3);
   }
 
   @Test

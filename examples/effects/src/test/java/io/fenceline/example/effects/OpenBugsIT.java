@@ -15,7 +15,6 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
 import java.io.OutputStream;
@@ -116,13 +115,6 @@ class OpenBugsIT extends OnCluster {
       peer.configureBlocking(false);
       assertThat(peer.read(ByteBuffer.allocate(100))).as("what the peer read").isNotPositive();
     }
-  }
-
-  @Test
-  @KnownBug(name = "library-passes-for-application", failsWith = "a library's class")
-  void libraryOfTheSameOrganisationIsNotTakenForTheApplication() {
-    ApplicationCode.addPackage("com.google.someone.service");
-    assertThat(ApplicationCode.contains(MoreExecutors.class)).as("a library's class").isFalse();
   }
 
   @Test

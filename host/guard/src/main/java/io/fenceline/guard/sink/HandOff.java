@@ -8,6 +8,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.Origin;
+import io.fenceline.guard.internal.core.TaskOwner;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -92,15 +93,29 @@ public final class HandOff {
                 effect.markReaders(readers);
                 effect.setOwner(owner);
               }
-              return task.run();
+              try {
+                return task.run();
+              } catch (Exception failure) {
+                tellOwner(Refused.find(failure));
+                throw failure;
+              } finally {
+                tellOwner(permit.abortedBy());
+              }
             });
       } catch (Refused refused) {
         // A thread that is inside an effect must not wait, as that effect's deadline is near too.
         boolean mayWait = !started.get() && Permit.current() == null && !isParentStuck();
         if (!mayWait || refused.reason() == Refused.Reason.REVOKED || !awaitLease()) {
+          tellOwner(refused);
           throw refused.unchecked();
         }
       }
+    }
+  }
+
+  private void tellOwner(@Nullable Refused why) {
+    if (why != null && owner instanceof TaskOwner answerable) {
+      answerable.taskRefused(why);
     }
   }
 

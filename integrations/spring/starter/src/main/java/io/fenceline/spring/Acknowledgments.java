@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ final class Acknowledgments {
   /** Null unless the listener acknowledges by hand. */
   private final @Nullable Acknowledgment container;
 
+  /** Whether some of the call's jobs will be delivered again. */
+  private final BooleanSupplier isOvertaken;
+
   /** The attempts that have yet to be acknowledged, and one more until the call is over. */
   private int missing = 1;
 
@@ -28,7 +32,8 @@ final class Acknowledgments {
   /** The newest later call that had only skipped jobs, and waits for this one. */
   private @Nullable Acknowledgments follower;
 
-  Acknowledgments(@Nullable Acknowledgment container) {
+  Acknowledgments(@Nullable Acknowledgment container, BooleanSupplier isOvertaken) {
+    this.isOvertaken = isOvertaken;
     this.container = container;
   }
 
@@ -80,7 +85,7 @@ final class Acknowledgments {
   }
 
   private synchronized boolean isOpen() {
-    return missing > 0;
+    return missing > 0 && !isOvertaken.getAsBoolean();
   }
 
   /** Returns false if it has been acknowledged already. */
@@ -91,7 +96,7 @@ final class Acknowledgments {
 
   /** Says that an attempt has been acknowledged, or that the call is over. */
   synchronized void countDown() {
-    if (--missing == 0) {
+    if (--missing == 0 && !isOvertaken.getAsBoolean()) {
       target().acknowledge();
       if (follower != null) {
         follower.countDown();
@@ -138,7 +143,11 @@ final class Acknowledgments {
     @Override
     public void acknowledge(int index) {
       int place = places.get(index);
-      say(() -> target().acknowledge(place));
+      say(() -> {
+        if (!isOvertaken.getAsBoolean()) {
+          target().acknowledge(place);
+        }
+      });
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.Advised;
 import org.springframework.beans.BeanWrapperImpl;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.ListableBeanFactory;
@@ -27,6 +28,9 @@ final class Caches implements BeanPostProcessor {
 
   @Override
   public @Nullable Object postProcessAfterInitialization(Object bean, String name) {
+    if (bean instanceof Advised proxy && !proxy.isFrozen()) {
+      CachedCall.follow(proxy);
+    }
     if (!(bean instanceof CacheManager manager)) {
       return checkedIfCache(bean);
     }

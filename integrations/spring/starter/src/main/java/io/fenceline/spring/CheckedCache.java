@@ -23,8 +23,6 @@ import org.springframework.cache.support.SimpleValueWrapper;
  * and a revoked entry is a miss. So is a value that reached a local cache some other way.
  */
 final class CheckedCache implements Cache {
-  private static final StackWalker STACK = StackWalker.getInstance();
-
   private final Cache cache;
   private final Reads reads;
   private final KeyLocks locks;
@@ -67,6 +65,7 @@ final class CheckedCache implements Cache {
     Work work = Work.orNull();
     if (found == null && work != null) {
       work.missed(placeOf(key));
+      CachedCall.missed(placeOf(key));
     }
     return found;
   }
@@ -183,7 +182,7 @@ final class CheckedCache implements Cache {
     if (read != null) {
       exact.addAll(read.exact());
       // A cached method's result follows from its key, which a hit's caller has too, and its reads.
-      if (isCalledForMethod()) {
+      if (CachedCall.fillsFromKey(placeOf(key), key)) {
         guessed.retainAll(read.guessed());
       }
     } else {
@@ -204,17 +203,6 @@ final class CheckedCache implements Cache {
     Origin origin = new Origin(List.copyOf(exact), Set.copyOf(guessed));
     return new Entry(
         value, List.copyOf(all), origin, entities == null ? () -> false : entities::haveChanged);
-  }
-
-  /** Whether Spring calls for {@code @Cacheable}. The application's own put may hold anything. */
-  private static boolean isCalledForMethod() {
-    return STACK.walk(frames ->
-        frames
-            .map(StackWalker.StackFrame::getClassName)
-            .dropWhile(CheckedCache.class.getName()::equals)
-            .findFirst()
-            .filter(caller -> caller.startsWith("org.springframework.cache.interceptor."))
-            .isPresent());
   }
 
   private Object placeOf(Object key) {

@@ -2,9 +2,11 @@ package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
 import jakarta.persistence.EntityManager;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,13 +83,36 @@ final class Contexts {
         != null;
   }
 
+  /** The tickets of the entities that this one leads to, and that another part has loaded. */
+  static List<Ticket> reachedInOtherParts(SessionImplementor session, Object entity) {
+    Object part = Work.identityOfPart();
+    Set<GuardedEntity> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<Object> left = new ArrayDeque<>(List.of(entity));
+    while (!left.isEmpty()) {
+      Object next = left.remove();
+      EntityEntry entry = session.getPersistenceContextInternal().getEntry(next);
+      for (Object value : entry == null ? List.of() : referredBy(next, entry).toList()) {
+        if (value instanceof GuardedEntity other
+            && other.cameInPartBesides(part)
+            && reached.add(other)) {
+          left.add(other);
+        }
+      }
+    }
+    return reached.stream().flatMap(each -> each.tickets().stream()).toList();
+  }
+
   private static boolean refersTo(Map.Entry<Object, EntityEntry> other, Set<Object> entities) {
-    return Stream.of(other.getValue().getPersister().getValues(other.getKey()))
+    return referredBy(other.getKey(), other.getValue()).anyMatch(entities::contains);
+  }
+
+  private static Stream<Object> referredBy(Object entity, EntityEntry entry) {
+    return Stream.of(entry.getPersister().getValues(entity))
         .filter(Hibernate::isInitialized)
         .flatMap(value -> value instanceof Map<?, ?> map ? map.values().stream() : Stream.of(value))
         .flatMap(value -> value instanceof Collection<?> items ? items.stream() : Stream.of(value))
         .filter(Hibernate::isInitialized)
-        .anyMatch(value -> entities.contains(Hibernate.unproxy(value)));
+        .map(Hibernate::unproxy);
   }
 
   private static boolean isWriting(EntityManager context) {

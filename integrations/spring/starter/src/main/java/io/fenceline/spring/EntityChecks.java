@@ -9,6 +9,7 @@ import org.hibernate.CacheMode;
 import org.hibernate.Hibernate;
 import org.hibernate.Session;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
+import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.event.service.spi.EventListenerRegistry;
 import org.hibernate.event.spi.EventType;
 import org.hibernate.event.spi.LoadEvent;
@@ -62,6 +63,7 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
     Object found = event.getResult();
     if (found != null && Hibernate.isInitialized(found)) {
       check(Hibernate.unproxy(found), event.getEntityId());
+      noteOtherParts(event.getSession(), Hibernate.unproxy(found));
     }
   }
 
@@ -71,6 +73,15 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
       entity.noteLoaded();
     }
     check(event.getEntity(), event.getId());
+    noteOtherParts(event.getSession(), event.getEntity());
+  }
+
+  /** Hibernate follows an association to an entity in its context with no event. */
+  private static void noteOtherParts(Session session, Object entity) {
+    Work work = Work.orNull();
+    if (work != null && work.havePartsLeftEntities()) {
+      work.mayHaveRead(Contexts.reachedInOtherParts((SessionImplementor) session, entity));
+    }
   }
 
   @Override

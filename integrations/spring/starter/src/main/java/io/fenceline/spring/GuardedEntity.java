@@ -144,6 +144,10 @@ public abstract class GuardedEntity {
     return work.equals(part);
   }
 
+  boolean cameInPartBesides(@Nullable Object work) {
+    return part != null && !part.equals(work);
+  }
+
   /** Takes on the tickets that the next flush would give it. */
   private void settle() {
     GuardedEntity row = managed == null ? this : managed;

@@ -19,6 +19,13 @@ import org.jspecify.annotations.Nullable;
  * revoke.
  */
 final class Inheritance {
+  /** No tickets are known for the data. */
+  static final class Unknown extends IllegalStateException {
+    Unknown(String message) {
+      super(message);
+    }
+  }
+
   private final Principal principal;
 
   private final @Nullable Work work = Work.orNull();
@@ -120,12 +127,12 @@ final class Inheritance {
    */
   static List<Ticket> require(@Nullable List<Ticket> found, String what, String remedy) {
     if (found == null) {
-      throw new IllegalStateException(
+      throw new Unknown(
           "cannot tell which grants %s comes under, as this work has handled data of several: %s"
               .formatted(what, remedy));
     }
     if (found.isEmpty()) {
-      throw new IllegalStateException("%s has no ticket: %s".formatted(what, remedy));
+      throw new Unknown("%s has no ticket: %s".formatted(what, remedy));
     }
     return found;
   }

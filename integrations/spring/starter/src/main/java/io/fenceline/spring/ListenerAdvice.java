@@ -1,7 +1,5 @@
 package io.fenceline.spring;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.EffectOptions;
@@ -10,6 +8,8 @@ import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Attempts;
 import io.fenceline.kafka.Attempts.Next;
 import io.fenceline.kafka.Jobs;
+import io.fenceline.kafka.Refetches;
+import io.fenceline.kafka.Refetches.Resumed;
 import io.fenceline.spring.Principal.Kind;
 import io.fenceline.spring.Recovery.JobFailed;
 import java.util.ArrayList;
@@ -46,6 +46,12 @@ final class ListenerAdvice implements MethodInterceptor {
   private final Set<String> unguardedTopics;
   private final AbstractMessageListenerContainer<?, ?> container;
   private final Map<TopicPartition, Acknowledgments> newest = new ConcurrentHashMap<>();
+  private final Refetches refetches = new Refetches();
+  private final Redeliveries redeliveries;
+
+  /** One call of the listener, with what follows its jobs after it has returned. */
+  private record Delivery(
+      ListenerCall call, Acknowledgments acknowledgments, Redeliveries.Call redeliveries) {}
 
   /**
    * One record of a call.
@@ -75,6 +81,7 @@ final class ListenerAdvice implements MethodInterceptor {
     this.guard = guard;
     this.unguardedTopics = unguardedTopics;
     this.container = container;
+    redeliveries = new Redeliveries(container, refetches);
   }
 
   @Override
@@ -84,8 +91,11 @@ final class ListenerAdvice implements MethodInterceptor {
       return invocation.proceed();
     }
     ListenerCall call = new ListenerCall((ProxyMethodInvocation) invocation);
-    var acknowledgments = new Acknowledgments(call.argument(Acknowledgment.class));
     List<ConsumerRecord<?, ?>> records = call.records();
+    Redeliveries.Call pass = redeliveries.begin(records, call.argument(Consumer.class));
+    var acknowledgments =
+        new Acknowledgments(call.argument(Acknowledgment.class), pass::isOvertaken);
+    var delivery = new Delivery(call, acknowledgments, pass);
     List<Job> jobs = new ArrayList<>();
     for (ConsumerRecord<?, ?> record : records) {
       try {
@@ -98,14 +108,14 @@ final class ListenerAdvice implements MethodInterceptor {
           throw hopeless;
         }
         // The error handler takes all that comes before this record as done.
-        run(call, jobs, acknowledgments);
+        run(delivery, jobs);
         if (acknowledgments.isNacked()) {
           return null;
         }
         throw new JobFailed(why, hopeless, record);
       }
     }
-    run(call, jobs, acknowledgments);
+    run(delivery, jobs);
     acknowledgments.finish(records, newest);
     return null;
   }
@@ -121,7 +131,8 @@ final class ListenerAdvice implements MethodInterceptor {
   }
 
   private Job jobOf(ConsumerRecord<?, ?> record, int place) {
-    boolean holdsNoData = unguardedTopics.contains(record.topic()) || Jobs.isDeletion(record);
+    boolean holdsNoData =
+        Recovery.unguardedSource(record, unguardedTopics) != null || Jobs.isDeletion(record);
     return new Job(
         record,
         place,
@@ -135,11 +146,26 @@ final class ListenerAdvice implements MethodInterceptor {
   }
 
   /** Returns once each job has run or is revoked, or the listener has asked for them again. */
-  private void run(ListenerCall call, List<Job> given, Acknowledgments acknowledgments) {
+  private void run(Delivery delivery, List<Job> given) {
+    Resumed resumed = given.isEmpty() ? null : refetches.at(given.get(0).record());
+    if (resumed == null) {
+      run(delivery, given, new Attempts(guard), false);
+      return;
+    }
+    int size = Math.min(given.size(), resumed.jobs());
+    if (resumed.isHopeless() && resumed.attempts().ownRevoke(given.get(0).tickets()) == null) {
+      throw keepsAsking(given.get(0), new IllegalStateException("its task was refused twice"));
+    }
+    run(delivery, given.subList(0, size), resumed.attempts(), true);
+    run(delivery, given.subList(size, given.size()));
+  }
+
+  private void run(Delivery delivery, List<Job> given, Attempts attempts, boolean isResumed) {
+    ListenerCall call = delivery.call();
+    Acknowledgments acknowledgments = delivery.acknowledgments();
     List<Job> jobs = new ArrayList<>(given);
-    Attempts attempts = new Attempts(guard);
     boolean waited = false;
-    for (boolean again = false; !acknowledgments.isNacked(); again = true) {
+    for (boolean again = isResumed; !acknowledgments.isNacked(); again = true) {
       jobs.removeIf(job -> dropIfRevoked(job, attempts));
       if (jobs.isEmpty()) {
         return;
@@ -147,7 +173,7 @@ final class ListenerAdvice implements MethodInterceptor {
       List<Ticket> tickets =
           jobs.stream().flatMap(job -> job.tickets().stream()).distinct().toList();
       if (tickets.size() > MAX_TICKETS && jobs.size() > 1) {
-        runHalves(call, jobs, acknowledgments);
+        runHalves(delivery, jobs);
         return;
       }
       Principal principal =
@@ -156,8 +182,13 @@ final class ListenerAdvice implements MethodInterceptor {
       var acknowledgment = acknowledgments.attempt(jobs.stream().map(Job::place).toList());
       Outcome outcome = attempt(call, work, jobs, acknowledgment);
       Exception trouble = outcome.trouble();
-      Next next = trouble == null ? null : attempts.after(trouble, jobs.size());
-      if (next == null || next == Next.FAIL) {
+      if (trouble == null) {
+        work.whenSpoiled(why -> redeliverUnlessRevoked(delivery, jobs, attempts, why));
+        acknowledgment.count();
+        return;
+      }
+      Next next = attempts.after(trouble, jobs.size());
+      if (next == Next.FAIL) {
         acknowledgment.count();
         if (outcome.thrown() == null) {
           return;
@@ -170,26 +201,44 @@ final class ListenerAdvice implements MethodInterceptor {
         throw call.isBatch()
             ? ofBatch(outcome.thrown(), outcome.refused(), jobs)
             : outcome.thrown();
+      }
+      if (next == Next.WAIT && !waited) {
+        LOG.warn("paused at " + place(jobs.get(0).record()) + ": " + trouble.getMessage());
+        waited = true;
+      }
+      if (work.hasEnded()
+          && jobs.stream().map(Job::record).anyMatch(Refetches::mayChange)
+          && Recovery.handlesErrorsOf(container)) {
+        refetches.note(jobs.get(0).record(), jobs.size(), attempts, next);
+        throw Recovery.refetchFrom(jobs.get(0).record());
       } else if (next == Next.SPLIT) {
-        runHalves(call, jobs, acknowledgments);
+        runHalves(delivery, jobs);
         return;
       } else if (next == Next.WAIT) {
-        if (!waited) {
-          LOG.warn(
-              "paused at "
-                  + place(jobs.get(0).record())
-                  + ": "
-                  + requireNonNull(trouble).getMessage());
-        }
-        waited = true;
         Pause.atJob(guard, container, call.argument(Consumer.class));
       }
     }
   }
 
-  private void runHalves(ListenerCall call, List<Job> jobs, Acknowledgments acknowledgments) {
-    run(call, jobs.subList(0, jobs.size() / 2), acknowledgments);
-    run(call, jobs.subList(jobs.size() / 2, jobs.size()), acknowledgments);
+  private void runHalves(Delivery delivery, List<Job> jobs) {
+    run(delivery, jobs.subList(0, jobs.size() / 2), new Attempts(guard), false);
+    run(delivery, jobs.subList(jobs.size() / 2, jobs.size()), new Attempts(guard), false);
+  }
+
+  /** For a task that has outlived the attempt at these jobs. */
+  private static void redeliverUnlessRevoked(
+      Delivery delivery, List<Job> jobs, Attempts attempts, Refused why) {
+    List<ConsumerRecord<?, ?>> valid =
+        jobs.stream()
+            .filter(job -> attempts.ownRevoke(job.tickets()) == null)
+            .<ConsumerRecord<?, ?>>map(Job::record)
+            .toList();
+    delivery.redeliveries().redeliver(valid, attempts, why);
+  }
+
+  private static JobFailed keepsAsking(Job job, Throwable failure) {
+    return new JobFailed(
+        place(job.record()) + " keeps asking for revoked data", failure, job.record());
   }
 
   private Outcome attempt(
@@ -226,8 +275,7 @@ final class ListenerAdvice implements MethodInterceptor {
   private static RuntimeException ofBatch(
       RuntimeException failure, @Nullable Refused refused, List<Job> jobs) {
     if (refused != null) {
-      ConsumerRecord<?, ?> record = jobs.get(0).record();
-      return new JobFailed(place(record) + " keeps asking for revoked data", failure, record);
+      return keepsAsking(jobs.get(0), failure);
     }
     BatchListenerFailedException named = Recovery.find(failure, BatchListenerFailedException.class);
     if (named == null || named.getRecord() != null) {

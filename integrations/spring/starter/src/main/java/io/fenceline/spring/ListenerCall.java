@@ -20,7 +20,11 @@ record ListenerCall(ProxyMethodInvocation invocation) {
   }
 
   List<ConsumerRecord<?, ?>> records() {
-    Object first = invocation.getArguments()[0];
+    return recordsIn(invocation.getArguments()[0]);
+  }
+
+  /** For a record, a list of them or a poll. */
+  static List<ConsumerRecord<?, ?>> recordsIn(Object first) {
     List<ConsumerRecord<?, ?>> records = new ArrayList<>();
     for (Object record : first instanceof Iterable<?> several ? several : List.of(first)) {
       records.add((ConsumerRecord<?, ?>) record);

@@ -71,9 +71,9 @@ final class Listeners implements BeanPostProcessor {
   @Nullable Object guardIfContainer(@Nullable Object made) {
     if (made instanceof AbstractMessageListenerContainer<?, ?> container) {
       ContainerProperties settings = container.getContainerProperties();
+      Set<String> unguarded = properties.get().kafka().unguarded();
       List<Advice> chain = new ArrayList<>(Arrays.asList(settings.getAdviceChain()));
       if (chain.stream().noneMatch(ListenerAdvice.class::isInstance)) {
-        Set<String> unguarded = properties.get().kafka().unguarded();
         if (!isUnguarded(container, properties.get())) {
           requireGuardable(container);
         }
@@ -81,13 +81,15 @@ final class Listeners implements BeanPostProcessor {
         settings.setAdviceChain(chain.toArray(Advice[]::new));
       }
       CommonErrorHandler errors = container.getCommonErrorHandler();
-      if (errors == null && !hasTransactions(settings)) {
+      if (errors != null && !Proxies.has(errors, Recovery.class)) {
+        Recoverers.guard(errors, guard.get(), unguarded);
+      } else if (errors == null && !hasTransactions(settings)) {
         // The container would make the same one, out of the starter's reach.
         errors = new DefaultErrorHandler();
       }
       if (errors != null && !Proxies.has(errors, Recovery.class)) {
         container.setCommonErrorHandler(
-            (CommonErrorHandler) Proxies.around(errors, new Recovery(guard.get())));
+            (CommonErrorHandler) Proxies.around(errors, new Recovery(guard.get(), unguarded)));
       }
     } else if (made instanceof MessageListenerContainer other) {
       throw unsafe(other, "is of a kind that cannot pause at a job", "Use a consumer group.");

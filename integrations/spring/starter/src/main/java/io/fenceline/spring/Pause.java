@@ -12,7 +12,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
-import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.MessageListenerContainer;
 
 /** Holds a listener's thread at its job, and polls meanwhile so that it stays in its group. */
@@ -43,8 +42,7 @@ final class Pause {
       Guard guard,
       AbstractMessageListenerContainer<?, ?> container,
       @Nullable Consumer<?, ?> consumer) {
-    CommonErrorHandler errors = container.getCommonErrorHandler();
-    boolean canRewind = errors != null && Proxies.has(errors, Recovery.class);
+    boolean canRewind = Recovery.handlesErrorsOf(container);
     if (consumer == null && canRewind) {
       // Only the error handler is given the consumer, so that is where this listener waits.
       throw Recovery.rewind(Set.of());

@@ -36,7 +36,7 @@ record Receives(
   private boolean mayBeRead(ConsumerRecord<?, ?> record) {
     if (Jobs.isDeletion(record)
         || Recovery.isWithheld(record)
-        || properties.get().kafka().unguarded().contains(record.topic())) {
+        || Recovery.unguardedSource(record, properties.get().kafka().unguarded()) != null) {
       return true;
     }
     List<Ticket> tickets = Jobs.ticketsIn(guard.get(), record.headers());

@@ -20,15 +20,19 @@ import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.LogFactory;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.kafka.KafkaException;
+import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.BatchListenerFailedException;
+import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.MessageListenerContainer;
 
 /**
@@ -44,7 +48,10 @@ final class Recovery implements MethodInterceptor {
   private static final Pattern KEPT_HEADERS =
       Pattern.compile("kafka_(dlt-)?original-.*|retry_topic-.*|fenceline-.*");
 
-  private static final ThreadLocal<@Nullable Work> UNDER_WAY = new ThreadLocal<>();
+  /** The header that names the unguarded topic from which a letter's job came. */
+  private static final String UNGUARDED = "fenceline-unguarded";
+
+  private static final ThreadLocal<@Nullable UnderWay> UNDER_WAY = new ThreadLocal<>();
 
   /** Spring's headers that quote the listener's exception. */
   private static final Pattern QUOTING_HEADERS =
@@ -53,12 +60,24 @@ final class Recovery implements MethodInterceptor {
   /** The tickets of all that the listener's last exception on this thread may quote. */
   private static final ThreadLocal<List<Ticket>> FAILED_UNDER = ThreadLocal.withInitial(List::of);
 
-  /** The partitions that this thread's consumer has lost, while a rewind is on its way here. */
-  private static final ThreadLocal<@Nullable Set<TopicPartition>> REWIND = new ThreadLocal<>();
+  /** Set while a rewind is on its way here from this thread's listener. */
+  private static final ThreadLocal<@Nullable Rewind> REWIND = new ThreadLocal<>();
 
   private static final int MAX_CAUSES = 64;
 
   private final Guard guard;
+  private final Set<String> unguardedTopics;
+
+  /** The source is the unguarded topic that the failed jobs came from, or null. */
+  private record UnderWay(Work work, @Nullable String source) {}
+
+  /**
+   * What is to be fetched again.
+   *
+   * @param lost the partitions that the consumer has lost
+   * @param from the poll's first record that is not finished with, or null for all of them
+   */
+  private record Rewind(Set<TopicPartition> lost, @Nullable ConsumerRecord<?, ?> from) {}
 
   /** The failure of one job of a batch, which the starter found and the others must not share. */
   static final class JobFailed extends BatchListenerFailedException {
@@ -67,8 +86,14 @@ final class Recovery implements MethodInterceptor {
     }
   }
 
-  Recovery(Guard guard) {
+  Recovery(Guard guard, Set<String> unguardedTopics) {
     this.guard = guard;
+    this.unguardedTopics = unguardedTopics;
+  }
+
+  static boolean handlesErrorsOf(AbstractMessageListenerContainer<?, ?> container) {
+    CommonErrorHandler errors = container.getCommonErrorHandler();
+    return errors != null && Proxies.has(errors, Recovery.class);
   }
 
   private static KafkaException redelivery() {
@@ -80,8 +105,19 @@ final class Recovery implements MethodInterceptor {
    * What a listener throws to have the rest of its poll fetched again. No error handler sees it.
    */
   static KafkaException rewind(Set<TopicPartition> lost) {
-    REWIND.set(lost);
+    REWIND.set(new Rewind(lost, null));
     return redelivery();
+  }
+
+  /** As {@link #rewind}, for a listener that has finished with all before this record. */
+  static KafkaException refetchFrom(ConsumerRecord<?, ?> record) {
+    REWIND.set(new Rewind(Set.of(), record));
+    return redelivery();
+  }
+
+  /** Whether the last exception on this thread may quote data of other tickets than these. */
+  static boolean mayQuoteBeyond(List<Ticket> own) {
+    return !Set.copyOf(own).containsAll(FAILED_UNDER.get());
   }
 
   static void failedUnder(List<Ticket> tickets) {
@@ -110,22 +146,42 @@ final class Recovery implements MethodInterceptor {
 
   /** It throws, since the container commits the offsets of whatever has been handled. */
   private void rewindIfAsked(Object[] arguments) {
-    Set<TopicPartition> lost = REWIND.get();
+    Rewind asked = REWIND.get();
     REWIND.remove();
-    if (lost == null) {
+    if (asked == null && arguments[1] instanceof Iterable && isFailedCommit(arguments[0])) {
+      asked = new Rewind(Set.of(), null);
+    }
+    if (asked == null) {
       return;
     }
     var consumer = (Consumer<?, ?>) arguments[2];
-    Map<TopicPartition, Long> firsts = new HashMap<>();
-    for (Object each : (Iterable<?>) arguments[1]) {
-      var record = (ConsumerRecord<?, ?>) each;
-      firsts.putIfAbsent(ListenerCall.partitionOf(record), record.offset());
+    var container = (MessageListenerContainer) arguments[3];
+    List<ConsumerRecord<?, ?>> records = ListenerCall.recordsIn(arguments[1]);
+    int finished = Math.max(0, records.indexOf(asked.from()));
+    if (!container.getContainerProperties().getAckMode().name().startsWith("MANUAL")) {
+      commit(consumer, records.subList(0, finished));
     }
-    firsts.keySet().removeAll(lost);
+    var firsts = Redeliveries.firstOffsets(records.subList(finished, records.size()));
+    firsts.keySet().removeAll(asked.lost());
     firsts.keySet().retainAll(consumer.assignment());
     firsts.forEach(consumer::seek);
-    Pause.untilLeased(guard, (MessageListenerContainer) arguments[3], consumer);
+    Pause.untilLeased(guard, container, consumer);
     throw redelivery();
+  }
+
+  private static void commit(Consumer<?, ?> consumer, List<ConsumerRecord<?, ?>> finished) {
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    for (ConsumerRecord<?, ?> record : finished) {
+      offsets.put(ListenerCall.partitionOf(record), new OffsetAndMetadata(record.offset() + 1));
+    }
+    if (!offsets.isEmpty()) {
+      consumer.commitAsync(offsets, null);
+    }
+  }
+
+  /** The consumer has been dropped from its group, as after a pause, which is no job's failure. */
+  private static boolean isFailedCommit(Object failure) {
+    return failure instanceof Throwable thrown && find(thrown, CommitFailedException.class) != null;
   }
 
   /**
@@ -142,7 +198,9 @@ final class Recovery implements MethodInterceptor {
               try {
                 listener.run();
               } catch (RuntimeException failure) {
-                if (REWIND.get() == null && find(failure, JobFailed.class) == null) {
+                if (REWIND.get() == null
+                    && find(failure, JobFailed.class) == null
+                    && !isFailedCommit(failure)) {
                   throw failure;
                 }
                 apart.set(failure);
@@ -152,9 +210,9 @@ final class Recovery implements MethodInterceptor {
     if (apart.get() == null) {
       return remaining;
     }
-    rewindIfAsked(arguments);
     Object[] afresh = call.getArguments().clone();
     afresh[0] = apart.get();
+    rewindIfAsked(afresh);
     return handle(call.invocableClone(afresh));
   }
 
@@ -172,7 +230,14 @@ final class Recovery implements MethodInterceptor {
       return call.proceed();
     }
     Work work = Work.ofJobs(guard, failed);
-    UNDER_WAY.set(work);
+    List<ConsumerRecord<?, ?>> records = ListenerCall.recordsIn(arguments[1]);
+    List<String> sources =
+        records.stream()
+            .limit(failed.kind() == Kind.BATCH ? records.size() : 1)
+            .map(record -> unguardedSource(record, unguardedTopics))
+            .toList();
+    boolean holdNoData = !sources.isEmpty() && sources.stream().allMatch(Objects::nonNull);
+    UNDER_WAY.set(new UnderWay(work, holdNoData ? sources.get(0) : null));
     try (Permit.Scope scope = work.enterUntilEnd()) {
       Object handled = call.proceed();
       // For one record, Spring catches the recoverer's failure and returns false.
@@ -215,12 +280,40 @@ final class Recovery implements MethodInterceptor {
 
   /** It is false inside a listener that the error handler calls again. */
   static boolean isUnderWay() {
-    Work recovery = UNDER_WAY.get();
-    Work work = Work.orNull();
-    while (work != null && !work.equals(recovery)) {
+    UnderWay recovery = UNDER_WAY.get();
+    Work work = recovery == null ? null : Work.orNull();
+    while (recovery != null && work != null && !work.equals(recovery.work())) {
       work = work.outer();
     }
     return work != null;
+  }
+
+  /** The unguarded topic that the record is in, or that its job has failed in, or null. */
+  static @Nullable String unguardedSource(ConsumerRecord<?, ?> record, Set<String> unguarded) {
+    Header stated = record.headers().lastHeader(UNGUARDED);
+    if (unguarded.contains(record.topic())) {
+      return record.topic();
+    } else if (stated == null
+        || stated.value() == null
+        || record.headers().lastHeader(Tickets.HEADER) != null) {
+      return null;
+    }
+    String source = new String(stated.value(), UTF_8);
+    return unguarded.contains(source) ? source : null;
+  }
+
+  /** The letter as one that needs no ticket, or null unless it is for an unguarded topic's job. */
+  static <K, V> @Nullable ProducerRecord<K, V> asUnguarded(ProducerRecord<K, V> letter) {
+    UnderWay recovery = UNDER_WAY.get();
+    String source = recovery != null && isUnderWay() ? recovery.source() : null;
+    if (source == null
+        || !Work.current().tickets().isEmpty()
+        || letter.headers().lastHeader(Tickets.HEADER) != null) {
+      return null;
+    }
+    var marked = Sends.copy(letter, List.of(letter.headers().toArray()));
+    marked.headers().remove(UNGUARDED).add(UNGUARDED, source.getBytes(UTF_8));
+    return withoutOthersData(marked, List.of());
   }
 
   /** The first of the failure and its causes that has the type, or null. */
@@ -238,7 +331,7 @@ final class Recovery implements MethodInterceptor {
    */
   static <K, V> ProducerRecord<K, V> withoutOthersData(
       ProducerRecord<K, V> letter, List<Ticket> own) {
-    if (Set.copyOf(own).containsAll(FAILED_UNDER.get())) {
+    if (!mayQuoteBeyond(own)) {
       return letter;
     }
     return Sends.copy(

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.kafka.clients.producer.Producer;
@@ -29,6 +31,12 @@ import org.springframework.kafka.core.ProducerFactory;
 
 /** Hands a producer's sends to a {@link GuardedProducer}, but for topics that hold no data. */
 final class Sends<K, V> implements MethodInterceptor {
+  /** The headers that Spring and tracers put on every record. */
+  private static final Pattern PLUMBING =
+      Pattern.compile(
+          "(?i)trace(parent|state)|baggage|b3|x-b3-.*|uber-trace-id|x-datadog-.*|__.*TypeId__"
+              + "|spring_json_header_types|contentType|kafka_.*");
+
   private final Producer<K, V> plain;
   private final ProducerFactory<K, V> factory;
   private final Guard guard;
@@ -65,7 +73,9 @@ final class Sends<K, V> implements MethodInterceptor {
       return call.proceed();
     }
     var record = (ProducerRecord<K, V>) arguments[0];
-    if (unguardedTopics.contains(record.topic())) {
+    ProducerRecord<K, V> letter = Recovery.asUnguarded(record);
+    if (letter != null || unguardedTopics.contains(record.topic())) {
+      arguments[0] = letter != null ? letter : record;
       // The job's effect must not flush a batch that Kafka's thread owns.
       try (Permit.Scope outside = Permit.outside()) {
         return call.proceed();
@@ -90,7 +100,7 @@ final class Sends<K, V> implements MethodInterceptor {
             ? Recovery.withoutOthersData(record, Jobs.ticketsIn(guard, record.headers()))
             : record;
     Object sent = sendWith(guarded().asProducer(), call);
-    Work work = Work.orNull();
+    Work work = Work.orNull() != null ? Work.orNull() : Work.behindEffect();
     if (work != null && sent instanceof CompletableFuture<?> answer) {
       // It is complete already, and its failure may be caught or only logged.
       var unused =
@@ -113,7 +123,14 @@ final class Sends<K, V> implements MethodInterceptor {
         record.value() == null && record.headers().lastHeader(Tickets.HEADER) == null;
     // A job that could not be read has no value either.
     boolean deadLetter = Recovery.isUnderWay() && !Work.current().tickets().isEmpty();
-    return deadLetter || !deletion;
+    return deadLetter || !deletion || mayHoldDataInHeaders(record);
+  }
+
+  private static boolean mayHoldDataInHeaders(ProducerRecord<?, ?> record) {
+    Work work = Work.orNull();
+    return !Tickets.withCurrent(work == null ? List.of() : work.tickets()).isEmpty()
+        && !Stream.of(record.headers().toArray())
+            .allMatch(header -> PLUMBING.matcher(header.key()).matches());
   }
 
   private @Nullable String whyNeverPermitted(ProducerRecord<K, V> record) {

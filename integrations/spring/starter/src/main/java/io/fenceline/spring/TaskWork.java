@@ -2,11 +2,9 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.sink.HandOff;
-import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInvocation;
@@ -23,7 +21,6 @@ import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 /** Carries a thread's work into the tasks that it gives to Spring's executors and schedulers. */
 final class TaskWork implements BeanPostProcessor {
   private static final String DECORATOR = "taskDecorator";
-  private static final Duration LEASE_WAIT = Duration.ofMillis(50);
 
   private final Supplier<Guard> guard;
 
@@ -111,8 +108,7 @@ final class TaskWork implements BeanPostProcessor {
         || OpenEffect.inProgress() == null) {
       return once;
     }
-    Runnable effect = HandOff.runnable(once);
-    return asNoEffect(() -> runUntilLeased(effect));
+    return asNoEffect(HandOff.runnable(once));
   }
 
   /**
@@ -122,36 +118,6 @@ final class TaskWork implements BeanPostProcessor {
     try (Permit.Scope outside = Permit.outside();
         Permit.Scope noTickets = new UnitOfWork(guard.get()).makeCurrent()) {
       return HandOff.runnable(task);
-    }
-  }
-
-  /** A listener's task is part of its job, which a lost lease must not lose. */
-  private void runUntilLeased(Runnable task) {
-    // An executor that runs it on the listener's own thread leaves the waiting to the listener.
-    boolean mayWait = !Work.isInEffect();
-    while (true) {
-      try {
-        task.run();
-        return;
-      } catch (RuntimeException failure) {
-        Refused refused = Refused.find(failure);
-        if (!mayWait || refused == null || refused.reason() == Refused.Reason.REVOKED) {
-          throw failure;
-        }
-      }
-      awaitLease();
-    }
-  }
-
-  private void awaitLease() {
-    try {
-      do {
-        Thread.sleep(LEASE_WAIT.toMillis());
-      } while (!guard.get().awaitLease(LEASE_WAIT));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new IllegalStateException(
-          "a job's task was interrupted while it waited for a lease", e);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.NestedPermit;
+import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,6 +56,8 @@ public final class Work {
   private volatile @Nullable Response response;
   private volatile boolean namedReader;
   private boolean ended;
+  private volatile boolean partsLeftEntities;
+  private volatile @Nullable Consumer<Refused> onSpoiled;
 
   private enum Role {
     /** Begun by the application. */
@@ -64,7 +67,19 @@ public final class Work {
     LISTENER_AGAIN,
     /** A scheduler's task that only starts the runs of a recurring one. */
     TIMER,
+    /** One of those runs. */
+    RECURRING,
     OTHER
+  }
+
+  /** Stands for it in the guard. */
+  private record Owner(Work work) implements TaskOwner {
+    @Override
+    public void taskRefused(Refused why) {
+      if (work.isForListener()) {
+        work.refused(why);
+      }
+    }
   }
 
   /** What a request's response has to know of the works inside it. */
@@ -86,7 +101,7 @@ public final class Work {
     unit = hasUnit ? new UnitOfWork(guard) : null;
     principal = outer == null ? alone : outer.principal;
     if (unit != null) {
-      unit.setOwner(this);
+      unit.setOwner(new Owner(this));
     }
     dependOnPrincipal();
   }
@@ -173,8 +188,8 @@ public final class Work {
 
   /** The work that handed this thread its effect, or null. */
   static @Nullable Work behindEffect() {
-    return Permit.current() instanceof NestedPermit permit && permit.owner() instanceof Work work
-        ? work
+    return Permit.current() instanceof NestedPermit permit && permit.owner() instanceof Owner owner
+        ? owner.work()
         : null;
   }
 
@@ -207,11 +222,12 @@ public final class Work {
   /**
    * For a task that this thread hands to another.
    *
-   * @param reportsBack whether the submitter may use its result
+   * @param reportsBack whether the submitter may use its result, as it cannot a recurring task's
    */
   static Work ofTask(
       Guard guard, @Nullable Work submitter, @Nullable Permit permit, boolean reportsBack) {
     Work work = new Work(guard, submitter, reportsBack, true, Principal.carried(Kind.JOB, permit));
+    work.role = reportsBack ? Role.OTHER : Role.RECURRING;
     if (permit != null) {
       work.depend(permit.tickets());
       if (!(permit instanceof UnitOfWork)) {
@@ -309,6 +325,10 @@ public final class Work {
       if (ticket == null || (work.spoiledBy == null && work.sources.has(ticket))) {
         work.spoiledBy = why;
       }
+      Consumer<Refused> step = work.onSpoiled;
+      if (step != null && (ticket == null || work.sources.has(ticket)) && !isInRecurringTask()) {
+        step.accept(why);
+      }
       inPart |= work.role == Role.PART;
       Response answer = work.response;
       if (answer != null && ticket == null) {
@@ -328,6 +348,29 @@ public final class Work {
     List<Ticket> tickets = unit.tickets();
     int revoked = guard.findRevoked(tickets).nextSetBit(0);
     return revoked < 0 ? unit.abortedBy() : Refused.revoked(tickets.get(revoked));
+  }
+
+  /** Has the step hear, at once or later and perhaps often, that a task of it was refused. */
+  void whenSpoiled(Consumer<Refused> step) {
+    onSpoiled = step;
+    Refused why = spoiledBy;
+    if (why != null) {
+      step.accept(why);
+    }
+  }
+
+  /** Its next run makes up for one that was refused. */
+  private static boolean isInRecurringTask() {
+    Work work = CURRENT.get();
+    while (work != null && work.role != Role.RECURRING) {
+      work = work.outer;
+    }
+    return work != null;
+  }
+
+  /** Whether entities that an ended part has loaded are still in a persistence context. */
+  boolean havePartsLeftEntities() {
+    return outermost().partsLeftEntities;
   }
 
   /** For a listener's call, the tickets of all that its exception may quote. */
@@ -426,6 +469,10 @@ public final class Work {
     return reportsBack && outer != null;
   }
 
+  synchronized boolean hasEnded() {
+    return ended;
+  }
+
   /** Returns false if it has ended. */
   synchronized boolean atEnd(Runnable step) {
     return !ended && atEnd.add(step);
@@ -467,6 +514,9 @@ public final class Work {
     if (Libraries.HIBERNATE) {
       Contexts.flush();
       List<Ticket> kept = Contexts.release(identity);
+      if (!kept.isEmpty()) {
+        outermost().partsLeftEntities = true;
+      }
       if (answer != null) {
         answer.hold(kept);
       }

@@ -98,6 +98,19 @@ class Desk {
     }
   }
 
+  /** The second part reaches the chart that the first has loaded, by way of its item. */
+  @PostMapping("/inherit")
+  @Transactional
+  void inherit(String chart, String item) {
+    try (var part = Work.begin(guard)) {
+      load(chart);
+    }
+    try (var part = Work.begin(guard)) {
+      Item own = entities.find(Item.class, item);
+      own.body = own.chart.text();
+    }
+  }
+
   @GetMapping("/items")
   String items(String id) {
     return lookups.chart(id).items.stream().map(item -> item.body).toList().toString();

@@ -1,13 +1,17 @@
 package io.fenceline.spring.clinic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.spring.Work;
 import jakarta.persistence.EntityManager;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -233,6 +237,7 @@ class Jobs {
   }
 
   @KafkaListener(id = "${topic}-full", topics = "${topic}-full", autoStartup = "false")
+  @KafkaListener(id = "${topic}-open-dlt", topics = "${topic}-open-dlt", autoStartup = "false")
   void run(ConsumerRecord<String, String> job) {
     Clinic.say("ran " + job.key());
   }
@@ -266,6 +271,12 @@ class Jobs {
       autoStartup = "false",
       batch = "true",
       containerFactory = "careless")
+  @KafkaListener(
+      id = "${topic}-open",
+      topics = "${topic}-open",
+      autoStartup = "false",
+      batch = "true",
+      containerFactory = "lettered")
   void runAll(List<ConsumerRecord<String, String>> jobs) {
     for (int i = 0; i < jobs.size(); i++) {
       var job = jobs.get(i);
@@ -337,8 +348,45 @@ class Jobs {
       case "async" ->
           background.run(() -> {
             awaitAbortOnce(id);
-            Clinic.say("finished " + id);
+            finish(id);
           });
+      case "async-send" ->
+          background.run(() -> {
+            if (tried.add(id)) {
+              Clinic.say("holding " + id);
+              Clinic.until(() -> isRefused(job.topic() + "-out"));
+            } else {
+              finish(id);
+            }
+          });
+      case "submit", "future" -> {
+        Runnable task =
+            () -> {
+              awaitAbortOnce(id);
+              finish(id);
+            };
+        var unused =
+            job.value().equals("submit") ? worker.submit(task) : CompletableFuture.runAsync(task);
+      }
+      case "headers" -> {
+        for (String name : List.of("result", "traceparent")) {
+          var event = new ProducerRecord<String, String>(job.topic() + "-out", id, null);
+          event.headers().add(name, (name.equals("result") ? load(id).body : "00").getBytes(UTF_8));
+          kafka.send(event).join();
+        }
+      }
+      case "find-or-create" -> {
+        if (lookups.find(id) == null) {
+          lookups.create(id, "created");
+        }
+      }
+      case "found" -> charts.save(new Chart(id + "-view", lookups.find(id)));
+      case "render" -> charts.save(new Chart(id + "-view", lookups.render(id, load(id).body)));
+      case "rendered" -> {
+        String text = lookups.render(id, "");
+        Clinic.say("hit " + text);
+        charts.save(new Chart(id + "-copy", text));
+      }
       case "last-async" -> background.run(() -> Clinic.say("last " + id));
       case "zstd" -> zstd.send(job.topic() + "-out", id, "compressed").join();
       case "push" -> {
@@ -378,6 +426,11 @@ class Jobs {
       topics = "${topic}-parses",
       autoStartup = "false",
       containerFactory = "lettered")
+  @KafkaListener(
+      id = "${topic}-explains",
+      topics = "${topic}-explains",
+      autoStartup = "false",
+      containerFactory = "explaining")
   void parse(ConsumerRecord<String, String> job) {
     Clinic.say("parsed " + Double.parseDouble(load(job.key()).body));
   }
@@ -399,6 +452,81 @@ class Jobs {
       containerFactory = "parking")
   void count(ConsumerRecord<String, Object> job) {
     Clinic.say("ran " + job.key());
+  }
+
+  @KafkaListener(
+      id = "${topic}-explains-batch",
+      topics = "${topic}-explains-batch",
+      autoStartup = "false",
+      batch = "true",
+      containerFactory = "explaining")
+  void parseAll(List<ConsumerRecord<String, String>> jobs) {
+    jobs.forEach(this::parse);
+  }
+
+  /** Its first call outlasts its membership of the group. */
+  @KafkaListener(
+      id = "${topic}-evicted",
+      topics = "${topic}-evicted",
+      autoStartup = "false",
+      batch = "true",
+      containerFactory = "manualLettered",
+      properties = "max.poll.interval.ms=3000")
+  void acknowledgeLate(List<ConsumerRecord<String, String>> jobs, Acknowledgment done) {
+    Clinic.awaitTest(jobs.get(0).topic());
+    done.acknowledge();
+  }
+
+  /** Its task reads the chart that the first job names, if there is one. */
+  @KafkaListener(
+      id = "${topic}-handed",
+      topics = "${topic}-handed",
+      autoStartup = "false",
+      batch = "true",
+      containerFactory = "manual")
+  void leaveAllToWorker(List<ConsumerRecord<String, String>> jobs, Acknowledgment done) {
+    worker.execute(() -> {
+      String first = jobs.get(0).key();
+      Clinic.say(first + " is known: " + charts.findById(first).isPresent());
+      if (jobs.get(0).value().equals("hold") && tried.add(first)) {
+        Clinic.say("at " + first);
+        Clinic.until(() -> !guard.findRevoked(Work.current().tickets()).isEmpty());
+      }
+      for (var job : jobs) {
+        Chart chart = new Chart(job.key() + "-done", job.value());
+        chart.carry(ticketsOf(job));
+        charts.save(chart);
+      }
+      done.acknowledge();
+    });
+  }
+
+  /** It uses up each value, as a rolled-back save does an entity with a generated id. */
+  @KafkaListener(
+      id = "${topic}-buffers",
+      topics = "${topic}-buffers",
+      autoStartup = "false",
+      batch = "true",
+      properties =
+          "value.deserializer=org.apache.kafka.common.serialization.ByteBufferDeserializer")
+  void useUp(List<ConsumerRecord<String, ByteBuffer>> jobs) {
+    List<String> texts = jobs.stream().map(job -> UTF_8.decode(job.value()).toString()).toList();
+    awaitAbortOnce(jobs.get(0).key());
+    Clinic.say(jobs.get(0).key() + " ran with " + texts);
+  }
+
+  private boolean isRefused(String topic) {
+    try {
+      kafka.send(topic, "probe", "").join();
+      return false;
+    } catch (RuntimeException logged) {
+      return true;
+    }
+  }
+
+  private void finish(String id) {
+    charts.save(new Chart(id, "finished"));
+    Clinic.say("finished " + id);
   }
 
   private void awaitAbortOnce(String name) {

@@ -1,5 +1,6 @@
 package io.fenceline.spring.clinic;
 
+import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.stereotype.Service;
 
@@ -19,6 +20,21 @@ class Lookups {
   @Cacheable("bodies")
   String body(String id) {
     return chart(id).body;
+  }
+
+  @Cacheable(cacheNames = "pages", key = "#p0")
+  String render(String id, String text) {
+    return text;
+  }
+
+  @Cacheable(cacheNames = "texts", unless = "#result == null")
+  String find(String id) {
+    return charts.findById(id).map(Chart::text).orElse(null);
+  }
+
+  @CachePut(cacheNames = "texts", key = "#p0")
+  String create(String id, String body) {
+    return charts.save(new Chart(id, body)).body;
   }
 
   @Cacheable("charts")

@@ -1,10 +1,13 @@
 package io.fenceline.spring.clinic;
 
+import io.fenceline.data.Tickets;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.context.annotation.Primary;
+import org.springframework.core.NestedExceptionUtils;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
@@ -50,6 +53,32 @@ class Queues {
     factory.setConsumerFactory(consumers);
     factory.setCommonErrorHandler(
         new DefaultErrorHandler(new DeadLetterPublishingRecoverer(kafka), new FixedBackOff(0, 0)));
+    return factory;
+  }
+
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> manualLettered(
+      ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
+    var factory = lettered(consumers, kafka);
+    factory.getContainerProperties().setAckMode(AckMode.MANUAL_IMMEDIATE);
+    return factory;
+  }
+
+  /** Its recoverer writes the exception's text into the letter. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> explaining(
+      ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(
+        new DefaultErrorHandler(
+            (job, failure) -> {
+              String text = job.value() + ": " + NestedExceptionUtils.getMostSpecificCause(failure);
+              var letter = new ProducerRecord<String, String>(job.topic() + "-dlt", text);
+              letter.headers().add(job.headers().lastHeader(Tickets.HEADER));
+              kafka.send(letter).join();
+            },
+            new FixedBackOff(0, 1)));
     return factory;
   }
 

@@ -94,6 +94,10 @@ final class Broker implements AutoCloseable {
     return offset == null ? 0 : offset.offset();
   }
 
+  int members(String group) throws Exception {
+    return admin.describeConsumerGroups(List.of(group)).all().get().get(group).members().size();
+  }
+
   Map<String, Object> settingsOfGroup(String group) {
     return Map.of(
         "bootstrap.servers", kafka.address(), "group.id", group, "enable.auto.commit", false);

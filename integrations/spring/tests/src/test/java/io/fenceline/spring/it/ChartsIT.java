@@ -125,6 +125,22 @@ class ChartsIT {
 
   @ParameterizedTest
   @EnumSource
+  void aLaterPartThatCanReachAnEarlierPartsRowMustSaySo(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithChart();
+    Ticket viewer = site.reader(patient, "viewer");
+    addItem("same-" + patient.id(), patient, patient.ticket());
+    addItem("other-" + patient.id(), patient, site.reader(patient, "fitness"));
+    String path = "/inherit?chart=%1$s&item=%2$s-%1$s";
+    assertThat(app.post(path.formatted(patient.id(), "same"), viewer).statusCode()).isEqualTo(200);
+    assertThat(app.post(path.formatted(patient.id(), "other"), viewer).statusCode())
+        .as("a copy into a row of another grant")
+        .isEqualTo(500);
+    app.child.awaitOutput("cannot tell which grants a changed Item comes under");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aCachedEntityServesNoRevokedRelation(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient patient = site.patientWithChart();

@@ -7,7 +7,6 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.GuardedTable;
@@ -46,6 +45,7 @@ class JobsIT {
     site.startClinics(boot ->
         List.of(
             "--topic=" + boot.id(),
+            "--fenceline.kafka.unguarded=" + topic(boot, "open"),
             "--spring.kafka.consumer.properties.max.poll.interval.ms=300000",
             "--spring.kafka.consumer.heartbeat-interval=200ms",
             broker.setting()));
@@ -450,30 +450,167 @@ class JobsIT {
     assertJobBehindRuns(boot, "parks", revokedPatient().ticket().toString());
   }
 
-  @Test
-  @KnownBug(
-      name = "parking-recoverer-blocks-partition",
-      failsWith = "runs of the job behind the parked one")
-  void aRecordWithNoTicketThatCannotBeParkedBlocksNothing() throws Exception {
-    assertJobBehindRuns(Boot.BOOT4, "bare", null);
+  @ParameterizedTest
+  @EnumSource
+  void aRecordWithNoTicketThatCannotBeParkedBlocksNothing(Boot boot) throws Exception {
+    assertJobBehindRuns(boot, "bare", null);
+    assertThat(site.app(boot).printed(topic(boot, "bare") + "-0@0 is passed over")).isOne();
   }
 
-  @Test
-  @KnownBug(name = "outage-loses-listeners-async-call", failsWith = "ends of the job's async call")
-  void anAsyncMethodThatAListenerCallsOutlivesAnOutage() throws Exception {
-    App app = site.app(Boot.BOOT4);
-    Patient patient = site.patient();
-    edit(Boot.BOOT4, patient.id(), "async", patient.ticket());
-    app.awaitSaid("holding " + patient.id());
+  @ParameterizedTest
+  @EnumSource
+  void anAsyncMethodThatAListenerCallsOutlivesAnOutage(Boot boot) throws Exception {
+    App app = site.app(boot);
+    for (String way : List.of("async", "async-send", "submit", "future")) {
+      Patient patient = site.patient();
+      edit(boot, patient.id(), way, patient.ticket());
+      app.awaitSaid("holding " + patient.id());
+      app.host.cutOff();
+      try {
+        app.child.await("the lease to end", () -> app.metric("fenceline.lease.remaining") == 0);
+      } finally {
+        heal(app);
+      }
+      edit(boot, patient.id(), "last-async", patient.ticket());
+      app.awaitSaid("last " + patient.id());
+      app.awaitSaid("finished " + patient.id());
+      assertThat(app.said("finished " + patient.id())).as("ends of the job's " + way).isOne();
+      assertThat(site.chartCarries(patient.id(), patient.ticket())).as(way).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anothersRevokeThatStopsATaskLosesNoValidJob(Boot boot) throws Exception {
+    String topic = newTopic(boot, "handed");
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    queue(topic, ann, "hold");
+    queue(topic, bob, "");
+    listen(boot, topic);
+    assertJobOutlivesRevoke(boot, topic, ann, bob);
+
+    Patient source = site.patientWithChart();
+    broker.send(topic, source.id(), "hold", site.reader(source, "importer").toString());
+    assertJobOutlivesRevoke(boot, topic, source, source);
+  }
+
+  private static void assertJobOutlivesRevoke(Boot boot, String topic, Patient job, Patient revoked)
+      throws Exception {
+    site.app(boot).awaitSaid("at " + job.id());
+    queue(topic, site.patient(), "later");
+    broker.flush();
+    site.revoke(revoked);
+    awaitCommitted(boot, topic, broker.read(topic).size());
+    assertThat(site.rows("chart", job.id() + "-done")).as("rows of the valid job").isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAttemptThatFollowsARefusedOneGetsUnusedValues(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "buffers");
+    Patient valid = site.patient();
+    Patient revoked = site.patient();
+    queue(topic, valid, "first");
+    queue(topic, revoked, "second");
+    listen(boot, topic);
+    app.awaitSaid("holding " + valid.id());
+    site.revoke(revoked);
+    awaitCommitted(boot, topic, 2);
+    assertThat(app.said(valid.id() + " ran with [first]")).as("after a revoke").isOne();
+
+    Patient paused = site.patient();
+    queue(topic, paused, "third");
+    app.awaitSaid("holding " + paused.id());
     app.host.cutOff();
     try {
-      app.child.await("the lease to end", () -> app.metric("fenceline.lease.remaining") == 0);
+      app.child.awaitOutput("paused at " + topic);
     } finally {
       heal(app);
     }
-    edit(Boot.BOOT4, patient.id(), "last-async", patient.ticket());
-    app.awaitSaid("last " + patient.id());
-    assertThat(app.said("finished " + patient.id())).as("ends of the job's async call").isOne();
+    awaitCommitted(boot, topic, 3);
+    assertThat(app.said(paused.id() + " ran with [third]")).as("after an outage").isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPutThatFollowsAnUnfilledMissPassesOnItsJobsTicket(Boot boot) throws Exception {
+    Patient patient = site.patient();
+    Ticket other = site.reader(patient, "importer");
+    edit(boot, patient.id(), "find-or-create", patient.ticket());
+    edit(boot, patient.id(), "found", other);
+    assertThat(site.chartCarries(patient.id() + "-view", patient.ticket(), other)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRecovererIsToldNothingOfAnotherGrantsRow(Boot boot) throws Exception {
+    for (String name : List.of("explains", "explains-batch")) {
+      String topic = newTopic(boot, name);
+      broker.createGuarded(topic + "-dlt");
+      Patient patient = site.patientWithChart();
+      broker.send(topic, patient.id(), "job", site.reader(patient, "importer").toString());
+      listen(boot, topic);
+      awaitCommitted(boot, topic, 1);
+      assertThat(broker.read(topic + "-dlt").get(0).value())
+          .as(name)
+          .startsWith("job: java.lang.NumberFormatException")
+          .doesNotContain("of-" + patient.id());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aFailedCommitOfOffsetsIsNotTheJobsFailure(Boot boot) throws Exception {
+    String topic = newTopic(boot, "evicted");
+    broker.createGuarded(topic + "-dlt");
+    queue(topic, site.patient(), "");
+    listen(boot, topic);
+    site.app(boot).awaitSaid("at " + topic);
+    site.app(boot).child.await("the group to drop it", () -> broker.members(topic) == 0);
+    site.open(topic);
+    awaitCommitted(boot, topic, 1);
+    assertThat(broker.read(topic + "-dlt")).as("letters of a job that succeeded").isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobOfAnUnguardedTopicKeepsItsDataInARetryTopic(Boot boot) throws Exception {
+    String topic = newTopic(boot, "open");
+    broker.createGuarded(topic + "-dlt");
+    broker.send(topic, "price", "bad", null);
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    assertThat(broker.read(topic + "-dlt"))
+        .extracting(ConsumerRecord::value)
+        .containsExactly("bad");
+    listen(boot, topic + "-dlt");
+    site.app(boot).awaitSaid("ran price");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRecordWithDataOnlyInItsHeadersIsAJob(Boot boot) throws Exception {
+    Patient patient = site.patientWithChart();
+    edit(boot, patient.id(), "headers", patient.ticket());
+    assertThat(sent(boot, patient))
+        .extracting(record -> Broker.header(record, Tickets.HEADER))
+        .as("the tickets of the event, and of a traced deletion")
+        .containsExactly(patient.ticket().toString(), "");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCachedResultThatMayHoldAnArgumentsDataIsNoKnownSource(Boot boot) throws Exception {
+    Patient patient = site.patientWithChart();
+    edit(boot, patient.id(), "render", patient.ticket());
+    assertThat(site.chartCarries(patient.id() + "-view", patient.ticket())).isTrue();
+    edit(boot, patient.id(), "rendered", site.reader(patient, "importer"));
+    assertThat(site.rows("chart", patient.id() + "-copy"))
+        .as("copies without the source's ticket")
+        .isZero();
+    assertThat(site.app(boot).said("hit of-" + patient.id())).isPositive();
   }
 
   private static void assertJobBehindRuns(Boot boot, String name, String tickets) throws Exception {
@@ -568,9 +705,9 @@ class JobsIT {
   /** Returns once the job's offset is committed. */
   private static void edit(Boot boot, String id, String way, Ticket ticket) throws Exception {
     String topic = topic(boot, "edits");
-    long before = broker.committed(topic, 0);
     broker.send(topic, id, way, ticket.toString());
-    awaitCommitted(boot, topic, before + 1);
+    broker.flush();
+    awaitCommitted(boot, topic, broker.read(topic).size());
   }
 
   private static List<ConsumerRecord<String, String>> sent(Boot boot, Patient patient) {

@@ -1,0 +1,126 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.kafka.Jobs;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
+import org.apache.commons.logging.LogFactory;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.AopProxyUtils;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.kafka.listener.CommonErrorHandler;
+import org.springframework.kafka.listener.DeadLetterPublishingRecoverer;
+import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.util.ClassUtils;
+
+/**
+ * Stands before an application's own recoverer, which may keep the exception's text under the job's
+ * tickets, and may be unable ever to store a record that has none.
+ */
+record Recoverers(Guard guard, Set<String> unguardedTopics) implements MethodInterceptor {
+  /** Where Spring keeps an error handler's recoverer, for which it has no getter. */
+  private static final List<String> PLACES =
+      List.of("failureTracker.recoverer", "fallbackBatchHandler.recoverer");
+
+  /** A guarded connection's state for a write with no tickets, and PostgreSQL's for a null. */
+  private static final Set<String> NO_TICKET_STATES = Set.of("FL003", "23502");
+
+  private static final int MAX_CAUSES = 16;
+
+  static void guard(CommonErrorHandler errors, Guard guard, Set<String> unguardedTopics) {
+    Object handler = Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(errors), errors);
+    var fields = new DirectFieldAccessor(handler);
+    // Sends knows where in its letters Spring's own recoverer puts the exception.
+    if (!(handler instanceof DefaultErrorHandler)
+        || fields.getPropertyValue(PLACES.get(0)) instanceof DeadLetterPublishingRecoverer) {
+      return;
+    }
+    for (String place : PLACES) {
+      Object recoverer = fields.getPropertyValue(place);
+      if (recoverer != null && !Proxies.has(recoverer, Recoverers.class)) {
+        fields.setPropertyValue(
+            place, Proxies.around(recoverer, new Recoverers(guard, unguardedTopics)));
+      }
+    }
+  }
+
+  @Override
+  public @Nullable Object invoke(MethodInvocation call) throws Throwable {
+    Object[] arguments = call.getArguments();
+    if (!call.getMethod().getName().equals("accept")) {
+      return call.proceed();
+    }
+    List<ConsumerRecord<?, ?>> jobs = ListenerCall.recordsIn(arguments[0]);
+    int last = arguments.length - 1;
+    if (arguments[last] instanceof Exception failure
+        && jobs.stream().map(this::ticketsOf).anyMatch(Recovery::mayQuoteBeyond)) {
+      arguments[last] = withoutText(failure, MAX_CAUSES);
+    }
+    try {
+      return call.proceed();
+    } catch (RuntimeException failure) {
+      if (jobs.size() != 1 || !lacksTicket(jobs.get(0)) || !isForWantOfTicket(failure)) {
+        throw failure;
+      }
+      ConsumerRecord<?, ?> job = jobs.get(0);
+      LogFactory.getLog(Recoverers.class)
+          .error(
+              "%s-%d@%d is passed over and stays only in its topic: it has no usable ticket, so its recoverer cannot store it"
+                  .formatted(job.topic(), job.partition(), job.offset()));
+      return null;
+    }
+  }
+
+  private List<Ticket> ticketsOf(ConsumerRecord<?, ?> job) {
+    try {
+      return Jobs.ticketsIn(guard, job.headers());
+    } catch (IllegalArgumentException noTicket) {
+      return List.of();
+    }
+  }
+
+  private boolean lacksTicket(ConsumerRecord<?, ?> job) {
+    return ticketsOf(job).isEmpty()
+        && !Jobs.isDeletion(job)
+        && Recovery.unguardedSource(job, unguardedTopics) == null;
+  }
+
+  /** Any other failure may pass, and Spring then delivers the record again. */
+  private static boolean isForWantOfTicket(RuntimeException failure) {
+    SQLException refused = Recovery.find(failure, SQLException.class);
+    return refused != null
+        ? NO_TICKET_STATES.contains(String.valueOf(refused.getSQLState()))
+        : Recovery.find(failure, Inheritance.Unknown.class) != null
+            || Recovery.find(failure, IllegalArgumentException.class) != null;
+  }
+
+  /** A copy with the stack trace and the causes, and with the class if that can be made. */
+  private static Exception withoutText(Throwable failure, int causes) {
+    Throwable cause =
+        failure.getCause() == null || causes == 0
+            ? null
+            : withoutText(failure.getCause(), causes - 1);
+    String text =
+        "the text of this %s may quote another grant's data"
+            .formatted(failure.getClass().getName());
+    Exception copy;
+    try {
+      var type = failure.getClass().asSubclass(Exception.class);
+      var both = ClassUtils.getConstructorIfAvailable(type, String.class, Throwable.class);
+      copy =
+          both != null
+              ? both.newInstance(text, cause)
+              : (Exception) type.getConstructor(String.class).newInstance(text).initCause(cause);
+    } catch (ReflectiveOperationException | RuntimeException unusual) {
+      copy = new RuntimeException(text, cause);
+    }
+    copy.setStackTrace(failure.getStackTrace());
+    return copy;
+  }
+}

@@ -1,0 +1,25 @@
+# M44: a send whose answer is lost is stored twice
+
+## Who found it
+
+A model that compared the manual with its promises.
+
+## How it showed
+
+The leader appended a record, its answer was lost, and the repeat was appended too.
+
+## Cause
+
+The repeat needs a new timestamp, so it is a new record to Kafka's client, with a new sequence number.
+
+## Fix
+
+None, and no code was tried. The producer could look for the first copy before it repeats, but a record that is appended
+and not yet replicated is invisible to readers, and may still be committed or be truncated. Guessing that it will be
+committed loses a job. Waiting for an answer means appending something else to the application's partition. The broker
+would drop a repeat that kept the old sequence number under a new timestamp, but Kafka's client cannot send one, so that
+needs a producer of our own. The promise is that a job is stored at least once, and no copy lands after a later send.
+
+## Test
+
+`ThreeBrokersIT.aSendWhoseAnswerIsLostIsStoredOnce` is an expected failure.

@@ -1,0 +1,24 @@
+# A proxy delivers a download after its receipt
+
+## Who found it
+
+A fixer, a model, who listed it as a known issue.
+
+## How it showed
+
+Behind nginx with its default settings, a slow reader got buffered bytes after the receipt.
+
+## Cause
+
+The proxy acknowledges bytes that then wait in its own send queue.
+
+## Fix
+
+None is possible from the sender's side. Until the proxy's queue is full, a reader that has stalled looks the same as
+one that has taken everything, so no pacing and no wait can tell them apart. A reset from upstream makes nginx close the
+reader's connection in order, which sends the queue. Only the proxy's own settings discard it, and docs/exports.md gives
+those.
+
+## Test
+
+`ProxyIT.aDefaultNginxDeliversNothingAfterTheReceipt` is an expected failure.

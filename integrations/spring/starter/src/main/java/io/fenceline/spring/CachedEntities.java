@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,10 +27,12 @@ import org.springframework.util.ReflectionUtils;
  * whose tickets the entry does not have.
  */
 final class CachedEntities {
+  private final @Nullable Object value;
   private final List<BooleanSupplier> changes = new ArrayList<>();
   private final List<List<Ticket>> tickets = new ArrayList<>();
 
   CachedEntities(@Nullable Object value) {
+    this.value = value;
     Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     Deque<Object> left = new ArrayDeque<>();
     Consumer<@Nullable Object> meet =
@@ -49,9 +52,14 @@ final class CachedEntities {
     return tickets;
   }
 
-  /** Whether a lazy association has been loaded since, or an entity's tickets have changed. */
+  /** Whether a lazy association has been loaded since, or it holds other tickets now. */
   boolean haveChanged() {
-    return changes.stream().anyMatch(BooleanSupplier::getAsBoolean);
+    try {
+      return changes.stream().anyMatch(BooleanSupplier::getAsBoolean)
+          || (!tickets.isEmpty() && !new CachedEntities(value).tickets.equals(tickets));
+    } catch (ConcurrentModificationException changing) {
+      return true;
+    }
   }
 
   private void visit(Object value, Consumer<@Nullable Object> meet) {
@@ -76,9 +84,7 @@ final class CachedEntities {
 
   private void visitFields(Object value, Consumer<@Nullable Object> meet) {
     if (value instanceof GuardedEntity entity) {
-      List<Ticket> then = entity.tickets();
-      tickets.add(then);
-      changes.add(() -> !entity.tickets().equals(then));
+      tickets.add(entity.tickets());
     }
     // The JDK's own fields are closed, and those of its other classes hold no entities.
     ReflectionUtils.doWithFields(

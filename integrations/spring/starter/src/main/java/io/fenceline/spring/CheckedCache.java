@@ -183,7 +183,10 @@ final class CheckedCache implements Cache {
       exact.addAll(read.exact());
       // A cached method's result follows from its key, which a hit's caller has too, and its reads.
       if (CachedCall.fillsFromKey(placeOf(key), key)) {
-        guessed.retainAll(read.guessed());
+        guessed.retainAll(
+            Libraries.HIBERNATE && !exact.isEmpty()
+                ? Set.copyOf(Work.union(read.guessed(), Contexts.reachedFrom(exact)))
+                : read.guessed());
       }
     } else {
       List<Ticket> known = new Inheritance().ofNewRow();

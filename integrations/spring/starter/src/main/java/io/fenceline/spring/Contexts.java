@@ -83,6 +83,21 @@ final class Contexts {
         != null;
   }
 
+  /** The tickets of all that can be reached with no event from the entities of these sources. */
+  static List<Ticket> reachedFrom(Set<Set<Ticket>> sources) {
+    List<Object> read = new ArrayList<>();
+    for (EntityManager context : bound()) {
+      var session = context.unwrap(SessionImplementor.class);
+      for (var entry : session.getPersistenceContextInternal().reentrantSafeEntityEntries()) {
+        if (entry.getKey() instanceof GuardedEntity entity
+            && sources.contains(Set.copyOf(entity.tickets()))) {
+          read.add(entity);
+        }
+      }
+    }
+    return new CachedEntities(read).tickets().stream().flatMap(List::stream).toList();
+  }
+
   /** The tickets of the entities that this one leads to, and that another part has loaded. */
   static List<Ticket> reachedInOtherParts(SessionImplementor session, Object entity) {
     Object part = Work.identityOfPart();

@@ -92,7 +92,9 @@ final class Inheritance {
     Set<Ticket> covered = Set.copyOf(known);
     Set<Ticket> source = findSource(own, each -> !covered.containsAll(each));
     if (source != null) {
-      if (findSource(own, other -> !other.equals(source)) != null) {
+      // A job that runs again reads the row that it made from the source.
+      Set<Ticket> withJobs = withJobs(source);
+      if (findSource(own, other -> !withJobs(other).equals(withJobs)) != null) {
         return null;
       }
       known = union(known, source);
@@ -101,6 +103,10 @@ final class Inheritance {
       return null;
     }
     return union(known, withoutReaders(Tickets.withCurrent(List.of())));
+  }
+
+  private Set<Ticket> withJobs(Set<Ticket> source) {
+    return Set.copyOf(union(source, withoutReaders(principal.input())));
   }
 
   /** The readers' tickets that are not among those of the data. */

@@ -132,6 +132,12 @@ final class Listeners implements BeanPostProcessor {
           "takes no more jobs until each is acknowledged, which a revoked job's task never does",
           "Switch async-acks off, and raise the listener's concurrency instead.");
     }
+    if (settings.isSubBatchPerPartition()) {
+      throw unsafe(
+          container,
+          "would go on with the rest of a poll after it has lost those partitions in a pause",
+          "Switch subBatchPerPartition off, and group each batch by partition in the listener.");
+    }
     if (hasTransactions(settings)) {
       throw unsafe(
           container,

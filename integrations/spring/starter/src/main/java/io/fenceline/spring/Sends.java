@@ -87,6 +87,8 @@ final class Sends<K, V> implements MethodInterceptor {
         return sendData(call, withTickets(record));
       }
       arguments[0] = Recovery.withoutData(record, never);
+    } else if (Recovery.isUnderWay()) {
+      arguments[0] = Recovery.withoutOthersData(record, List.of());
     }
     // It takes the values' way, so that none overtakes it, and the topic's deadline does not lose
     // it.

@@ -322,12 +322,8 @@ public final class Work {
     Ticket ticket = why.ticket();
     boolean inPart = false;
     for (Work work = this; work != null; work = work.outer) {
-      if (ticket == null || (work.spoiledBy == null && work.sources.has(ticket))) {
-        work.spoiledBy = why;
-      }
-      Consumer<Refused> step = work.onSpoiled;
-      if (step != null && (ticket == null || work.sources.has(ticket)) && !isInRecurringTask()) {
-        step.accept(why);
+      if (ticket == null || work.sources.has(ticket)) {
+        work.spoil(why);
       }
       inPart |= work.role == Role.PART;
       Response answer = work.response;
@@ -355,6 +351,16 @@ public final class Work {
     onSpoiled = step;
     Refused why = spoiledBy;
     if (why != null) {
+      step.accept(why);
+    }
+  }
+
+  private void spoil(Refused why) {
+    if (why.ticket() == null || spoiledBy == null) {
+      spoiledBy = why;
+    }
+    Consumer<Refused> step = onSpoiled;
+    if (step != null && !isInRecurringTask()) {
       step.accept(why);
     }
   }
@@ -506,6 +512,11 @@ public final class Work {
   private void endPart() {
     if (isForListener()) {
       outermost().ofParts.addAll(sources.ticketsFrom(0));
+      // A part is still the job's work, and may have caught its refusal.
+      Refused why = spoiledBy();
+      if (why != null) {
+        outermost().spoil(why);
+      }
     }
     Response answer = outermost().response;
     if (answer != null) {

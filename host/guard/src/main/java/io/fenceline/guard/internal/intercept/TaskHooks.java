@@ -144,7 +144,8 @@ final class TaskHooks {
       effect = isPlumbing(frame.getDeclaringClass()) ? effect : frame.getDeclaringClass();
     }
     // No frame shows where a begun permit's code starts, and a framework may be at the bottom.
-    if (isWrapper || (open.coversThread() && ApplicationCode.contains(task))) {
+    boolean isFramed = open.coversThread() || Permit.current() instanceof UnitOfWork;
+    if (isWrapper || (isFramed && ApplicationCode.contains(task))) {
       return true;
     }
     // One jar may hold an application and its libraries, which their package names tell apart.

@@ -116,6 +116,30 @@ class Desk {
     return lookups.chart(id).items.stream().map(item -> item.body).toList().toString();
   }
 
+  @GetMapping("/fetched")
+  String fetched(String id) {
+    return lookups.withItems(id).items.stream().map(item -> item.body).toList().toString();
+  }
+
+  /** It keeps both sides of the relation in step, on the cached chart. */
+  @PostMapping("/attach")
+  void attach(String id, String item) {
+    lookups.withItems(id).items.add(entities.find(Item.class, item));
+  }
+
+  @GetMapping("/title")
+  String title(String chart, String item) {
+    load(chart);
+    return lookups.titleOfItem(item);
+  }
+
+  @PostMapping("/retitle")
+  @Transactional
+  void retitle(String item) {
+    String title = lookups.titleOfItem(item);
+    entities.find(Item.class, item).body = title;
+  }
+
   @GetMapping("/body")
   String body(String id) {
     return lookups.body(id);

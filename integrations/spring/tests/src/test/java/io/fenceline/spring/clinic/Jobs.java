@@ -94,6 +94,11 @@ class Jobs {
     listeners.getListenerContainer(to).start();
   }
 
+  @PostMapping("/stop")
+  void stop(String to) {
+    listeners.getListenerContainer(to).stop();
+  }
+
   @PostMapping("/replace")
   void replace(String to, int keys) {
     for (int key = 0; key < keys; key++) {
@@ -381,6 +386,21 @@ class Jobs {
         }
       }
       case "found" -> charts.save(new Chart(id + "-view", lookups.find(id)));
+      case "store-and-send" -> {
+        String text = load(id).body;
+        charts.save(new Chart(id + "-view", text));
+        kafka.send(job.topic() + "-out", id, text).join();
+      }
+      case "part" -> {
+        try (var part = Work.begin(guard)) {
+          if (charts.findById(id).isPresent()) {
+            awaitRevoke(id);
+          }
+          charts.save(new Chart(id + "-done", ""));
+        } catch (RuntimeException logged) {
+          Clinic.say("logged " + id);
+        }
+      }
       case "render" -> charts.save(new Chart(id + "-view", lookups.render(id, load(id).body)));
       case "rendered" -> {
         String text = lookups.render(id, "");
@@ -431,6 +451,11 @@ class Jobs {
       topics = "${topic}-explains",
       autoStartup = "false",
       containerFactory = "explaining")
+  @KafkaListener(
+      id = "${topic}-deletes",
+      topics = "${topic}-deletes",
+      autoStartup = "false",
+      containerFactory = "lettered")
   void parse(ConsumerRecord<String, String> job) {
     Clinic.say("parsed " + Double.parseDouble(load(job.key()).body));
   }
@@ -489,8 +514,7 @@ class Jobs {
       String first = jobs.get(0).key();
       Clinic.say(first + " is known: " + charts.findById(first).isPresent());
       if (jobs.get(0).value().equals("hold") && tried.add(first)) {
-        Clinic.say("at " + first);
-        Clinic.until(() -> !guard.findRevoked(Work.current().tickets()).isEmpty());
+        awaitRevoke(first);
       }
       for (var job : jobs) {
         Chart chart = new Chart(job.key() + "-done", job.value());
@@ -513,6 +537,25 @@ class Jobs {
     List<String> texts = jobs.stream().map(job -> UTF_8.decode(job.value()).toString()).toList();
     awaitAbortOnce(jobs.get(0).key());
     Clinic.say(jobs.get(0).key() + " ran with " + texts);
+  }
+
+  @KafkaListener(id = "${topic}-leaves", topics = "${topic}-leaves", autoStartup = "false")
+  void leaveUnacknowledged(ConsumerRecord<String, String> job) {
+    worker.execute(() -> {
+      if (charts.findById(job.key()).isPresent()) {
+        awaitRevoke(job.key());
+      }
+      try {
+        charts.save(new Chart(job.key() + "-done", ""));
+      } finally {
+        Clinic.say("ended " + job.key());
+      }
+    });
+  }
+
+  private void awaitRevoke(String name) {
+    Clinic.say("at " + name);
+    Clinic.until(() -> !guard.findRevoked(Work.current().tickets()).isEmpty());
   }
 
   private boolean isRefused(String topic) {

@@ -1,5 +1,7 @@
 package io.fenceline.spring.clinic;
 
+import jakarta.persistence.EntityManager;
+import org.hibernate.Hibernate;
 import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
 import org.springframework.stereotype.Service;
@@ -7,8 +9,10 @@ import org.springframework.stereotype.Service;
 @Service
 class Lookups {
   private final Charts charts;
+  private final EntityManager entities;
 
-  Lookups(Charts charts) {
+  Lookups(Charts charts, EntityManager entities) {
+    this.entities = entities;
     this.charts = charts;
   }
 
@@ -35,6 +39,18 @@ class Lookups {
   @CachePut(cacheNames = "texts", key = "#p0")
   String create(String id, String body) {
     return charts.save(new Chart(id, body)).body;
+  }
+
+  @Cacheable("titles")
+  String titleOfItem(String id) {
+    return entities.find(Item.class, id).chart.text();
+  }
+
+  @Cacheable("fetched")
+  Chart withItems(String id) {
+    Chart chart = charts.findById(id).orElseThrow();
+    Hibernate.initialize(chart.items);
+    return chart;
   }
 
   @Cacheable("charts")

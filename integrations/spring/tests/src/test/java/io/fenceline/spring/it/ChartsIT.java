@@ -32,7 +32,7 @@ class ChartsIT {
     site.startClinics(boot ->
         List.of(
             "--spring.cache.type=caffeine",
-            "--spring.cache.cache-names=codes,bodies,charts,slow",
+            "--spring.cache.cache-names=codes,bodies,charts,slow,titles,fetched",
             "--spring.cache.caffeine.spec=recordStats",
             noErrorPage.formatted(
                 boot == Boot.BOOT3 ? "autoconfigure.web.servlet" : "webmvc.autoconfigure")));
@@ -151,6 +151,36 @@ class ChartsIT {
     site.revokeReader(patient, "fitness");
     assertThat(app.get("/items?id=" + patient.id(), viewer).body())
         .isEqualTo("[lab-" + patient.id() + "]");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCachedEntityServesNoRevokedChildThatWasAddedToIt(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithChart();
+    Ticket viewer = site.reader(patient, "viewer");
+    assertThat(app.get("/fetched?id=" + patient.id(), viewer).body()).isEqualTo("[]");
+    addItem("run-" + patient.id(), patient, site.reader(patient, "fitness"));
+    assertThat(
+            app.post("/attach?id=%1$s&item=run-%1$s".formatted(patient.id()), viewer).statusCode())
+        .isEqualTo(200);
+    site.revokeReader(patient, "fitness");
+    assertThat(app.get("/fetched?id=" + patient.id(), viewer).body()).isEqualTo("[]");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCachedResultMayHoldARelationThatItsWorkHadLoaded(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithChart();
+    Ticket viewer = site.reader(patient, "viewer");
+    String item = "run-" + patient.id();
+    addItem(item, patient, site.reader(patient, "fitness"));
+    assertThat(app.get("/title?chart=" + patient.id() + "&item=" + item, viewer).body())
+        .isEqualTo("of-" + patient.id());
+    assertThat(app.post("/retitle?item=" + item, viewer).statusCode())
+        .as("a copy into a row that lacks the chart's ticket")
+        .isEqualTo(500);
   }
 
   @ParameterizedTest

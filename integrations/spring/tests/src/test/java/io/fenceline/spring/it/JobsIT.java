@@ -7,6 +7,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.GuardedTable;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -541,6 +543,61 @@ class JobsIT {
     edit(boot, patient.id(), "find-or-create", patient.ticket());
     edit(boot, patient.id(), "found", other);
     assertThat(site.chartCarries(patient.id() + "-view", patient.ticket(), other)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobThatRunsAgainTakesItsOwnRowForNoSecondSource(Boot boot) throws Exception {
+    Patient patient = site.patientWithChart();
+    Ticket job = site.reader(patient, "importer");
+    edit(boot, patient.id(), "store-and-send", job);
+    edit(boot, patient.id(), "store-and-send", job);
+    assertThat(sent(boot, patient))
+        .extracting(record -> Set.copyOf(Tickets.parse(Broker.header(record, Tickets.HEADER))))
+        .containsExactly(Set.of(job, patient.ticket()), Set.of(job, patient.ticket()));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobWhosePartCatchesAnothersRefusalRunsAgain(Boot boot) throws Exception {
+    Patient source = site.patientWithChart();
+    String topic = topic(boot, "edits");
+    broker.send(topic, source.id(), "part", site.reader(source, "importer").toString());
+    site.app(boot).awaitSaid("at " + source.id());
+    site.revoke(source);
+    awaitCommitted(boot, topic, broker.read(topic).size());
+    assertThat(site.rows("chart", source.id() + "-done")).as("rows of the valid job").isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeletionMarkersLetterQuotesNoRow(Boot boot) throws Exception {
+    String topic = newTopic(boot, "deletes");
+    broker.createGuarded(topic + "-dlt");
+    Patient patient = site.patientWithChart();
+    broker.send(topic, patient.id(), null, null);
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    var letter = broker.read(topic + "-dlt").get(0);
+    assertThat(letter.key()).isEqualTo(patient.id());
+    assertThat(letter.headers())
+        .noneMatch(header -> Broker.header(letter, header.key()).contains("of-" + patient.id()));
+  }
+
+  @Test
+  @KnownBug(name = "moved-partition-loses-refused-task", failsWith = "the job's offset")
+  void aJobWhoseTaskIsRefusedAfterItsPartitionHasLeftIsNotCommitted() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    String topic = newTopic(Boot.BOOT4, "leaves");
+    Patient source = site.patientWithChart();
+    broker.send(topic, source.id(), "", site.reader(source, "importer").toString());
+    listen(Boot.BOOT4, topic);
+    app.awaitSaid("at " + source.id());
+    app.post("/stop?to=" + topic);
+    site.revoke(source);
+    app.awaitSaid("ended " + source.id());
+    assertThat(site.rows("chart", source.id() + "-done")).isZero();
+    assertThat(broker.committed(topic, 0)).as("the job's offset").isZero();
   }
 
   @ParameterizedTest

@@ -52,6 +52,7 @@ class WiringIT {
               .containsPattern("async-listener: Fenceline cannot .* returns before its job is done")
               .containsPattern("detached-listener: Fenceline cannot .* Remove @Async")
               .containsPattern("async-acks: Fenceline cannot .* Switch async-acks off")
+              .containsPattern("sub-batches: Fenceline cannot .* Switch subBatchPerPartition off")
               .containsPattern("replies: Fenceline cannot .* takes replies on another thread")
               .containsPattern("loader: Fenceline cannot .* has a CacheLoader")
               .containsPattern("mybatis: Fenceline cannot .* MyBatis caches the results of")

@@ -37,7 +37,9 @@ import org.springframework.core.NestedExceptionUtils;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
+import org.springframework.kafka.config.ContainerCustomizer;
 import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.listener.ConcurrentMessageListenerContainer;
 import org.springframework.kafka.requestreply.ReplyingKafkaTemplate;
 import org.springframework.orm.jpa.persistenceunit.PersistenceManagedTypes;
 import org.springframework.scheduling.annotation.Async;
@@ -65,6 +67,13 @@ public final class Miswired {
     @Async
     @KafkaListener(topics = "jobs", groupId = "jobs", autoStartup = "false")
     void run(String job) {}
+  }
+
+  static class SubBatches extends Listener {
+    @Bean
+    ContainerCustomizer<Object, Object, ConcurrentMessageListenerContainer<Object, Object>> each() {
+      return container -> container.getContainerProperties().setSubBatchPerPartition(true);
+    }
   }
 
   static class Asking {
@@ -209,6 +218,7 @@ public final class Miswired {
     start("async-listener", AsyncListener.class, arguments);
     start("detached-listener", Detached.class, arguments);
     start("async-acks", Listener.class, arguments, "--spring.kafka.listener.async-acks=true");
+    start("sub-batches", SubBatches.class, arguments);
     start("replies", Asking.class, arguments);
     start("loader", Loading.class, arguments, "--spring.cache.type=caffeine");
     start("mybatis", Mapped.class, arguments);

@@ -847,6 +847,7 @@ paths:
                 properties:
                   directory: { type: string }
                   lost: { type: string, description: "What a damaged disk has lost of the history, if anything." }
+                  archive_loss: { type: string, description: "Names the archived files that had no sound copy, if any." }
                   archive_files:
                     description: The archive's files that it needs and does not contain.
                     type: array

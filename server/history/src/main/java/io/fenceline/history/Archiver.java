@@ -5,9 +5,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,10 +18,10 @@ import org.slf4j.LoggerFactory;
  * Copies old eras into the archive directories, says when the store may drop one, and repairs the
  * archive. It never deletes a segment.
  *
- * <p>An era may be dropped only once two or more directories each hold a copy that this node has
- * just compared with its own records, and that another node has vouched for <em>in that
- * directory</em>. The second rule proves that the directories are shared: were they local disks,
- * the era would vanish as nodes were replaced.
+ * <p>An era may be dropped only once directories on two or more file systems each hold a copy that
+ * this node has just compared with its own records, and that another node has vouched for <em>in
+ * that directory</em>. The second rule proves that the directories are shared: were they local
+ * disks, the era would vanish as nodes were replaced.
  */
 final class Archiver {
   /** Has the store forget an era. */
@@ -37,26 +39,39 @@ final class Archiver {
   private final HistoryStore store;
   private final List<Path> directories;
   private final String node;
+  private final String drafter;
 
-  /** While a directory is absent, the others are repaired, and nothing is archived. */
-  private final List<String> absent = new ArrayList<>();
+  /** While a directory is absent, or all may fail together, nothing more is archived. */
+  private final List<String> unfit = new ArrayList<>();
 
-  /** Throws unless the directories are enough. */
-  Archiver(HistoryStore store, List<Path> directories, String node) throws IOException {
+  /**
+   * Throws unless the directories are enough.
+   *
+   * @param drafter names its unfinished files, and no other archiver's
+   */
+  Archiver(HistoryStore store, List<Path> directories, String node, String drafter)
+      throws IOException {
     Set<Path> distinct = new LinkedHashSet<>();
+    Set<Object> devices = new HashSet<>();
     for (Path directory : directories) {
       if (directory.isAbsolute() && Files.isDirectory(directory)) {
         distinct.add(directory.toRealPath());
+        devices.add(Files.getAttribute(directory, "unix:dev"));
       } else {
-        absent.add(directory + " is not the absolute path of a directory");
+        unfit.add(directory + " is not the absolute path of a directory");
       }
     }
-    if (distinct.size() < MIN_COPIES && absent.isEmpty()) {
+    if (distinct.size() < MIN_COPIES && unfit.isEmpty()) {
       throw new IOException("the archive needs at least " + MIN_COPIES + " different directories");
+    }
+    if (devices.size() < MIN_COPIES && unfit.isEmpty()) {
+      unfit.add(
+          "the directories are all on one file system, so nothing more is moved there; add one on other storage");
     }
     this.store = store;
     this.directories = List.copyOf(distinct);
     this.node = node;
+    this.drafter = drafter;
   }
 
   /**
@@ -65,23 +80,28 @@ final class Archiver {
    * @param scrub picks one archived era to read in full, if it is not negative
    * @param earlierTrouble the last round's result. The eras that it names are read in full too.
    */
-  List<String> round(long scrub, List<String> earlierTrouble, Dropper dropper) {
+  List<String> round(
+      long scrub, List<String> earlierTrouble, Dropper dropper, BooleanSupplier ended) {
     List<Era> eras = store.head().eras();
     List<Era> old = eras.subList(0, Math.max(0, eras.size() - HOT_ERAS));
-    List<String> trouble = new ArrayList<>(absent);
+    List<String> trouble = new ArrayList<>(unfit);
     for (Era era : old) {
+      if (ended.getAsBoolean()) {
+        break;
+      }
       if (store.head().lost().meets(KeyRanges.era(era.number()))) {
         // Its segment would lack records, and displace the sound ones of other nodes.
         continue;
       }
       try {
         if (!era.archived()) {
-          if (absent.isEmpty()) {
+          if (unfit.isEmpty()) {
             archive(era, dropper);
           }
         } else if ((scrub >= 0 && scrub % old.size() == era.number() - 1)
             || earlierTrouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()))
-            || !copies(era).stream().allMatch(TableFiles::opens)) {
+            || !copies(era).stream()
+                .allMatch(copy -> TableFiles.opens(copy) && !Files.exists(doubt(copy)))) {
           repair(era);
         }
       } catch (IOException | RocksDBException | HistoryException e) {
@@ -102,7 +122,7 @@ final class Archiver {
       digest = hot.scan(era.number(), (_, _) -> {});
       for (Path copy : copies(era)) {
         if (!Segment.isSound(copy, era, digest)) {
-          Segment.write(hot, era, digest, copy, node);
+          Segment.write(hot, era, digest, copy, drafter);
         }
         Files.write(voucher(copy, node), new byte[0]);
       }
@@ -120,7 +140,16 @@ final class Archiver {
       }
     }
     if (intact.isEmpty()) {
-      throw new IOException("no archive directory has a sound copy; restore one from a backup");
+      IOException lost =
+          new IOException("no archive directory has a sound copy; restore one from a backup");
+      for (Path copy : copies(era)) {
+        try {
+          Files.write(doubt(copy), new byte[0]);
+        } catch (IOException e) {
+          lost.addSuppressed(e);
+        }
+      }
+      throw lost;
     }
     // One directory that cannot be written must not keep the others from their copies.
     List<String> failures = new ArrayList<>();
@@ -129,10 +158,11 @@ final class Archiver {
         if (!intact.contains(copy)) {
           LOG.warn("{} is missing or damaged; copying it from {}", copy, intact.getFirst());
           try (Cursor source = Segment.open(intact.getFirst(), era)) {
-            Segment.write(source, era, era.archivedDigest(), copy, node);
+            Segment.write(source, era, era.archivedDigest(), copy, drafter);
           }
         }
         Files.write(voucher(copy, node), new byte[0]);
+        Files.deleteIfExists(doubt(copy));
       } catch (IOException | RocksDBException e) {
         failures.add("cannot write in " + copy.getParent() + ": " + e.getMessage());
       }
@@ -156,6 +186,11 @@ final class Archiver {
 
   private List<Path> copies(Era era) {
     return directories.stream().map(era::fileIn).toList();
+  }
+
+  /** Has every node read the era in each round, so that no restart forgets its damage. */
+  private static Path doubt(Path copy) {
+    return copy.resolveSibling(copy.getFileName() + ".unsound");
   }
 
   private static Path voucher(Path copy, String node) {

@@ -16,8 +16,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
 
 /**
  * The archive's directories, as readers use them. A mount can stop answering for good, and a thread
@@ -43,7 +46,11 @@ final class Archives {
   }
 
   List<String> trouble() {
-    return overdue.elementSet().stream().map(Archives::isSilent).sorted().toList();
+    return overdue.elementSet().stream()
+        .filter(directories::contains)
+        .map(Archives::isSilent)
+        .sorted()
+        .toList();
   }
 
   /** The names of the files in which a read has failed since the last call. */
@@ -55,6 +62,21 @@ final class Archives {
 
   private static String isSilent(Path directory) {
     return directory + " has stopped answering";
+  }
+
+  private static <T> T awaitWhileMoving(CompletableFuture<T> result, LongSupplier progress)
+      throws ExecutionException, TimeoutException {
+    while (true) {
+      long before = progress.getAsLong();
+      try {
+        return requireNonNull(
+            Uninterruptibles.getUninterruptibly(result, READ_MILLIS, MILLISECONDS));
+      } catch (TimeoutException e) {
+        if (progress.getAsLong() == before) {
+          throw e;
+        }
+      }
+    }
   }
 
   /** One reader's use of one directory's copy of an era. */
@@ -75,11 +97,30 @@ final class Archives {
 
     /** Once it has thrown, it always does. */
     <T> T read(Function<Cursor, T> read) {
+      return read(read, () -> 0);
+    }
+
+    /** Whether every record is as it was archived. That takes as long as records keep coming. */
+    boolean isIntact() {
+      AtomicLong records = new AtomicLong();
+      return read(
+          opened -> {
+            try {
+              return opened
+                  .scan(era.number(), (_, _) -> records.incrementAndGet())
+                  .equals(era.archivedDigest());
+            } catch (RocksDBException e) {
+              throw new HistoryException("cannot read " + directory, e);
+            }
+          },
+          records::get);
+    }
+
+    private <T> T read(Function<Cursor, T> read, LongSupplier progress) {
       if (failure == null && !overdue.contains(directory)) {
         CompletableFuture<T> result = CompletableFuture.supplyAsync(() -> readNow(read), threads);
         try {
-          return requireNonNull(
-              Uninterruptibles.getUninterruptibly(result, READ_MILLIS, MILLISECONDS));
+          return awaitWhileMoving(result, progress);
         } catch (TimeoutException _) {
           overdue.add(directory);
           var _ = result.whenComplete((_, _) -> overdue.remove(directory));

@@ -3,7 +3,6 @@ package io.fenceline.history;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Progress;
@@ -20,26 +19,16 @@ import io.fenceline.receipt.Tally;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A log node's record of revokes, seals and registry versions, and the receipts that follow from
@@ -56,25 +45,16 @@ public final class History implements AutoCloseable {
   /** About 400 MB, and three hours of a normal day. */
   private static final long ERA_LEAVES = 1 << 22;
 
-  private static final Duration ARCHIVE_PERIOD = Duration.ofSeconds(30);
-  private static final int ROUNDS_PER_SCRUB = 20;
-  private static final Logger LOG = LoggerFactory.getLogger(History.class);
-
-  private final String node;
   private final HistoryWriter writer;
-  private final ScheduledExecutorService archiveThread =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("history-archiver").daemon().factory());
   private final Archives archives = new Archives();
   private final Mending mending;
-  private final RoundWatch watch = new RoundWatch();
-  private volatile List<String> archiveTrouble = List.of();
+  private volatile ArchiveRounds rounds;
 
   History(Path directory, String node, Consumer<Throwable> fatal, long eraLeaves)
       throws IOException {
-    this.node = node;
     this.writer = new HistoryWriter(directory, HistoryStore.create(directory, eraLeaves), fatal);
     this.mending = new Mending(writer, archives);
+    this.rounds = new ArchiveRounds(writer, archives, node);
   }
 
   /**
@@ -88,18 +68,7 @@ public final class History implements AutoCloseable {
   public static History open(Path directory, String node, Consumer<Throwable> fatal)
       throws IOException {
     History history = new History(directory, node, fatal, ERA_LEAVES);
-    // A random start, so that nodes scrub different segments and restarts neglect none.
-    AtomicLong rounds = new AtomicLong(new SplittableRandom().nextInt(Integer.MAX_VALUE));
-    var _ =
-        history.archiveThread.scheduleWithFixedDelay(
-            () ->
-                history.archiveRound(
-                    rounds.incrementAndGet() % ROUNDS_PER_SCRUB == 0
-                        ? rounds.get() / ROUNDS_PER_SCRUB
-                        : -1),
-            ARCHIVE_PERIOD.toSeconds(),
-            ARCHIVE_PERIOD.toSeconds(),
-            TimeUnit.SECONDS);
+    history.rounds.repeat();
     return history;
   }
 
@@ -135,9 +104,13 @@ public final class History implements AutoCloseable {
     return writer.saveExactly(directory);
   }
 
-  /** Replaces the state with one that {@link #save} wrote. On failure, nothing has changed. */
-  public void load(Path directory) throws IOException {
-    load(directory, false);
+  /**
+   * Replaces the state with one that {@link #save} wrote. On failure, nothing has changed.
+   *
+   * @return whether it has kept records that the saved state had lost, and so should be saved anew
+   */
+  public boolean load(Path directory) throws IOException {
+    return load(directory, false);
   }
 
   /** The same for a state with damaged tables, of which it takes all that can be read. */
@@ -168,9 +141,9 @@ public final class History implements AutoCloseable {
         .max();
   }
 
-  private void load(Path directory, boolean salvage) throws IOException {
+  private boolean load(Path directory, boolean salvage) throws IOException {
     try {
-      writer.load(directory, salvage, archives).join();
+      return writer.load(directory, salvage, archives).join();
     } catch (CompletionException e) {
       throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
     }
@@ -178,30 +151,26 @@ public final class History implements AutoCloseable {
 
   /** Sets the directories that old history moves to and is read from. With none, all is kept. */
   public void archiveTo(List<Path> directories) {
-    archives.use(directories);
+    rounds = rounds.moveTo(directories);
   }
 
   /** Has a round of archiving run now, and not only when it is next due. */
   public void archiveSoon() {
-    archiveThread.execute(() -> archiveRound(-1));
+    rounds.soon();
   }
 
   public List<Path> archiveDirectories() {
     return archives.directories();
   }
 
-  /** The files that alone hold some receipts. Slow: it throws unless each has an intact copy. */
-  public List<ArchivedFile> checkArchive() throws IOException {
-    return ArchivedFile.check(writer.head().eras(), archives.directories());
+  /** The files that alone hold some receipts. Slow: it looks for an intact copy of each. */
+  public List<ArchivedFile> checkArchive() {
+    return ArchivedFile.check(writer.head().eras(), archives);
   }
 
   /** The directories that are silent, and what kept the last round of archiving from its work. */
   public List<String> archiveTrouble() {
-    List<String> silent =
-        Stream.concat(archives.trouble().stream(), watch.trouble().stream()).toList();
-    return silent.isEmpty()
-        ? archiveTrouble
-        : Stream.concat(silent.stream(), archiveTrouble.stream()).toList();
+    return rounds.trouble();
   }
 
   /** Completes once this event is held. The limits of {@link #completion} apply. */
@@ -376,47 +345,13 @@ public final class History implements AutoCloseable {
 
   @Override
   public void close() {
-    archiveThread.shutdownNow();
-    // A round that waits for a silent mount never ends. It holds its own use of the store.
-    var _ = Uninterruptibles.awaitTerminationUninterruptibly(archiveThread, Duration.ofSeconds(10));
+    rounds.close();
     writer.close();
   }
 
   /** See {@link Archiver#round}. */
   void archiveRound(long scrub) {
-    watch.run(() -> archiveAndNoteTrouble(scrub));
-  }
-
-  private void archiveAndNoteTrouble(long scrub) {
-    List<String> trouble;
-    try {
-      boolean unused =
-          archives.directories().isEmpty()
-              && writer.head().eras().stream().noneMatch(Era::archived);
-      trouble = unused ? List.of() : archive(writer.acquire(), scrub);
-    } catch (IOException | RuntimeException e) {
-      trouble = List.of(Objects.requireNonNullElse(e.getMessage(), e.toString()));
-    }
-    if (!trouble.equals(archiveTrouble) && !archiveThread.isShutdown()) {
-      trouble.forEach(cause -> LOG.warn("archive: {}", cause));
-    }
-    archiveTrouble = trouble;
-  }
-
-  private List<String> archive(HistoryStore store, long scrub) throws IOException {
-    try {
-      return new Archiver(store, archives.directories(), node)
-          .round(
-              scrub,
-              Stream.concat(archiveTrouble.stream(), archives.takeDoubted().stream()).toList(),
-              (era, digest) -> {
-                writer.drop(store, era.number(), digest).join();
-                store.reclaim(era.number());
-                LOG.info("{} is now in the archive alone", era.segmentName());
-              });
-    } finally {
-      store.release();
-    }
+    rounds.run(scrub);
   }
 
   private <T> T read(Function<HistoryView, T> question) {

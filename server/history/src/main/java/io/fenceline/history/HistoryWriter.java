@@ -127,15 +127,21 @@ final class HistoryWriter {
     });
   }
 
-  CompletableFuture<Void> load(Path snapshot, boolean salvage, Archives archives) {
-    return between(() -> {
-      HistoryStore next =
-          salvage
-              ? HistoryStore.salvage(directory, snapshot)
-              : HistoryStore.restore(directory, snapshot);
-      keepWhatItLacks(next, archives);
-      replace(next);
-    });
+  /** Completes with whether it has kept records that the snapshot lacks. */
+  CompletableFuture<Boolean> load(Path snapshot, boolean salvage, Archives archives) {
+    AtomicBoolean kept = new AtomicBoolean();
+    return between(
+            () -> {
+              HistoryStore next =
+                  salvage
+                      ? HistoryStore.salvage(directory, snapshot)
+                      : HistoryStore.restore(directory, snapshot);
+              KeyRanges lost = next.head().lost();
+              keepWhatItLacks(next, archives);
+              kept.set(!lost.equals(next.head().lost()));
+              replace(next);
+            })
+        .thenApply(_ -> kept.get());
   }
 
   /** This store may have the last sound copy of what another node's snapshot has lost. */

@@ -100,9 +100,18 @@ final class PageSearch {
   static Page page(HistoryView view, Query query, long through) {
     ReceiptBuilder receipts = new ReceiptBuilder(view);
     List<Receipt> found = new ArrayList<>();
-    Long next =
-        new PageSearch(view, query, (_, revoke) -> found.add(receipts.compact(revoke)))
-            .runThrough(Math.min(through, view.head.position()));
+    Long next;
+    try {
+      next =
+          new PageSearch(view, query, (_, revoke) -> found.add(receipts.compact(revoke)))
+              .runThrough(Math.min(through, view.head.position()));
+    } catch (HistoryException e) {
+      if (found.isEmpty()) {
+        throw e;
+      }
+      // What comes before an unreadable part is still served, and the next page names that part.
+      next = found.getLast().id();
+    }
     return new Page(List.copyOf(found), next);
   }
 

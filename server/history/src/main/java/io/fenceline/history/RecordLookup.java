@@ -121,6 +121,10 @@ final class RecordLookup implements AutoCloseable {
         kind,
         "this part of the history is in "
             + era.segmentName()
+            + ", with receipts "
+            + era.revokes().first()
+            + " to "
+            + era.revokes().last()
             + ", but "
             + (copies.isEmpty() ? "no archive directory is set" : String.join("; ", causes)));
   }

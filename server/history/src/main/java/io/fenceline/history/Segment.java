@@ -48,9 +48,9 @@ final class Segment {
    * Copies an era into a file, which gets its name only once it is synced and has been read back. A
    * file that had the name is kept beside it.
    */
-  static void write(Cursor source, Era era, ByteString digest, Path file, String node)
+  static void write(Cursor source, Era era, ByteString digest, Path file, String drafter)
       throws IOException, RocksDBException {
-    Path draft = file.resolveSibling(file.getFileName() + "." + node + ".draft");
+    Path draft = file.resolveSibling(file.getFileName() + "." + drafter + ".draft");
     try (EnvOptions env = new EnvOptions();
         SstFileWriter writer = new SstFileWriter(env, StoreOptions.SEGMENT)) {
       Files.deleteIfExists(draft);

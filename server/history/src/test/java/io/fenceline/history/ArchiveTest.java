@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.receipt.Receipt;
@@ -24,6 +23,10 @@ import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 class ArchiveTest extends Nodes {
   private static final long NO_SCRUB = -1;
@@ -32,6 +35,18 @@ class ArchiveTest extends Nodes {
   private List<Path> archives;
   private History first;
   private History second;
+
+  /** Another file system than that of {@link #temp}. */
+  @TempDir(factory = InMemory.class)
+  Path elsewhere;
+
+  static final class InMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "fenceline-archive");
+    }
+  }
 
   @BeforeEach
   void startTwoNodesOneOfThemFromASnapshot() throws IOException {
@@ -104,6 +119,19 @@ class ArchiveTest extends Nodes {
       Awaitility.await()
           .atMost(Duration.ofSeconds(60))
           .until(() -> fresh.archiveTrouble().toString().contains("archiving is stuck"));
+
+      assertThat(CompletableFuture.supplyAsync(fresh::checkArchive).get(30, SECONDS))
+          .isNotEmpty()
+          .allMatch(ArchivedFile::sound);
+      Path replacement = Files.createDirectory(temp.resolve("c"));
+      fresh.archiveTo(List.of(archives.getLast(), replacement));
+      fresh.archiveSoon();
+      int eras = files(archives.getLast(), ".seg").size();
+      Awaitility.await()
+          .atMost(Duration.ofSeconds(60))
+          .until(
+              () -> replacement.toFile().list((_, name) -> name.endsWith(".seg")).length == eras);
+      assertThat(fresh.archiveTrouble()).isEmpty();
     } finally {
       try (RandomAccessFile _ = new RandomAccessFile(silent.toFile(), "rw")) {
         Files.delete(silent);
@@ -189,20 +217,17 @@ class ArchiveTest extends Nodes {
   }
 
   @Test
-  @KnownBug(name = "archive-directories-on-one-disk", failsWith = "an era on a single disk")
   void nothingIsDroppedToTwoDirectoriesOfOneDisk() throws Exception {
-    assertThat(Files.getFileStore(archives.getFirst()))
-        .isEqualTo(Files.getFileStore(archives.getLast()));
+    List<Path> onOneDisk = List.of(archives.getFirst(), Files.createDirectory(temp.resolve("c")));
 
-    archive(archives, archives);
+    archive(onOneDisk, onOneDisk);
 
     assertThat(first.checkArchive()).as("an era on a single disk").isEmpty();
+    assertThat(first.archiveTrouble()).singleElement().asString().contains("one file system");
+    assertNothingDropped();
   }
 
   @Test
-  @KnownBug(
-      name = "lost-archive-file-stops-backups",
-      failsWith = "what a backup asks of the archive")
   void aLostFileDoesNotKeepTheRestFromBeingBackedUp() throws Exception {
     archiveBoth();
     for (Path archive : archives) {
@@ -212,6 +237,48 @@ class ArchiveTest extends Nodes {
     assertThat(catchThrowable(first::checkArchive))
         .as("what a backup asks of the archive")
         .isNull();
+    assertThat(first.checkArchive())
+        .hasSizeGreaterThan(1)
+        .allMatch(file -> file.sound() == (file.first() > 1));
+  }
+
+  @Test
+  void aSearchGivesWhatComesBeforeALostFileAndSaysWhereToGoOn() throws Exception {
+    archiveBoth();
+    Target any = new Target("", "", "");
+    List<ArchivedFile> eras = first.checkArchive();
+    ArchivedFile lost = eras.get(1);
+    for (Path archive : archives) {
+      Files.delete(archive.resolve(lost.name()));
+    }
+    History fresh = restoredFrom(first);
+    fresh.archiveTo(archives);
+
+    Page before = fresh.search(new Query(any, null, null, 0, 1_000));
+
+    assertThat(before.receipts()).isNotEmpty();
+    assertThat(before.next()).isEqualTo(before.receipts().getLast().id());
+    assertThatThrownBy(() -> fresh.search(new Query(any, null, null, before.next(), 1_000)))
+        .hasMessageContaining("receipts %d to %d", lost.first(), lost.last());
+    assertThat(fresh.search(new Query(any, null, null, eras.getLast().last(), 1_000)).receipts())
+        .isNotEmpty();
+  }
+
+  @Test
+  void aRestartDoesNotForgetThatEveryCopyIsDamaged() throws Exception {
+    archiveBoth();
+    for (Path archive : archives) {
+      Path segment = files(archive, ".seg").getFirst();
+      flip(segment, (int) Files.size(segment) / 2);
+    }
+    first.archiveRound(0);
+    assertThat(first.archiveTrouble()).hasSize(1);
+
+    History restarted = restoredFrom(first);
+    restarted.archiveTo(archives);
+    restarted.archiveRound(NO_SCRUB);
+
+    assertThat(restarted.archiveTrouble()).isEqualTo(first.archiveTrouble());
   }
 
   @Test
@@ -255,7 +322,8 @@ class ArchiveTest extends Nodes {
     History fresh = restoredFrom(first);
     fresh.archiveTo(archives.subList(0, 1));
     script.assertHeldBy(fresh, 53);
-    assertThat(files(temp, ".damaged")).hasSize(2);
+    assertThat(files(temp, ".damaged")).hasSize(1);
+    assertThat(files(elsewhere, ".damaged")).hasSize(1);
   }
 
   @Test
@@ -341,6 +409,7 @@ class ArchiveTest extends Nodes {
 
   private List<Path> directories(String one, String other) throws IOException {
     return List.of(
-        Files.createDirectories(temp.resolve(one)), Files.createDirectories(temp.resolve(other)));
+        Files.createDirectories(temp.resolve(one)),
+        Files.createDirectories(elsewhere.resolve(other)));
   }
 }

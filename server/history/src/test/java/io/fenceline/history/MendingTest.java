@@ -82,8 +82,8 @@ class MendingTest extends Nodes {
     damaged.save(temp.resolve("with-loss")).join();
     History empty = open("empty");
 
-    sound.load(temp.resolve("with-loss"));
-    empty.load(temp.resolve("with-loss"));
+    assertThat(sound.load(temp.resolve("with-loss"))).as("it needs a snapshot").isTrue();
+    assertThat(empty.load(temp.resolve("with-loss"))).isFalse();
 
     assertThat(sound.mending().wanted()).isEmpty();
     script.assertHeldBy(sound, 3);

@@ -8,12 +8,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** The archive's files that a backup needs and does not contain, and where they were then. */
 public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
   private static final String FILE = "ARCHIVE";
   private static final String HEADING = "fenceline archive-list 1";
   private static final String DIRECTORY = "directory ";
+  private static final String UNSOUND = " unsound";
 
   /** Empty for a backup from 0.1.0, which does not say. */
   public static ArchiveList read(Path backup) throws IOException {
@@ -31,7 +33,10 @@ public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
         List<String> words = Splitter.on(' ').splitToList(line);
         files.add(
             new ArchivedFile(
-                words.get(1), Long.parseLong(words.get(2)), Long.parseLong(words.get(3))));
+                words.get(1),
+                Long.parseLong(words.get(2)),
+                Long.parseLong(words.get(3)),
+                !line.endsWith(UNSOUND)));
       }
     }
     return new ArchiveList(directories, files);
@@ -40,9 +45,26 @@ public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
   void writeTo(Path backup) throws IOException {
     List<String> lines = new ArrayList<>(List.of(HEADING));
     directories.forEach(directory -> lines.add(DIRECTORY + directory));
-    files.forEach(
-        each -> lines.add("file " + each.name() + " " + each.first() + " " + each.last()));
+    files.forEach(each ->
+        lines.add(
+            "file "
+                + each.name()
+                + " "
+                + each.first()
+                + " "
+                + each.last()
+                + (each.sound() ? "" : UNSOUND)));
     Files.write(backup.resolve(FILE), lines);
+  }
+
+  /** Names the files of which the backup's node found no intact copy, if there are any. */
+  public Optional<String> describeUnsound() {
+    List<String> unsound =
+        files.stream().filter(each -> !each.sound()).map(ArchivedFile::describe).toList();
+    return unsound.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "no archive directory had a sound copy of " + String.join("; nor of ", unsound));
   }
 
   /** The files that none of these places has, or has only cut short. */

@@ -5,6 +5,7 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import java.io.BufferedInputStream;
@@ -20,9 +21,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The seals of the revokes that were pending when a backup was taken. Without them a restored
- * cluster would close those receipts again, and differently. Under load some revoke is always
- * pending, so the backup cannot wait for a moment when none is.
+ * The seals and roll calls that were pending when a backup was taken. Without them a restored
+ * cluster would close those receipts again, and differently, and would have no roll call for them.
+ * Under load some revoke is always pending, so the backup cannot wait for a moment when none is.
  */
 final class LateSeals {
   /** A receipt completes within seconds while there is a leader. */
@@ -32,6 +33,7 @@ final class LateSeals {
 
   private final RangeSet<Long> open;
   private final long through;
+  private long calledThrough;
   private final List<LogEntry> entries = new ArrayList<>();
   private final CompletableFuture<Void> gathered =
       new CompletableFuture<Void>().orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -40,9 +42,8 @@ final class LateSeals {
   LateSeals(Ledger ledger) {
     open = ledger.open();
     through = ledger.position();
-    if (open.isEmpty()) {
-      gathered.complete(null);
-    }
+    calledThrough = ledger.calledThrough();
+    completeIfWhole();
   }
 
   CompletableFuture<Void> gathered() {
@@ -66,10 +67,20 @@ final class LateSeals {
     if (own.getSealsCount() > 0) {
       entries.add(LogEntry.newBuilder().setVersion(event.getEntryVersion()).setSeals(own).build());
     }
-    if (open.isEmpty()) {
+    if (event.hasRollCall() && calledThrough < through) {
+      calledThrough = Math.min(event.getRollCall().getLast(), through);
+      RollCall.Builder call = event.getRollCall().toBuilder().setLast(calledThrough);
+      entries.add(
+          LogEntry.newBuilder().setVersion(event.getEntryVersion()).setRollCall(call).build());
+    }
+    completeIfWhole();
+    return gathered.isDone();
+  }
+
+  private void completeIfWhole() {
+    if (open.isEmpty() && calledThrough >= through) {
       gathered.complete(null);
     }
-    return gathered.isDone();
   }
 
   /** Only once they are {@link #gathered}. */

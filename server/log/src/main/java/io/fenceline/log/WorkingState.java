@@ -272,8 +272,8 @@ final class WorkingState implements AutoCloseable {
     writes = new WriteBehind(store);
     if (salvage) {
       history.salvage(snapshot.resolve(HISTORY));
-    } else {
-      history.load(snapshot.resolve(HISTORY));
+    } else if (history.load(snapshot.resolve(HISTORY))) {
+      needsSnapshot.set(true);
     }
     ledger = openLedger();
     setClosed(false);

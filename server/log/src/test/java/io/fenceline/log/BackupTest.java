@@ -1,17 +1,20 @@
 package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -33,6 +36,8 @@ class BackupTest extends OnOneNode {
       restored.history().completion(1, BEFORE).get(1, TimeUnit.MINUTES);
       assertThat(restored.history().position()).isEqualTo(ledger.position());
       assertThat(ledger.position()).isEqualTo(BEFORE);
+      assertThat(ledger.calledThrough()).as("the roll calls").isEqualTo(BEFORE);
+      restored.history().called(BEFORE).get(1, TimeUnit.MINUTES);
       assertThat(ledger.cells().part(0, 2).getEpochsList()).containsExactly(BEFORE, 0);
 
       LogEntry.Builder refound = founding().toBuilder();
@@ -61,6 +66,10 @@ class BackupTest extends OnOneNode {
       later.forEach(entry -> apply(state, entry));
       var seal = Seal.newBuilder().setFirst(1).setLast(BEFORE + 1);
       apply(state, founding().toBuilder().setSeals(Sealed.newBuilder().addSeals(seal)).build());
+      // The backup must wait for the roll call too, so it has time to finish without.
+      await().during(Duration.ofMillis(500)).until(() -> !backup.isDone());
+      var call = RollCall.newBuilder().setFirst(1).setLast(BEFORE + 1);
+      apply(state, founding().toBuilder().setRollCall(call).build());
       do {
         later.forEach(entry -> apply(state, entry));
       } while (!backup.isDone());

@@ -28,7 +28,8 @@ class ArchiveIT extends OnSite {
     openClient();
     Traffic traffic = trafficOn("h1");
     Path first = Files.createDirectory(site.file("archive-a"));
-    Path second = Files.createDirectory(site.file("archive-b"));
+    // The copies must be on different file systems.
+    Path second = Files.createDirectory(site.shared("archive-b"));
 
     site.ok("archive --set " + first + "," + second);
     for (String node : FOUNDERS) {
@@ -54,9 +55,10 @@ class ArchiveIT extends OnSite {
     // A backup accounts for what it leaves to the archive.
     Path backup = recovery.backUp();
     assertThat(Files.readString(backup.resolve("ARCHIVE"))).containsPattern("era-000001-.* 1 20");
-    Path away = Files.move(second, site.file("away"));
+    Path away = Files.move(second, site.shared("away"));
     Files.move(first, site.file("also-away"));
-    assertThat(site.run(1, "backup n2")).contains("no archive directory", "receipts 1 to 20");
+    assertThat(site.run(4, "backup n2"))
+        .contains("The backup is in", "no archive directory", "receipts 1 to 20");
     site.kill(FOUNDERS);
     for (String where : List.of("", " --archive " + away)) {
       for (String node : FOUNDERS) {

@@ -38,6 +38,9 @@ public final class BackupCommand extends ClientCommand {
               + backup.lost()
               + ". No running node has them, so the backup lacks them too. Keep your earlier backups.");
     }
-    return backup.lost() == null ? Exit.DONE : Exit.LOOK_AGAIN;
+    if (backup.archiveLoss() != null) {
+      note("The backup is whole, but " + backup.archiveLoss() + ". Put a copy back.");
+    }
+    return backup.lost() == null && backup.archiveLoss() == null ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 }

@@ -9,6 +9,7 @@ import io.fenceline.log.ArchiveList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -65,13 +66,15 @@ public final class RestoreCommand extends BaseCommand {
         archive.isEmpty() ? needed.directories().stream().map(Path::of).toList() : archive;
     List<ArchivedFile> missing = needed.missingFrom(places);
     for (ArchivedFile file : missing) {
-      note("Missing: %s, with receipts %d to %d".formatted(file.name(), file.first(), file.last()));
+      note("Missing: " + file.describe());
     }
     if (!missing.isEmpty()) {
       note(
           "The backup does not hold those receipts, and this machine finds no such files in %s. The nodes cannot serve them until the files are in %s."
               .formatted(places, needed.directories()));
     }
-    return missing.isEmpty();
+    Optional<String> unsound = needed.describeUnsound();
+    unsound.ifPresent(files -> note("When the backup was taken, " + files + "."));
+    return missing.isEmpty() && unsound.isEmpty();
   }
 }

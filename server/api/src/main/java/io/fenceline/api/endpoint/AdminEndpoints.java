@@ -141,11 +141,13 @@ public record AdminEndpoints(String node, LogClient log, HistoryReader receipts)
 
   private Reply describe(Path backup) {
     try {
-      List<String> needed =
-          ArchiveList.read(backup).files().stream().map(ArchivedFile::name).toList();
+      ArchiveList archive = ArchiveList.read(backup);
       return Reply.json(
           new Backup(
-              backup.toString(), needed, receipts.history().mending().describeLoss().orElse(null)));
+              backup.toString(),
+              archive.files().stream().map(ArchivedFile::name).toList(),
+              receipts.history().mending().describeLoss().orElse(null),
+              archive.describeUnsound().orElse(null)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,6 @@
 package io.fenceline.protocol;
 
+import com.google.common.primitives.Doubles;
 import io.fenceline.base.LeaseTerms;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,25 @@ public final class ClockRateCheck {
 
   private @Nullable Sample first;
   private volatile double ratio = 1;
+  private double slowness = 1;
 
   /** Our rate over theirs if one of them is outside the allowance, and otherwise 1. Any thread. */
   public double faultyRatio() {
     return ratio;
+  }
+
+  /** Our rate over theirs is at most this, if ours is provably the slower. Otherwise it is 1. */
+  public double slowness() {
+    return slowness;
+  }
+
+  /** Drops all that the samples have shown, if the latest were of this clock. */
+  public void forget(long clockId) {
+    if (first != null && first.clockId() == clockId) {
+      first = null;
+      ratio = 1;
+      slowness = 1;
+    }
   }
 
   /** {@code clockId} changes whenever the other clock's readings cannot be compared any more. */
@@ -36,6 +52,9 @@ public final class ClockRateCheck {
       }
       boolean slow = atMost * MAX_RATIO < remoteSpan;
       boolean windowFull = remoteSpan >= WINDOW_NANOS;
+      slowness =
+          Doubles.constrainToRange(
+              (double) atMost / remoteSpan, 1 / MAX_RATIO, windowFull ? 1 : slowness);
       if (slow || atLeast > remoteSpan * MAX_RATIO) {
         ratio = (double) (slow ? atMost : atLeast) / remoteSpan;
       } else if (windowFull) {

@@ -58,6 +58,7 @@ public final class FakeLog {
   private Renew lastRenew = Renew.getDefaultInstance();
   private Consumer<ToAgent> subscriber = _ -> {};
   private boolean leasing = true;
+  private boolean clockAtFault;
 
   public FakeLog(Clock clock, int leaseMillis, int grants) {
     this.clock = clock;
@@ -89,6 +90,10 @@ public final class FakeLog {
       case REPORT -> report = message.getReport();
       default -> {}
     }
+  }
+
+  public synchronized void admitClockFault() {
+    clockAtFault = true;
   }
 
   private void join(Hello from) {
@@ -125,6 +130,7 @@ public final class FakeLog {
     Lease.Builder lease =
         Lease.newBuilder().setIncarnation(incarnation).setRequest(request.getRequest());
     lease.setPosition(position).setRosterVersion(rosterVersion).setClockNanos(clock.bootNanos());
+    lease.setClockAtFault(clockAtFault);
     if (leasing) {
       subscriber.accept(ToAgent.newBuilder().setLease(lease).build());
     }

@@ -62,6 +62,7 @@ final class OneNode implements ReplicatedLog, Clock {
   List<NodeView> members = List.of(new NodeView("n1", "localhost:1", true, null));
   List<String> offeredTo = List.of();
   boolean commits = true;
+  boolean clockAtFault;
   private int applied;
   private long nanos;
   private long term = 1;
@@ -279,6 +280,11 @@ final class OneNode implements ReplicatedLog, Clock {
   @Override
   public Stamp now() {
     return new Stamp(bootNanos(), new Interval(wallMicros(), wallMicros()));
+  }
+
+  @Override
+  public boolean isClockAtFault() {
+    return clockAtFault;
   }
 
   @Override

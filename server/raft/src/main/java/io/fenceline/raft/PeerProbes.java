@@ -237,6 +237,10 @@ final class PeerProbes {
     return new Stamp(nowNanos, time);
   }
 
+  boolean isClockAtFault() {
+    return ownRate != ClockRate.POSSIBLE;
+  }
+
   /** Why this node should give up the lead now, if there is a reason. */
   @Nullable String reasonToResign() {
     return clockOrDisk(disk.isStalled());

@@ -287,6 +287,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public boolean isClockAtFault() {
+    return probes.isClockAtFault();
+  }
+
+  @Override
   public List<NodeView> nodes() {
     return jraft.recentMembership().all().stream()
         .sorted(comparing(Member::name))

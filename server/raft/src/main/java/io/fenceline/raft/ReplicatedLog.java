@@ -39,6 +39,11 @@ public interface ReplicatedLog extends AutoCloseable {
     return now();
   }
 
+  /** Whether the other nodes show that the rate of this node's clock is outside the allowance. */
+  default boolean isClockAtFault() {
+    return false;
+  }
+
   /** Every member, as this node sees it. */
   List<NodeView> nodes();
 

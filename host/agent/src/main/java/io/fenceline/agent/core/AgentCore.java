@@ -102,7 +102,8 @@ public final class AgentCore {
         Hello.newBuilder()
             .setVersion(AgentLink.VERSION)
             .setGeneration(table.table().generation())
-            .setIncarnation(table.incarnation());
+            .setIncarnation(table.incarnation())
+            .setCluster(table.hasCluster() ? table.table().cluster() : 0);
     return FromAgent.newBuilder().setHello(hello).build();
   }
 

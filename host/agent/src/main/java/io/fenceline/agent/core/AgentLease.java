@@ -9,7 +9,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Locale;
 
-/** The agent's lease from the log. It runs from the moment of asking, so a late answer is dead. */
+/**
+ * The agent's lease from the log. It runs from the moment of asking, so a late answer is dead. A
+ * host whose clock is slower than the log's counts from that much earlier, so that the bound holds
+ * if either clock is within the allowance.
+ */
 final class AgentLease {
   private static final int MAX_OUTSTANDING = 32;
 
@@ -37,7 +41,7 @@ final class AgentLease {
     return terms;
   }
 
-  /** When the lease in use was asked for. */
+  /** When the lease in use counts as asked for. */
   long askedNanos() {
     return askedNanos;
   }
@@ -74,8 +78,12 @@ final class AgentLease {
         if (lease.getPosition() < request.position()) {
           throw BadMessage.rewound(lease.getPosition(), request.position());
         }
-        clockCheck.sample(
-            lease.getClockId(), request.askedNanos(), lease.getClockNanos(), nowNanos);
+        if (lease.getClockAtFault()) {
+          clockCheck.forget(lease.getClockId());
+        } else {
+          clockCheck.sample(
+              lease.getClockId(), request.askedNanos(), lease.getClockNanos(), nowNanos);
+        }
         append(notYetUsable, lease);
         return;
       }
@@ -85,10 +93,11 @@ final class AgentLease {
   /** Takes the leases that the table and the roster have caught up with; true if it got longer. */
   boolean takeUsable(long position, long rosterVersion) {
     long before = askedNanos;
+    long earlierNanos = (long) (terms.leaseNanos() * (1 - clockCheck.slowness()));
     for (var leases = notYetUsable.iterator(); leases.hasNext(); ) {
       Lease lease = leases.next();
       if (lease.getPosition() <= position && lease.getRosterVersion() <= rosterVersion) {
-        askedNanos = Math.max(askedNanos, lease.getRequest());
+        askedNanos = Math.max(askedNanos, lease.getRequest() - earlierNanos);
         leases.remove();
       }
     }

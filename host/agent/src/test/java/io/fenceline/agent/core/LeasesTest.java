@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.DamagedFileException;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.ClockRateCheck;
 import io.fenceline.protocol.pb.Feed;
@@ -298,12 +297,37 @@ class LeasesTest extends OnMemoryHost {
     }
   }
 
-  @Test
-  @KnownBug(name = "slightly-slow-clock-goes-unnoticed", failsWith = "the lease on a slow clock")
-  void clockThatIsSlowerThanTheBoundAssumesLosesItsLease() throws Exception {
+  /** Either clock may be the permitted one, so the log's may run at the slowest rate. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.83, 0.85, 0.94})
+  void leaseOnASlowerClockLastsNoLongerThanOnTheLogs(double rate) throws Exception {
     Component component = enrolled();
-    hostRate = 0.85;
-    run(20_000);
-    assertThat(component.hasLease()).as("the lease on a slow clock").isFalse();
+    hostRate = rate;
+    assertLeasedThroughout(component, 20_000);
+
+    long longestMillis = 0;
+    for (int i = 0; i < 2_000; i++) {
+      run(1);
+      long leftMillis = agent.status().leaseMillisLeft();
+      longestMillis = Math.max(longestMillis, leftMillis);
+      try (var permit = component.begin(1)) {
+        assertThat(permit.remaining().toMillis()).isLessThanOrEqualTo(leftMillis + 1);
+      }
+    }
+
+    assertThat(longestMillis / rate).as("the lease on the log's clock").isBetween(3_450.0, 3_510.0);
+  }
+
+  @Test
+  void nodeWhoseOwnClockIsWrongCostsNoLease() throws Exception {
+    Component component = enrolled();
+    hostRate = 1.3;
+    run(4_000);
+    assertThat(component.hasLease()).isFalse();
+
+    log.admitClockFault();
+    run(1_000);
+
+    assertLeasedThroughout(component, 10_000);
   }
 }

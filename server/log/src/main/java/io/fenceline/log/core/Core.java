@@ -59,6 +59,8 @@ import org.slf4j.LoggerFactory;
 public final class Core {
   private static final Logger LOG = LoggerFactory.getLogger(Core.class);
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final String OTHER_CLUSTERS_TABLE =
+      "its table is another cluster's, as after a restore. Stop its agent and remove the table";
 
   /**
    * What a core runs in.
@@ -360,7 +362,8 @@ public final class Core {
                 .setPosition(ledger.position())
                 .setRosterVersion(table.row().getVersion())
                 .setClockId(clockId)
-                .setClockNanos(nowNanos));
+                .setClockNanos(nowNanos)
+                .setClockAtFault(log.isClockAtFault()));
       }
     }
   }
@@ -414,6 +417,8 @@ public final class Core {
       hosts.noteKills(message.getRenew(), clock.bootNanos());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
       leader.amend(from);
+    } else if (message.hasHello() && table != null) {
+      table.trouble(OTHER_CLUSTERS_TABLE);
     }
   }
 

@@ -179,7 +179,12 @@ public final class AgentSessions {
       String versions = "the agent speaks link version %d, and this node version %d";
       refuse(link, versions.formatted(hello.getVersion(), AgentLink.VERSION), false);
     } else {
-      sessions.put(link, new Session(link, hello, nowNanos));
+      Session session = new Session(link, hello, nowNanos);
+      sessions.put(link, session);
+      if (hello.getCluster() != 0 && ledger.founded() && hello.getCluster() != ledger.cluster()) {
+        // The agent will hang up without another word, so this is all that the leader hears.
+        forwarder.add(session, message);
+      }
       if (link.isFeeder()) {
         feeders.put(link, new FeederLink(link, this, nowNanos));
       } else {

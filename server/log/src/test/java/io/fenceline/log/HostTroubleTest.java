@@ -1,0 +1,41 @@
+package io.fenceline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.Join;
+import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.ToAgent;
+import org.junit.jupiter.api.Test;
+
+/** What the log and a host tell each other of faults that need an operator. */
+class HostTroubleTest extends OnOneNode {
+  @Test
+  void theStatusNamesATableOfAnotherCluster() {
+    node.connect("h1", 7, 1).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    Hello.Builder hello = Hello.newBuilder().setVersion(2).setGeneration(7).setIncarnation(1);
+
+    node.new Agent("h1")
+        .say(FromAgent.newBuilder().setHello(hello.setCluster(node.ledger.cluster())));
+    assertThat(node.core.ownStatus().getHosts(0).getTrouble()).isEmpty();
+
+    node.new Agent("h1").say(FromAgent.newBuilder().setHello(hello.setCluster(2)));
+    assertThat(node.core.ownStatus().getHosts(0).getTrouble()).contains("remove the table");
+  }
+
+  @Test
+  void aLeaseSaysWhetherItsNodesClockIsAtFault() {
+    OneNode.Agent agent = node.connect("h1", 7, 1);
+    agent.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    agent.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+
+    agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(1)));
+    node.clockAtFault = true;
+    agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(2)));
+
+    assertThat(agent.heard(ToAgent::hasLease, message -> message.getLease().getClockAtFault()))
+        .containsExactly(false, true);
+  }
+}

@@ -2,6 +2,12 @@
 rule_files: [alerts.yml]
 evaluation_interval: 5s
 tests:
+  - name: a refused preview is no refused revoke
+    interval: 5s
+    input_series:
+      - { series: 'fenceline_api_requests_total{endpoint="POST /v1/revokes/preview", status="429"}', values: 0+1x200 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FencelineRevokesRefused"}', eval_time: 5m, exp_samples: [] }
   - name: only the leader's view raises an alarm
     interval: 5s
     input_series:

@@ -55,7 +55,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or out of touch with the majority."
       - alert: FencelineRevokesRefused
-        expr: sum(rate(fenceline_api_requests_total{endpoint=~"POST /v1/revokes.*", status=~"429|5.."}[1m])) > 0
+        expr: sum(rate(fenceline_api_requests_total{endpoint=~"POST /v1/revokes(/batch)?", status=~"429|5.."}[1m])) > 0
         for: 2m
         labels: { severity: page }
         annotations:

@@ -170,7 +170,7 @@ public final class Authority {
   }
 
   private Identity newIdentity(Credential.Role role, String name) {
-    return new Identity(role, name, ids(certificate).from(newSerial().toString(16)));
+    return new Identity(role, name, ids(certificate).issue(() -> newSerial().toString(16)));
   }
 
   private static BigInteger newSerial() {

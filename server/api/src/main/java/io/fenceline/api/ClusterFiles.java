@@ -211,6 +211,7 @@ public record ClusterFiles(Path directory) {
       throw new FileAlreadyExistsException(
           nodeDirectory(node.name()).toString(), null, "there is a node of this name already");
     }
+    recordSigningKeys();
     List<ServerConfig> others = configs();
     Map<String, String> members = new LinkedHashMap<>();
     others.forEach(other -> members.putAll(other.members()));
@@ -274,6 +275,13 @@ public record ClusterFiles(Path directory) {
   private Set<String> recordedSigningKeys() throws IOException {
     Path file = directory.resolve(SIGNING_KEYS_FILE);
     return new LinkedHashSet<>(Files.notExists(file) ? List.of() : Files.readAllLines(file));
+  }
+
+  /** Call before a node leaves. Releases up to 0.3.0 kept no record of the keys that they made. */
+  public void recordSigningKeys() throws IOException {
+    for (ServerConfig config : configs()) {
+      recordSigningKey(signerOf(config));
+    }
   }
 
   /** A key stays good for auditors after its node has been removed, or its disk lost. */

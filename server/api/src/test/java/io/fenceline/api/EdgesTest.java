@@ -12,6 +12,7 @@ import io.fenceline.client.GrantHistory;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.KnownBug;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
@@ -111,6 +112,25 @@ class EdgesTest extends OnThreeNodes {
     logger.detachAppender(recorder);
     assertThat(lines).filteredOn(line -> line.contains(admin.id())).hasSize(2);
     assertThat(lines).filteredOn(line -> line.contains(other.id())).hasSize(1);
+  }
+
+  @Test
+  void aTokenWithAShortLifeIsReportedNearItsEndUntilItIsRenewed() throws Exception {
+    Tokens tokens = NodeKeys.read(cluster.files.config("n1").keys()).tokens();
+    Instant began = Instant.now().minus(Duration.ofDays(6));
+    Token week = tokens.issue("week", Set.of(Role.AUDIT), began, Duration.ofDays(7));
+
+    await().atMost(Duration.ofSeconds(20)).until(() -> isInTroubleAfterUse(week));
+    Token renewed = tokens.renew(week, Instant.now());
+    await().atMost(Duration.ofSeconds(20)).until(() -> !isInTroubleAfterUse(renewed));
+  }
+
+  private static boolean isInTroubleAfterUse(Token token) {
+    return http.as(token.text())
+        .send("GET", "/v1/status", "")
+        .json()
+        .toString()
+        .contains(token.id());
   }
 
   @Test

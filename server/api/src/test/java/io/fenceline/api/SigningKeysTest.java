@@ -46,6 +46,19 @@ class SigningKeysTest {
   }
 
   @Test
+  void soCanThoseThatAnEarlierReleaseDidNotRecord() throws IOException {
+    ClusterFiles files = found(3);
+    String replaced = String.valueOf(files.signingKeys().get("n1"));
+    Files.delete(files.directory().resolve("signing-keys"));
+    files.issueJoiningNode(Cluster.node("n4"));
+    moveAway(files, "n1");
+
+    files.rotateSigners();
+
+    assertThat(files.formerSigningKeys()).contains(replaced);
+  }
+
+  @Test
   @KnownBug(name = "grown-cluster-keeps-old-quorum", failsWith = "how many of five must sign")
   void aClusterThatHasGrownNeedsItsNewMajority() throws IOException {
     ClusterFiles files = found(3);

@@ -12,7 +12,8 @@ import java.util.List;
  * @param kind {@link #TOKEN}, {@link #HOST}, {@link #NODE} or {@link #FEEDER}
  * @param ends {@link CertificateTerms#NO_END} if it never does
  * @param generation that of a host's latest key
- * @param detail the digest of a host's latest key, or the address at which agents reach a node
+ * @param detail the digest of a host's latest key, the address at which agents reach a node, or how
+ *     long before its end a token is reported
  */
 public record CredentialRecord(
     String id, String kind, String name, Instant ends, int generation, String detail) {

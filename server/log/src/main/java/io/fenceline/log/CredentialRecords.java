@@ -7,6 +7,7 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,14 +28,15 @@ public final class CredentialRecords {
 
   private static final Duration COPY_NOTED_EVERY = Duration.ofHours(1);
 
-  private record Withdrawn(int settings, Set<String> nodes) {}
+  private record Withdrawn(Map<String, String> settings, Set<String> nodes) {}
 
   private final Service service;
   private final String prefix;
   private final String copyPrefix;
   private final String tokenEndPrefix;
+  private final RecordPruner pruner;
   private final Set<String> writing = ConcurrentHashMap.newKeySet();
-  private volatile Withdrawn withdrawn = new Withdrawn(0, Set.of());
+  private volatile Withdrawn withdrawn = new Withdrawn(Map.of(), Set.of());
 
   /** A restore keeps the settings and replaces the authority, so the keys name the authority. */
   public CredentialRecords(Service service, Credential node) {
@@ -43,6 +45,31 @@ public final class CredentialRecords {
     prefix = "credential." + authority + ".";
     copyPrefix = "copied." + authority + ".";
     tokenEndPrefix = "token-end." + authority + ".";
+    pruner = new RecordPruner(service, "pruned." + authority, this::endedBefore);
+  }
+
+  /** Completes once old records have been dropped, if the room for new ones is running out. */
+  public CompletableFuture<Void> makeRoom() {
+    return pruner.prune();
+  }
+
+  /** Whether a host whose certificate ended then may have had a record that is now dropped. */
+  boolean mayBeForgotten(Instant ends, Instant now) {
+    return pruner.mayHaveDropped(ends, now);
+  }
+
+  /** The keys of what is kept about hosts and tokens that ended before then, oldest first. */
+  private Stream<String> endedBefore(Instant time) {
+    Stream<String> records =
+        all().stream()
+            .filter(record -> !record.feedsAgents() && record.ends().isBefore(time))
+            .sorted(Comparator.comparing(CredentialRecord::ends))
+            .flatMap(record -> Stream.of(copyPrefix + record.id(), prefix + record.id()));
+    Stream<String> tokens =
+        tokenEnds().entrySet().stream()
+            .filter(end -> Instant.parse(end.getValue()).isBefore(time))
+            .map(end -> tokenEndPrefix + end.getKey());
+    return Stream.concat(tokens, records).filter(service.settings()::containsKey);
   }
 
   public Optional<CredentialRecord> find(String id) {
@@ -71,15 +98,16 @@ public final class CredentialRecords {
   }
 
   /** The ids of the log nodes' and feeders' certificates that have been withdrawn. */
+  @SuppressWarnings("ReferenceEquality") // See Service.settings.
   public Set<String> withdrawnNodes() {
-    int size = service.settings().size();
+    Map<String, String> settings = service.settings();
     Withdrawn known = withdrawn;
-    if (known.settings() != size) {
+    if (known.settings() != settings) {
       Set<String> ids =
           withdrawnIds(service)
               .filter(id -> find(id).filter(CredentialRecord::feedsAgents).isPresent())
               .collect(Collectors.toUnmodifiableSet());
-      known = new Withdrawn(size, ids);
+      known = new Withdrawn(settings, ids);
       withdrawn = known;
     }
     return known.nodes();
@@ -141,6 +169,7 @@ public final class CredentialRecords {
   }
 
   private boolean hasRoomFor(String key) {
+    var _ = makeRoom();
     Map<String, String> settings = service.settings();
     return settings.size() < MOST_SETTINGS || settings.containsKey(key);
   }
@@ -165,7 +194,7 @@ public final class CredentialRecords {
     }
   }
 
-  private static SettingRequest.Builder setting(String key, String value) {
+  static SettingRequest.Builder setting(String key, String value) {
     return SettingRequest.newBuilder().setKey(key).setValue(value);
   }
 }

@@ -26,6 +26,7 @@ final class HostAdmission {
     FEEDER_EXPIRED("this feeder's credential has expired; issue it another"),
     WITHDRAWN("this host's credential has been withdrawn"),
     ISSUER_WITHDRAWN("this host's certificate is from a log node that has been withdrawn"),
+    FORGOTTEN("this host's credential expired too long ago to be renewed; enrol the host again"),
     REPLACED(
         "this copy of the host's credential has expired, and another copy has renewed it; withdraw it and enrol the host again");
 
@@ -103,7 +104,11 @@ final class HostAdmission {
     }
     Optional<Instant> now = service.agreedTime();
     if (now.filter(host.ends()::isBefore).isPresent()) {
-      return Verdict.EXPIRED;
+      boolean forgotten =
+          record.isEmpty()
+              && host.identity().role() == Credential.Role.HOST
+              && records.mayBeForgotten(host.ends(), now.orElseThrow());
+      return forgotten ? Verdict.FORGOTTEN : Verdict.EXPIRED;
     }
     // A holder whose key was replaced may find the new one on its disk, and is reported if not.
     boolean replaced = record.filter(known -> known.replaces(host)).isPresent();

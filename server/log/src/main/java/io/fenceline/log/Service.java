@@ -44,7 +44,7 @@ public interface Service {
    */
   List<CompletableFuture<Tally.Signed>> askPeersToSign(Tally tally, long event);
 
-  /** The replicated settings as this node has them now. */
+  /** The replicated settings as this node has them now. It is another object after each change. */
   Map<String, String> settings();
 
   /** The node has caught up, and leads or hears from the leader. */

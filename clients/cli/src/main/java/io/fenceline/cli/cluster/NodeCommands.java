@@ -8,6 +8,7 @@ import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.FencelineClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
@@ -129,7 +130,11 @@ public final class NodeCommands {
     }
 
     @Override
-    CompletableFuture<Void> request(FencelineClient client) {
+    CompletableFuture<Void> request(FencelineClient client) throws IOException {
+      // The command may have only a profile.
+      if (Files.exists(directory.layout().configFile(name))) {
+        directory.layout().recordSigningKeys();
+      }
       return client.removeNode(name);
     }
   }

@@ -25,6 +25,7 @@ import io.fenceline.log.CredentialRecords;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.CertificateTerms;
+import io.fenceline.protocol.CheckedIds;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.HostCertificates;
 import io.fenceline.protocol.Identity;
@@ -107,10 +108,9 @@ public record CredentialEndpoints(
   }
 
   private boolean isIssued(String id) {
-    return keys.tokens().ids().includes(id)
-        || Authority.ids(keys.credential().authority()).includes(id)
-        || records.find(id).isPresent()
-        || records.tokenEnd(id).isPresent();
+    CheckedIds ids =
+        id.length() == 16 ? keys.tokens().ids() : Authority.ids(keys.credential().authority());
+    return ids.includes(id) || records.find(id).isPresent() || records.tokenEnd(id).isPresent();
   }
 
   private Future<Reply> withdrawals(ApiCall call) {
@@ -148,7 +148,12 @@ public record CredentialEndpoints(
     return call.body()
         .map(body -> RequestReader.fields(body, List.of("public_key")).requiredText("public_key"))
         .map(text -> valid(() -> HostCertificates.readKey(Base64.getDecoder().decode(text))))
-        .compose(key -> enrol(call, key));
+        .compose(key -> makeRoom(call).compose(_ -> enrol(call, key)));
+  }
+
+  private Future<Void> makeRoom(ApiCall call) {
+    return call.await(records.makeRoom())
+        .recover(_ -> Future.failedFuture(unavailable("the log could not drop its old records")));
   }
 
   /** The first key is recorded. Only that one gets a certificate, however often it is sent. */

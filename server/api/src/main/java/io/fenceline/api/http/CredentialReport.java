@@ -20,18 +20,30 @@ public record CredentialReport(Service service, CredentialRecords records) {
   private static final int MOST_LISTED = 200;
   private static final Duration NODE_NOTICE = Duration.ofDays(90);
 
-  /** A token is reported from this long before its end until this long after it. */
+  /**
+   * A token is reported from this long before its end until this long after it. For one with a
+   * short life it is a quarter of that life, which its record then states.
+   */
   private static final Duration TOKEN_NOTICE = Duration.ofDays(30);
+
+  /** A token for a day or less is for one piece of work, and is meant to end. */
+  private static final Duration BRIEF = Duration.ofDays(1);
+
+  private static final String USUAL_NOTICE = "-";
 
   /** Has the log record a token that has no end or is near it, and that one was then renewed. */
   void sawInUse(Token token, Instant now) {
-    boolean notable =
-        token.isEndless()
-            || (token.lifetime().compareTo(TOKEN_NOTICE.multipliedBy(2)) > 0
-                && isNear(token.ends(), now));
-    records.keep(
+    String notice =
+        token.lifetime().compareTo(TOKEN_NOTICE.multipliedBy(2)) > 0
+            ? USUAL_NOTICE
+            : token.lifetime().dividedBy(4).toString();
+    CredentialRecord record =
         new CredentialRecord(
-            token.id(), CredentialRecord.TOKEN, token.name(), token.ends(), 0, "-"),
+            token.id(), CredentialRecord.TOKEN, token.name(), token.ends(), 0, notice);
+    boolean notable =
+        token.isEndless() || (token.lifetime().compareTo(BRIEF) > 0 && isNear(record, now));
+    records.keep(
+        record,
         () ->
             records
                 .find(token.id())
@@ -85,11 +97,13 @@ public record CredentialReport(Service service, CredentialRecords records) {
           now.plus(NODE_NOTICE).isAfter(record.ends())
               ? "issue this feeder a new credential, and withdraw this one"
               : null;
-      default -> isNear(record.ends(), now) ? "its holder has not renewed it" : null;
+      default -> isNear(record, now) ? "its holder has not renewed it" : null;
     };
   }
 
-  private static boolean isNear(Instant end, Instant now) {
-    return Duration.between(now, end).abs().compareTo(TOKEN_NOTICE) < 0;
+  private static boolean isNear(CredentialRecord token, Instant now) {
+    Duration notice =
+        token.detail().equals(USUAL_NOTICE) ? TOKEN_NOTICE : Duration.parse(token.detail());
+    return Duration.between(now, token.ends()).abs().compareTo(notice) < 0;
   }
 }

@@ -12,6 +12,7 @@ final class Settings {
   private final Rows rows;
   private final Map<String, String> values = new ConcurrentHashMap<>();
 
+  private volatile Map<String, String> view = Collections.unmodifiableMap(values);
   private int withdrawals;
 
   Settings(Rows rows) {
@@ -28,9 +29,9 @@ final class Settings {
     return withdrawals;
   }
 
-  /** A live view that any thread may read. */
+  /** A live view that any thread may read. It is another object after each change. */
   Map<String, String> view() {
-    return Collections.unmodifiableMap(values);
+    return view;
   }
 
   /** An empty value removes the setting. */
@@ -51,5 +52,6 @@ final class Settings {
       throw new Rejected(
           Rejection.Kind.KIND_INVALID, "there are " + Limits.SETTINGS + " settings, the limit");
     }
+    view = Collections.unmodifiableMap(values);
   }
 }

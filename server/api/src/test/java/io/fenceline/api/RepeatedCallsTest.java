@@ -82,6 +82,22 @@ class RepeatedCallsTest extends OnThreeNodes {
   }
 
   @Test
+  void aRefusedGrantIsNotCalledDoneWhenItIsRepeated() {
+    String early =
+        "{'patient': 'early', 'app': 'diary', 'scope': 'labs', 'epoch': 1, 'ends': '%s'}"
+            .formatted(soon);
+    Target target = Targets.grant("early", "diary", "labs");
+    assertThat(keyed("POST", "/v1/grants", early, "e").status()).isEqualTo(409);
+    client.revoke(target).await();
+    client.grant(new Grant(target, 1)).join();
+
+    assertThat(keyed("POST", "/v1/grants", early, "e").status()).isEqualTo(409);
+
+    assertThat(client.lookUp(target).join().ends()).isNull();
+    assertThat(keyed("POST", "/v1/grants", early, "f").status()).isEqualTo(200);
+  }
+
+  @Test
   void norDoesOneOfADeclarationOrOfTheArchivesSetting(@TempDir Path archive) {
     String declare = "{'declared': [{'name': 'importer', 'owner': 'team'}]}";
     String set = "{'directories': ['%s']}".formatted(archive);

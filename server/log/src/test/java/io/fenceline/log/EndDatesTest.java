@@ -446,10 +446,37 @@ class EndDatesTest extends OnOneNode {
   }
 
   @Test
-  @KnownBug(name = "mass-of-ends-pauses-work", failsWith = "a ticket that hosts already refuse")
   void noLookupGivesATicketThatHostsHaveBeenToldHasEnded() {
+    Target last = announceAMass(6_000);
+
+    Request lookup =
+        Request.newBuilder().setLookup(LookupRequest.newBuilder().addTargets(last)).build();
+    assertThat(node.ledger.read(lookup).getGrants(0).getTicket())
+        .as("a ticket that hosts already refuse")
+        .isEmpty();
+    assertThat(
+            node.ledger.read(Request.newBuilder().setList(last).build()).getRejection().getKind())
+        .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+  }
+
+  @Test
+  @KnownBug(name = "mass-of-ends-pauses-work", failsWith = "revokes that renewals queue behind")
+  void theRevokeOfAnotherAppDoesNotMakeAllTheRevokesOfAMass() {
+    announceAMass(10_000);
+    long before = node.ledger.position();
+    node.offer(OneNode.revoking("", OneNode.target("", "coach", ""))).cancel(false);
+    node.core.step();
+
+    node.apply(node.entries.getLast());
+
+    assertThat(node.ledger.position() - before).isPositive();
+    assertThat(node.ledger.position() - before).as("revokes that renewals queue behind").isOne();
+  }
+
+  /** Applies the first entry of its ends, and returns a grant that is only announced. */
+  private Target announceAMass(int size) {
     List<Target> mass =
-        IntStream.range(0, 6_000)
+        IntStream.range(0, size)
             .mapToObj(i -> OneNode.target("mass" + i, "diary", "labs"))
             .toList();
     GrantRequest.Builder grants = GrantRequest.newBuilder();
@@ -463,13 +490,7 @@ class EndDatesTest extends OnOneNode {
     node.apply(node.entries.get(before));
 
     assertThat(node.ledger.endDates().fedBeforeMicros()).isGreaterThan(500_000);
-    Request lookup =
-        Request.newBuilder()
-            .setLookup(LookupRequest.newBuilder().addTargets(mass.getLast()))
-            .build();
-    assertThat(node.ledger.read(lookup).getGrants(0).getTicket())
-        .as("a ticket that hosts already refuse")
-        .isEmpty();
+    return mass.getLast();
   }
 
   private static GrantItem.Builder item(Target target, int epoch, long endsMillis) {

@@ -5,6 +5,7 @@ import static io.fenceline.log.OneNode.revoking;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
@@ -145,5 +146,22 @@ class WeightsTest extends OnOneNode {
 
   private static Target[] times(int count, Target target) {
     return Collections.nCopies(count, target).toArray(Target[]::new);
+  }
+
+  @Test
+  void aRepeatedGrantWhoseRowsHaveGrownIsNotCalledUndone() {
+    List<Target> wide =
+        IntStream.range(0, 10_000).mapToObj(i -> OneNode.target("wide" + i, "a", "s")).toList();
+    Request keyed =
+        OneNode.granting(wide).toBuilder().setCallKey(ByteString.copyFromUtf8("k")).build();
+    assertThat(node.ask(keyed).getGrantsCount()).isEqualTo(wide.size());
+    for (int app = 0; app < 50; app++) {
+      String name = "more" + app;
+      node.grantAll(wide.stream().map(each -> each.toBuilder().setApp(name).build()).toList());
+    }
+
+    assertThat(node.ask(keyed).getRejection().getReason()).contains("has taken effect");
+    assertThat(node.offer(OneNode.granting(wide)).resultNow().getRejection().getReason())
+        .contains("split it");
   }
 }

@@ -65,7 +65,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         .compose(item ->
             log.submit(call, once.apply(grants(List.of(item))))
                 .compose(answer -> onceEnded(call, List.of(item), answer))
-                .map(answer -> issued(item, state(answer, 0))));
+                .map(answer -> issued(item, answer)));
   }
 
   /**
@@ -75,10 +75,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
   private Future<Answer> onceEnded(ApiCall call, List<GrantItem> items, Answer answer) {
     List<GrantItem> over =
         IntStream.range(0, items.size())
-            .filter(i ->
-                items.get(i).getEndsMicros() != 0
-                    && answer.getGrants(i).getTicket().isEmpty()
-                    && answer.getGrants(i).getEpoch() == items.get(i).getEpoch())
+            .filter(i -> endHasPassed(items.get(i), answer, i))
             .mapToObj(items::get)
             .toList();
     return awaitEnded(call, over, answer, END_TRIES);
@@ -107,11 +104,20 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         });
   }
 
-  private static Reply issued(GrantItem item, GrantState state) {
+  private static boolean endHasPassed(GrantItem item, Answer answer, int index) {
+    var state = answer.getGrants(index);
+    return item.getEndsMicros() != 0
+        && state.getTicket().isEmpty()
+        && state.getEpoch() == item.getEpoch()
+        && !state.getEarly();
+  }
+
+  private static Reply issued(GrantItem item, Answer answer) {
+    GrantState state = state(answer, 0);
     if (state.ticket() != null) {
       return Reply.json(state);
     }
-    if (state.epoch() == item.getEpoch() && item.getEndsMicros() != 0) {
+    if (endHasPassed(item, answer, 0)) {
       throw INVALID.because("the grant's end has passed by the cluster's time");
     }
     throw EPOCH_MISMATCH.atEpoch(

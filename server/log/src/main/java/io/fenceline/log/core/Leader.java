@@ -136,7 +136,7 @@ final class Leader {
     this.reads = reads;
     this.pacer = new RequestPacer(nowNanos);
     this.intake = new Intake(this::admit, this::refuse, hosts::keepsUp, nowNanos);
-    this.weigher = new RequestWeigher(ledger.loads(), ledger::isRepeatedRevoke, intake);
+    this.weigher = new RequestWeigher(ledger.loads(), ledger::isRepeat, intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
     this.sealRate = new TokenBucket(SEAL_BURST_NANOS, nowNanos);

@@ -43,6 +43,10 @@ public final class EndDates {
   /** How many further batches one entry announces. With its own, they fit one message of a feed. */
   private static final int ANNOUNCED_BATCHES = 12;
 
+  static final Rejection STILL_ENDING =
+      Requests.rejection(
+          Rejection.Kind.KIND_OVERLOADED, "a grant has ended, and its revoke is still being made");
+
   private static final byte[] FIRST = key(0, 0);
   private static final byte[] LAST = key(Long.MAX_VALUE, 0);
 
@@ -83,13 +87,19 @@ public final class EndDates {
     return Arrays.compareUnsigned(first(), announcedBelow()) < 0;
   }
 
+  /** Whether hosts have been told that this live grant has ended. */
+  boolean isAnnounced(GrantRow grant) {
+    return grant.getEndsMicros() != 0
+        && Arrays.compareUnsigned(key(grant.getEndsMicros(), grant.getNumber()), announcedBelow())
+            < 0;
+  }
+
   /** Call before a grant request changes anything. It turns down one that meets announced ends. */
   void admit(LongStream presentAndAskedEnds) throws Rejected {
     if (!hasAnnounced()) {
       epochs.head().clearAnnouncedBelow();
     } else if (presentAndAskedEnds.anyMatch(end -> hasPassed(end, micros(announcedBelow())))) {
-      throw new Rejected(
-          Rejection.Kind.KIND_OVERLOADED, "a grant has ended, and its revoke is still being made");
+      throw new Rejected(STILL_ENDING.getKind(), STILL_ENDING.getReason());
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
 import io.fenceline.log.Limits;
+import io.fenceline.protocol.pb.CallRow;
 import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
@@ -26,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Granting, and saying what is granted. */
 final class Grants {
+  static final String TOO_LARGE_TO_REPEAT =
+      "this request has taken effect, and its patients now have too many grants for one answer;"
+          + " look its grants up in parts";
+
   private final Rows rows;
   private final Epochs epochs;
   private final HeadRow.Builder head;
@@ -60,6 +65,17 @@ final class Grants {
     return IntStream.range(0, targets.size())
         .mapToObj(i -> state(patients.of(i), targets.get(i)))
         .toList();
+  }
+
+  /** Whether {@link #list} would call a grant live that hosts already refuse. */
+  boolean isEnding(Target target) {
+    if (!ends.hasAnnounced()) {
+      return false;
+    }
+    Patient patient = new Patients(rows, List.of(target)).of(0);
+    return epochs.find(patient, target).stream()
+        .map(patient::get)
+        .anyMatch(grant -> epochs.isLive(grant) && ends.isAnnounced(grant));
   }
 
   /** Whatever has been granted of a patient's records, to every app or to one. */
@@ -106,7 +122,9 @@ final class Grants {
   }
 
   /** Returns each item's state if {@code answered}, and otherwise nothing. */
-  List<GrantState> grant(List<GrantItem> items, long nowMicros, boolean answered) throws Rejected {
+  List<GrantState> grant(
+      List<GrantItem> items, long nowMicros, CallRow.Builder outcome, boolean answered)
+      throws Rejected {
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets);
     checkRoom(patients, targets);
@@ -117,6 +135,9 @@ final class Grants {
     List<GrantState> states = new ArrayList<>();
     for (int i = 0; i < items.size(); i++) {
       boolean granted = grant(patients.of(i), items.get(i), nowMicros);
+      if (!granted && items.get(i).getEpoch() > state(patients.of(i), targets.get(i)).getEpoch()) {
+        outcome.addEarly(i);
+      }
       if (answered) {
         GrantState state = state(patients.of(i), targets.get(i));
         states.add(granted ? state : state.toBuilder().clearTicket().clearEndsMicros().build());
@@ -127,15 +148,26 @@ final class Grants {
     return states;
   }
 
-  /** Answers items that have been applied before, from the state as it is now. */
-  List<GrantState> again(List<GrantItem> items, long nowMicros) {
+  /**
+   * Answers items that have been applied before, from the state as it is now. One that was refused
+   * stays refused, even if its epoch has come since.
+   */
+  List<GrantState> again(List<GrantItem> items, CallRow first, long nowMicros) {
+    Set<Integer> early = Set.copyOf(first.getEarlyList());
     List<GrantState> states = new ArrayList<>(lookup(Lists.transform(items, GrantItem::getTarget)));
     for (int i = 0; i < items.size(); i++) {
       GrantItem item = items.get(i);
-      if (states.get(i).getEpoch() != item.getEpoch()
+      if (early.contains(i)
+          || states.get(i).getEpoch() != item.getEpoch()
           || EndDates.hasPassed(states.get(i).getEndsMicros(), nowMicros)
           || EndDates.hasPassed(item.getEndsMicros(), nowMicros)) {
-        states.set(i, states.get(i).toBuilder().clearTicket().clearEndsMicros().build());
+        states.set(
+            i,
+            states.get(i).toBuilder()
+                .clearTicket()
+                .clearEndsMicros()
+                .setEarly(early.contains(i))
+                .build());
       }
     }
     return states;
@@ -204,7 +236,7 @@ final class Grants {
     List<Integer> places = epochs.find(patient, target);
     GrantState.Builder state = GrantState.newBuilder().setEpoch(epochs.of(patient, target, places));
     Integer place = live(patient, places);
-    if (place != null) {
+    if (place != null && !ends.isAnnounced(patient.get(place))) {
       GrantRow grant = patient.get(place);
       state.setEndsMicros(grant.getEndsMicros()).setTicket(epochs.ticket(grant));
     }

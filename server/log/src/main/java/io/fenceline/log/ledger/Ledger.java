@@ -7,6 +7,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.CallRow;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.Gap;
@@ -227,6 +228,8 @@ public final class Ledger {
       answer.setRejection(excess);
     } else if (request.hasLookup()) {
       answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
+    } else if (request.hasList() && grants.isEnding(request.getList())) {
+      answer.setRejection(EndDates.STILL_ENDING);
     } else if (request.hasList()) {
       answer.addAllListed(grants.list(request.getList())).setPosition(position());
       answer.addAllStillLive(
@@ -246,9 +249,11 @@ public final class Ledger {
     return answer.setEvent(head.getEvent()).setIndex(head.getAppliedIndex()).build();
   }
 
-  /** Whether this is a revoke whose key has been used, and so has its answer whatever it costs. */
-  public boolean isRepeatedRevoke(Request request) {
-    return request.hasRevoke() && revokeRequests.isRepeat(request.getRevoke());
+  /** Whether the request's key has been used, so that it has taken effect whatever it costs now. */
+  public boolean isRepeat(Request request) {
+    return request.hasRevoke()
+        ? revokeRequests.isRepeat(request.getRevoke())
+        : calls.earlier(request) != null;
   }
 
   public List<Gap> gaps() {
@@ -416,18 +421,23 @@ public final class Ledger {
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
-      if (isRepeatedRevoke(request)) {
+      if (!isRepeat(request)) {
+        answer.setRejection(excess);
+      } else if (request.hasRevoke()) {
         revokeRequests.repeatCostly(request.getRevoke(), costs, answer, answered);
       } else {
-        answer.setRejection(excess);
+        answer.setRejection(excess.toBuilder().setReason(Grants.TOO_LARGE_TO_REPEAT));
       }
       return;
     }
-    if (calls.hasApplied(request)) {
+    CallRow earlier = calls.earlier(request);
+    if (earlier != null) {
       if (answered) {
         answer.addAllGrants(
             grants.again(
-                request.getGrant().getItemsList(), ordered.getOrdered().getEarliestMicros()));
+                request.getGrant().getItemsList(),
+                earlier,
+                ordered.getOrdered().getEarliestMicros()));
       }
       return;
     }
@@ -435,10 +445,12 @@ public final class Ledger {
       ends.revokeAnnouncedBefore(Requests.targets(request), ordered.getOrdered());
     }
     ahead.confirm(asOf(), epochs::isLive);
+    CallRow.Builder outcome = CallRow.newBuilder();
     try {
       switch (request.getKindCase()) {
         case GRANT ->
-            grant(request.getGrant().getItemsList(), ordered.getOrdered(), answer, answered);
+            grant(
+                request.getGrant().getItemsList(), ordered.getOrdered(), outcome, answer, answered);
         case REVOKE ->
             revokeRequests.apply(
                 request.getRevoke(),
@@ -460,16 +472,21 @@ public final class Ledger {
         case LOOKUP, PREVIEW, LIST, READ_CONSENTS, SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
       }
-      calls.remember(request);
+      calls.remember(request, outcome);
     } catch (Rejected e) {
       answer.setRejection(e.rejection());
     }
   }
 
-  private void grant(List<GrantItem> items, Moment ordered, Answer.Builder answer, boolean answered)
+  private void grant(
+      List<GrantItem> items,
+      Moment ordered,
+      CallRow.Builder outcome,
+      Answer.Builder answer,
+      boolean answered)
       throws Rejected {
     if (isUpgraded()) {
-      answer.addAllGrants(grants.grant(items, ordered.getEarliestMicros(), answered));
+      answer.addAllGrants(grants.grant(items, ordered.getEarliestMicros(), outcome, answered));
     } else {
       version1.grant(items);
     }

@@ -41,11 +41,6 @@ cost of the fixes has not been measured.
 
 ## Leads that nobody has followed
 
-- **The log.** A keyed grant batch is weighed before its key is looked up. A keyed grant that got 409 may be remembered
-  as applied. Records that a mended history keeps ask for no snapshot. Damage during an upgrade is untried.
-- **Operations.** A backup drops pending roll calls, and a token with a short life gets no warning (each seen once). A
-  restart may forget damage in the archive. Previews' 429s match the alert on refused revokes.
-- **Hosts.** A host checks its clock's rate against the node that feeds it, so a faulty follower may cost healthy hosts
-  their leases.
+- **The log.** Damage during an upgrade is untried.
 - **The black-box check** failed once at a load average of about 165, where no dated grant got an answer, so that its
   planted faults had nothing to alter. Its judge found no violation in that run.

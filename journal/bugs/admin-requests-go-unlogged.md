@@ -20,4 +20,4 @@ The first is refused and the link is followed. Each refused administrative reque
 ## Test
 
 `EdgesTest`, whose test fails on the jars of 0.3.0, and `RestoredClusterIT`, whose test was not run there. The tester's
-scripts were not run again.
+three scripts now exit with 0.

@@ -19,4 +19,4 @@ Nodes' probes carry warnings, which the status and `archive` show. They do not k
 ## Test
 
 `EdgesTest.theArchivesTroubleOnEveryNodeIsShown`. A run without the fix was cut off before it ended. The tester's script
-was not run again.
+now exits with 0.

@@ -22,8 +22,8 @@ damaged ledger before it replaces any key. [Damaged disks](../damaged-disks.md) 
 ## Test
 
 `DamagedDiskIT`, three tests. `aBackupOfRotIsRefusedAndTheNextOneIsWhole` fails on the jars of 0.3.0. The script
-`backup-hides-rot` now exits with 0, and `backup-keeps-rot-and-restores-it` was not run again. A backup by 0.3.0 with
-one changed bit, sealed again, restored with status 4 and named 512 of its 10,000 receipts.
+`backup-hides-rot` now exits with 0, and so does `backup-keeps-rot-and-restores-it`. A backup by 0.3.0 with one changed
+bit, sealed again, restored with status 4 and named 512 of its 10,000 receipts.
 
 ## Cost
 

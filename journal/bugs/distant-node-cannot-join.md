@@ -18,4 +18,4 @@ A leader's election timeout is 5 s longer while it adds a member. Its lease is t
 
 ## Test
 
-`MembershipTest.aDistantNodeCanBeAdded`. It was not run without the fix. The tester's script was not run again.
+`MembershipTest.aDistantNodeCanBeAdded`. It was not run without the fix. The tester's script now exits with 0.

@@ -20,7 +20,8 @@ due, one goes at a time.
 ## Test
 
 `EndDatesTest.aSlowCommitDoesNotQueueEntriesOfEndsAheadOfRenewals`, which counts the entries. It was not run without the
-fix. The tester's script was not run again. So the loss of leases itself was not measured after the fix.
+fix. The tester's script exited with 0 in its one run after the fix. Before it, the script showed the fault only in some
+runs.
 
 ## Cost
 

@@ -18,5 +18,5 @@ It is deleted once the gate has opened. Keeping it longer is safe, since the rul
 
 ## Test
 
-`RestartMarkTest.aStartThatFailsDoesNotUseUpTheMarkOnTheDisk`. It was not run without the fix. The tester's script was
-not run again.
+`RestartMarkTest.aStartThatFailsDoesNotUseUpTheMarkOnTheDisk`. It was not run without the fix. The tester's script now
+exits with 0.

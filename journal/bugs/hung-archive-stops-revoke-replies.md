@@ -20,8 +20,8 @@ read of it is overdue. A round that makes no progress for 15 s is trouble, and a
 
 ## Test
 
-`ArchiveTest.aReadMovesOnFromADirectoryThatHasStoppedAnswering`. It was not run without the fix. The testers' scripts
-were not run again.
+`ArchiveTest.aReadMovesOnFromADirectoryThatHasStoppedAnswering`. It was not run without the fix. The first tester's
+script now exits with 0, and the second's was not run again.
 
 ## Cost
 

@@ -19,4 +19,4 @@ A withdrawn member is left out. The command saves its key first, and uses it aga
 ## Test
 
 `WithdrawnNodeIT.aHostCanEnrolWhileItIsStillAMember`. It fails on the jars of 0.3.0. No test covers the command's second
-try. The tester's script was not run again.
+try. The tester's script now exits with 0.

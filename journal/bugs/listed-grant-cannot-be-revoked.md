@@ -20,4 +20,4 @@ A grant is checked in its canonical form too. The answer waits for the revoke. L
 
 ## Test
 
-Three tests in `EdgesTest`. All fail on the jars of 0.3.0. The tester's script was not run again.
+Three tests in `EdgesTest`. All fail on the jars of 0.3.0. The tester's script now exits with 0.

@@ -22,4 +22,4 @@ the members at that start, so until there has been an election they now follow `
 ## Test
 
 `RestoredClusterIT`. `aNodeWithNoDataIsTakenAtOnceAndTheCopyOfTheBackupGoes` fails on the jars of 0.3.0. The script
-`new-disk-crashes-after-restore` now exits with 0, and the others were not run again.
+`new-disk-crashes-after-restore` now exits with 0, as do those of L7, O5 and O11.

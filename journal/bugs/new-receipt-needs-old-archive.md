@@ -18,7 +18,7 @@ Each new era begins with a leaf for the registry. Backups, and searches that rea
 
 ## Test
 
-`ArchiveTest.aNewReceiptNeedsNoEarlierEra`. It was not run without the fix. The tester's script was not run again.
+`ArchiveTest.aNewReceiptNeedsNoEarlierEra`. It was not run without the fix. The tester's script now exits with 0.
 
 ## Cost
 

@@ -20,4 +20,4 @@ bit in the first version kept the node down.
 ## Test
 
 `RestoredClusterIT.itsTokenKeyCanBeReplacedAndTheMarkOfItsRestoreMayRot`. It was not run without the fix. The tester's
-script was not run again.
+script now exits with 0.

@@ -24,7 +24,7 @@ is met by borrowing a peer's. [Damaged disks](../damaged-disks.md) has the desig
 
 `DamagedDiskIT`: its two tests of damage on the leader fail on the jars of 0.3.0. `MendingTest` changes a bit at 21
 places in a table, and `DamageTest` has a snapshot that was sealed over damage. The scripts `one-bad-byte-stops-the-log`
-and `replaced-disks-copy-the-damage` now exit with 0. `snapshot-spreads-damage` was not run again.
+and `replaced-disks-copy-the-damage` now exit with 0. `snapshot-spreads-damage` exits with 0 too.
 
 `DamageTest.aDamagedSnapshotStopsItsSenderAndDoesNotSpread`, an earlier test, timed out once on a busy machine. It needs
 the damaged node to keep the lead, and the likely cause is that the lead moved, though no log shows that. It now hands

@@ -17,7 +17,10 @@ Keys were overwritten with no record.
 The cluster's directory keeps each public key in `signing-keys`, and `key rotate` prints all former ones. Keys that an
 earlier release overwrote cannot be recovered.
 
+A second tester, also a model, found that this missed the nodes that are removed from an upgraded cluster, whose keys no
+command had recorded. `node issue` and `node remove` now record every key in the directory.
+
 ## Test
 
-`SigningKeysTest`. It needs the new method, so it could not be run without the fix. The tester's script was not run
-again.
+`SigningKeysTest`. It needs the new method, so it could not be run without the fix. The tester's script now exits with
+0.

@@ -1,0 +1,27 @@
+# K24, no fix possible: a cluster that has grown keeps its old quorum
+
+## Who found it
+
+A reader of the journal and the manual of release 0.3.0, a model.
+
+## How it showed
+
+After growing from three nodes to five, two nodes' keys still make a proof that verifies.
+
+## Cause
+
+Each key's endorsement states the quorum of its time.
+
+## Fix
+
+None is possible without the auditors. A receipt that two of the three signed must go on verifying offline, with the
+same key file. Whoever holds those two keys can sign anything in the same form, and nothing in it can show its age. So
+new keys, whether issued at once or by `key rotate`, change nothing until the key file withdraws the old ones, and the
+manual gives that step. The nodes themselves already gather a majority of the present members for each proof.
+
+Release 0.3.0 raised the quorum of each new key with the number of nodes. That was taken out, since [moving
+nodes](replacement-lowers-signing-quorum.md) looks the same from the cluster's directory.
+
+## Test
+
+`SigningKeysTest.aClusterThatHasGrownNeedsItsNewMajority` is an expected failure.

@@ -1,0 +1,26 @@
+# K37, partly fixed: a mistyped withdrawal passes
+
+## Who found it
+
+A reader of the journal and the manual of release 0.3.0, a model.
+
+## How it showed
+
+One slip in 65,536 was answered as withdrawn, while the token that was meant still worked.
+
+## Cause
+
+An id has 16 check bits, which are a hash. An id was also checked against both issuers, which doubled that chance.
+
+## Fix
+
+An id is drawn again if any wrong digit or any swap of two digits would pass, so the usual slips never do. Each length
+of id is checked against its own issuer.
+
+Other slips, and those in ids that exist already, still pass by chance. Longer ids would help only the former, and nodes
+of 0.3.0 could not withdraw them during an upgrade. The commands also compare the id with `issued/`.
+
+## Test
+
+`CheckedIdsTest`, which cannot be compiled without the fix. `EdgesTest.anIdThatWasNeverIssuedIsNotCalledWithdrawn`
+remains an expected failure.

@@ -1,0 +1,30 @@
+# K2, no fix possible: a reboot or a power cut beside a lost node stops the log
+
+## Who found it
+
+A reader of the journal and the manual of release 0.3.0, a model.
+
+## How it showed
+
+n1 reboots in order, and n3 dies meanwhile. n1 and n2 are sound, and wait for n3. After a power cut they do so whatever
+the order.
+
+## Cause
+
+A node that cannot prove its disk does not vote.
+
+## Fix
+
+None is possible while a disk may be an old copy. Suppose that n1 may start on the word of either peer. Then it can
+start with n3 while n2 is cut off, accept a revoke, and be started from the copy with n2 while n3 is cut off. To n1 and
+n2, that is exactly the run above, and the revoke is lost. `HALF_ON_DISK` in `mark.pml` is this counterexample.
+
+Naming one peer as the only one that counts would survive the loss of the other. But the mark in memory would then need
+that same peer, and a restart without a reboot, which now survives the loss of either, would gain the same fault. After
+a power cut there is no mark at all, and [the argument for `node trust`](trust-can-lose-a-revoke.md) applies. Five nodes
+survive one loss during a reboot.
+
+## Test
+
+`aNodeThatDiesDuringAnothersRebootDoesNotStopTheLog` and `aPowerCutBesideADeadNodeDoesNotStopTheLog` in
+`RestartMarkTest` are expected failures.

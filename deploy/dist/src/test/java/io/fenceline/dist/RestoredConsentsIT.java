@@ -1,13 +1,21 @@
 package io.fenceline.dist;
 
+import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.harness.Threads;
+import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +111,43 @@ class RestoredConsentsIT {
     shell.fenceline("consent new.json").expect(4);
     assertThat(List.of(live("denied"), live("ended"), live("renewed")))
         .containsExactly(false, false, true);
+  }
+
+  @Test
+  void revokesThatAreSentAgainEndNoGrantThatComesMeanwhile(@TempDir Path directory)
+      throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+    String backup = shell.ok("backup n1 --json").json().get("directory").asText();
+    shell.run(List.of("cp", "-r", backup, "backup")).expect(0);
+    List<Target> targets =
+        IntStream.range(0, 500).mapToObj(i -> Targets.grant("p" + i, "app", "labs")).toList();
+    try (var client = FencelineClient.open(shell.file(".fenceline/client.json"))) {
+      client.revokeBatch(targets, "lost", "C").await();
+    }
+    shell.ok("bundle case.bundle --case C");
+    restore();
+
+    try (var client = FencelineClient.open(shell.file(".fenceline/client.json"))) {
+      int epoch = await(client.lookUp(targets.getFirst())).epoch();
+      var replay = Threads.submit(() -> shell.fenceline("revoke --json --evidence case.bundle"));
+      // The command has made any check of its own by the time of its first revoke.
+      Awaitility.await()
+          .pollInterval(Duration.ofMillis(1))
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> await(client.lookUp(targets.getFirst())).epoch() > epoch);
+      var anew = targets.stream().map(target -> new Grant(target, epoch)).toList();
+      long given =
+          await(client.grantBatch(anew, true)).tickets().stream().filter(Objects::nonNull).count();
+      var first = replay.get().json();
+      assertThat(await(client.preview(targets)).ended()).as("live grants").isEqualTo(given);
+      assertThat(first.get("granted_since").asLong()).isEqualTo(given);
+
+      await(client.grant(new Grant(targets.getFirst(), epoch + 1)));
+      var second = shell.fenceline("revoke --json --evidence case.bundle");
+      assertThat(second.json()).isEqualTo(first);
+      assertThat(second.err()).doesNotContain("patient 'p0'");
+    }
   }
 
   private void restore() throws Exception {

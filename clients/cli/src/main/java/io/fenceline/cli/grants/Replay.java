@@ -4,6 +4,7 @@ import static io.fenceline.client.FencelineClient.await;
 
 import com.google.common.collect.Lists;
 import io.fenceline.cli.bulk.BatchSplitter;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Preview;
@@ -52,7 +53,7 @@ final class Replay {
       return "The files prove %,d revokes. %s %,d that the restore had dropped.%s"
           .formatted(
               revokes,
-              dryRun ? "This would send again" : "Sent again",
+              dryRun ? "Unless an earlier run has, this would send again" : "Sent again",
               sent,
               grantedSince == 0 ? "" : " LEFT ALONE: %,d, as named above.".formatted(grantedSince));
     }
@@ -94,11 +95,7 @@ final class Replay {
     for (List<Proven> some : Lists.partition(List.copyOf(proven), AT_ONCE)) {
       List<Proven> dropped = dropped(some);
       lacking += dropped.size();
-      List<Proven> harmless = endingNothing(dropped);
-      sent += harmless.size();
-      if (!dryRun) {
-        harmless.stream().map(this::send).toList().forEach(Revocation::await);
-      }
+      sent += dryRun ? endingNothing(dropped).size() : send(dropped);
     }
     return new Result(dryRun, proven.size(), sent, lacking - sent);
   }
@@ -150,7 +147,8 @@ final class Replay {
         if (counts.get(i) == 0) {
           rest.add(left.get(i));
         } else {
-          nameGrantedSince(left.get(i));
+          nameGrantedSince(
+              left.get(i), "would not be sent, though an earlier run may have sent it");
         }
       }
       if (rest.size() == left.size()) {
@@ -161,17 +159,35 @@ final class Replay {
     return left;
   }
 
-  private void nameGrantedSince(Proven revoke) {
+  private void nameGrantedSince(Proven revoke, String outcome) {
     Target target = revoke.target;
     notes.accept(
         Printable.of(
             ("receipt %d (patient '%s', app '%s', scope '%s') covers what has been GRANTED since the"
-                    + " restore, so it was not sent; if no new consent gave that, revoke it")
-                .formatted(revoke.id, target.patient(), target.app(), target.scope())));
+                    + " restore, so it %s; if no new consent gave that, revoke it")
+                .formatted(revoke.id, target.patient(), target.app(), target.scope(), outcome)));
+  }
+
+  /** Returns how many the log took. It refuses one that would end a grant, and that is named. */
+  private int send(List<Proven> dropped) {
+    List<Revocation<Receipt>> calls = dropped.stream().map(this::send).toList();
+    int sent = 0;
+    for (int i = 0; i < calls.size(); i++) {
+      try {
+        calls.get(i).await();
+        sent++;
+      } catch (FencelineException refusal) {
+        if (!refusal.problem().is(Problem.Kind.NOT_DONE)) {
+          throw refusal;
+        }
+        nameGrantedSince(dropped.get(i), "was not sent");
+      }
+    }
+    return sent;
   }
 
   private Revocation<Receipt> send(Proven revoke) {
     String key = "again-" + revoke.cluster + "-" + revoke.id;
-    return client.revoke(revoke.target, key, revoke.caseReference);
+    return client.revokeOnly(revoke.target, ApiProtocol.NO_TICKET, key, revoke.caseReference);
   }
 }

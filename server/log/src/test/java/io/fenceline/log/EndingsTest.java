@@ -251,6 +251,11 @@ class EndingsTest extends OnOneNode {
         .setFirst(state.ledger().firstOpen())
         .setLast(state.ledger().position());
     apply(seals.build());
+    LogEntry.Builder call = founding();
+    call.getRollCallBuilder()
+        .setFirst(state.ledger().calledThrough() + 1)
+        .setLast(state.ledger().position());
+    apply(call.build());
     Path copy = directory.resolve("restored-" + cluster);
     Backups.restore(state.backUp("").join(), copy);
     state.close();

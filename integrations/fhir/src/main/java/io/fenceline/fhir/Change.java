@@ -4,11 +4,13 @@ import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A patient's record before and after some versions are added.
@@ -80,7 +82,17 @@ record Change(
         decided = first.decidedAt().isAfter(decided) ? first.decidedAt() : decided;
       }
     }
-    return new Withdrawal(first, decided);
+    Instant ranOut = gave ? null : lastEnd(consent, grant);
+    return new Withdrawal(first, ranOut != null && ranOut.isBefore(decided) ? ranOut : decided);
+  }
+
+  /** Closing a Consent that has run out decides nothing about a grant that was made after its end. */
+  private @Nullable Instant lastEnd(Consent consent, Target grant) {
+    return knownAndGiven(consent)
+        .flatMap(version -> version.permit(grant).stream())
+        .flatMap(permit -> Stream.ofNullable(permit.ends()))
+        .max(Comparator.naturalOrder())
+        .orElse(null);
   }
 
   /** The first version that had the end that the permit has now. */

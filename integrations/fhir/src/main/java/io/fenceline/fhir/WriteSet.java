@@ -142,7 +142,8 @@ final class WriteSet {
     // The stored version is read as an old one, in which no permit counts as cut short.
     Consent next = given.consent().merelyRunOut(given.pastTheirEnds());
     boolean samePermits = Set.copyOf(earlier.permits()).equals(Set.copyOf(next.permits()));
-    if (!samePermits || !earlier.denials().containsAll(next.denials())) {
+    boolean onlyRanOut = inForce(earlier, now).isEmpty() && next.permits().isEmpty();
+    if ((!samePermits && !onlyRanOut) || !earlier.denials().containsAll(next.denials())) {
       changed.add(next.id());
     }
     boolean redated = next.decided().first().isAfter(earlier.version().dated().last());
@@ -157,10 +158,12 @@ final class WriteSet {
       notRedated.add(next.id());
     }
     if (earlier.version().dated().equals(next.version().dated())) {
-      earlier.permits().stream()
-          .filter(permit -> permit.isInForce(now))
-          .forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
+      inForce(earlier, now).forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
     }
+  }
+
+  private static List<Consent.Permit> inForce(Consent consent, Instant now) {
+    return consent.permits().stream().filter(permit -> permit.isInForce(now)).toList();
   }
 
   private void refuse(Outcome.Unmet unmet) {

@@ -278,6 +278,16 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
+  void closingAConsentThatHadRunOutIsNamedBesideALaterGrantAndEndsNothing() {
+    String over = "/provision/period/end='2026-06-01T00:00:00Z'";
+    load(consent("a", V1, over));
+    GrantState newer = grant(diary);
+    assertThat(load(consent("a", written(2), over, INACTIVE)).notes)
+        .anyMatch(note -> note.contains("STAYS LIVE"));
+    assertThat(state()).isEqualTo(newer);
+  }
+
+  @Test
   void aDenialThatIsFirstSeenInALaterVersionIsNamedIfItLosesByItsDate() {
     JsonNode permit = consent("b", "/dateTime='2026-06-01T09:00:00Z'");
     assertThat(load(permit, consent("a", written(2), DENY)).notes)

@@ -375,6 +375,18 @@ class HapiJpaIT {
   }
 
   @Test
+  void closingAConsentThatHasRunOutEndsNoNewerGrant() throws Exception {
+    Consent old = permit("a", APP);
+    old.getProvision().getPeriod().setEndElement(time(Instant.now().plusSeconds(3)));
+    put(old.copy());
+    Awaitility.await().until(() -> state().ticket() == null);
+    GrantState newer = grantByOtherMeans(null);
+    put(old.copy().setStatus(ConsentState.INACTIVE));
+    consents.delete(id("a"), new SystemRequestDetails());
+    assertThat(state()).isEqualTo(newer);
+  }
+
+  @Test
   void savingADenialWithoutADateEndsNoLaterPermitsGrant() throws Exception {
     put(denial("a", APP).setDateTimeElement(null));
     put(permit("b", APP).setDateTimeElement(time(Instant.now())));

@@ -6,7 +6,7 @@ another excuses, the behaviour is a bug and the promise stays. Where only the wo
 
 | | What | Settled as |
 | --- | --- | --- |
-| 1 | Wall clocks and receivers | The bug `frozen-receiver-stores-late`. The assumptions now name it. |
+| 1 | Wall clocks and receivers | The bug `frozen-receiver-stores-late`. |
 | 2 | A job without a ticket | A bug of the Kafka connector. |
 | 3 | "Revoked is always true" | Words for a made-up ticket, which will never be valid. The lagging lookup is part of `mass-of-ends-pauses-work`. |
 | 4, 5, 17 | What "accepted" means, what a host must reach, and when the four seconds start | Words. |

@@ -12,7 +12,6 @@ Only the last was built. The others fail on paper.
 | --- | --- |
 | Check the manifest when it is applied | It reads up to 200,000 revokes, perhaps from the archive, on the path of every revoke. |
 | Check it before signing a checkpoint that holds it | Any receipt's export gets such a checkpoint signed, and one false manifest would end all proofs. |
-| Mark new manifests in their leaves, so that a verifier can demand a tally | A dishonest leader writes the old kind, which must stay valid. |
 | A second note, the tally, that the same nodes sign after gathering the selection | Chosen. |
 
 ## Two ways round it
@@ -21,9 +20,11 @@ an honest export that reads a slow archive. So the tally states a time instead: 
 revoke of the selection that the bundle lacks. The exporter takes the early edge of that moment and the checkers the late
 edge, so they agree even if only a checker holds a revoke that came just after the manifest.
 
-A node could also hand out a bundle with no tally, as earlier releases did, and those must still verify. `fenceline
-bundle` refuses one, and both verifiers say in capitals what it does not prove. A program that fetches bundles over HTTP
-has to look at `whole_until` in the verdict.
+A node could also hand out a bundle with no tally, as earlier releases did, and those must still verify. The first build
+only had the verifiers say so in capitals. I had ruled out a mark on new manifests, since a dishonest leader could write
+an entry of the old version. A second reader, a model, saw that this left the bug in place with a warning. The mark now
+comes from the ledger's own state: once it has applied any entry of version 4, every manifest's leaf demands a tally,
+whatever entry brought it. No older node can follow the log from then on, so an honest export always has one.
 
 ## Cost
 Every node now does the gathering that one did, on a thread of its own and one bundle at a time, so a node may hold two

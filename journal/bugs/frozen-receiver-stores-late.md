@@ -11,7 +11,8 @@ deadline by theirs, and commit a moment after that check.
 No client can act between a server's own check and its own write.
 
 ## Fix
-None is possible from the client for the freeze. What is stored keeps its tickets, so no guarded reader gets it.
+None is possible from the client for the freeze. For the clock, none has been tried; neither server offers a monotonic
+one. What is stored keeps its tickets, so no guarded reader gets it.
 
 ## Test
 There is none yet.

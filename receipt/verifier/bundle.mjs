@@ -52,7 +52,8 @@ function read(file) {
 
 /** @param {any} manifest */
 function manifestFields(manifest) {
-  only(manifest, 'selection through requester at contents');
+  only(manifest, 'selection through requester at contents', 'tallied');
+  check(!('tallied' in manifest) || manifest.tallied === true, 'bad flag');
   const { selection } = manifest;
   only(selection, '', 'case from until');
   check(selection.case !== '', 'the case is empty');
@@ -150,7 +151,8 @@ export function verifyBundle(file, trust, kept) {
   check(header.format === ('tally' in header ? 3 : untallied), 'its format was changed');
   const { manifest } = header;
   const log = openLog(header, trust);
-  checkLeaf(log, header.manifest_leaf, [1, 'M', manifestFields(manifest)], 'the manifest');
+  checkLeaf(log, header.manifest_leaf, [manifest.tallied ? 2 : 1, 'M', manifestFields(manifest)], 'the manifest');
+  check('tally' in header || !manifest.tallied, 'its tally was removed, so a revoke may have been left out');
   const counted = 'tally' in header
     ? `; each signer counted them, and knows of no other accepted before ${openTally(header, trust)}`
     : '; only the node that exported them counted them, so it COULD HAVE LEFT ONE OUT';

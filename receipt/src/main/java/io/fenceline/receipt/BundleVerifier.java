@@ -16,6 +16,9 @@ public record BundleVerifier(Verifier verifier) {
       Bundle bundle = BundleFile.read(file);
       Checkpoint log = verifier.openExactly(bundle.signed());
       bundle.tally().ifPresent(tally -> requireOwn(tally, bundle));
+      require(
+          bundle.tally().isPresent() || !bundle.header().manifest().tallied(),
+          "its tally was removed, so a revoke may have been left out");
       return prove(bundle, log);
     });
   }

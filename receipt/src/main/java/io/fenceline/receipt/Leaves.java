@@ -70,7 +70,7 @@ public final class Leaves {
   /** The leaf hash of a bundle's manifest. */
   public static byte[] manifest(Manifest manifest) {
     Manifest.Selection of = manifest.selection();
-    return start(1, 'M')
+    return start(manifest.tallied() ? 2 : 1, 'M')
         .text(requireNonNullElse(of.caseReference(), ""))
         .optional(of.from())
         .optional(of.until())

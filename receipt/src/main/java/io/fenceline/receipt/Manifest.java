@@ -2,6 +2,7 @@ package io.fenceline.receipt;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param through the newest receipt when it was made. Later revokes are not in it.
  * @param requester the name of the token that exported it
  * @param contents {@link Evidence.Findings#contents}
+ * @param tallied whether its bundle must have a {@link Tally}. The log sets it, so the node that
+ *     exports cannot pass a bundle off as one of an earlier release.
  */
 @Json
 public record Manifest(
-    Selection selection, long through, String requester, Moment at, String contents) {
+    Selection selection,
+    long through,
+    String requester,
+    Moment at,
+    String contents,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tallied) {
   /**
    * The revokes of a case, or of a range of acceptance times, or both.
    *

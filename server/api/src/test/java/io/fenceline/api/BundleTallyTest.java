@@ -94,13 +94,11 @@ class BundleTallyTest {
   }
 
   @Test
-  void withoutATallyABundleDoesNotClaimToBeWhole() throws Exception {
+  void aShortBundleIsRefusedWithoutATally() {
     Bundle less = shortened(last.id()).bundle();
+    byte[] file = BundleFile.write(less.with(cosigned(less), null));
 
-    Bundle verified = verifier.verify(BundleFile.write(less.with(cosigned(less), null)));
-
-    assertThat(verified.tally()).isEmpty();
-    assertThat(words(verified)).contains("COULD HAVE LEFT ONE OUT");
+    assertThatThrownBy(() -> verifier.verify(file)).hasMessageContaining("tally was removed");
   }
 
   @Test

@@ -97,7 +97,8 @@ final class Events {
         m.getThrough(),
         m.getRequester(),
         moment(m.getAt()),
-        Base64.getEncoder().encodeToString(m.getContents().toByteArray()));
+        Base64.getEncoder().encodeToString(m.getContents().toByteArray()),
+        m.getTallied());
   }
 
   /** What covers all of a seal's revokes. Of two fences of one component, the later one counts. */

@@ -265,6 +265,20 @@ class BundleTest extends Nodes {
   }
 
   @Test
+  void aManifestThatAsksForATallyIsRefusedWithoutOne() throws Exception {
+    Incident incident = small("ann");
+    History history = open("n1");
+    Bundle bare = incident.export(history, BREACH, true);
+    Tally tally = history.tally(bare.signed().unverified(), incident.script().events.size());
+    assertThat(verified(bare.with(SIGNER.sign(tally))).tally()).isPresent();
+
+    byte[] file = BundleFile.write(bare);
+    assertRefused(file, "tally was removed");
+    assertRefused(gzip(text(file).replace(",\"tallied\":true", "")), "the manifest");
+    assertRefused(gzip(text(file).replace("\"tallied\":true", "\"tallied\":false")), "");
+  }
+
+  @Test
   void aRestoreIsNamedBeforeTheFirstRevokeThatFollowsIt() throws Exception {
     String words = "has been restored";
     Incident incident = small("ann");

@@ -105,6 +105,11 @@ record Incident(Script script) {
 
   /** Does what the API does. */
   Bundle export(History history, Selection of) {
+    return export(history, of, false);
+  }
+
+  /** Gives the bundle no tally, whether or not its manifest asks for one. */
+  Bundle export(History history, Selection of, boolean tallied) {
     Nodes.feed(history, script);
     Evidence evidence = history.evidence(of, history.position(), HEAP_BYTES).orElseThrow();
     Evidence.Findings findings = evidence.examine();
@@ -112,6 +117,7 @@ record Incident(Script script) {
         io.fenceline.protocol.pb.Manifest.newBuilder()
             .setThrough(history.position())
             .setRequester("auditor")
+            .setTallied(tallied)
             .setAt(Script.moment(script.nowMicros))
             .setContents(ByteString.copyFrom(Base64.getDecoder().decode(findings.contents())));
     Optional.ofNullable(of.caseReference()).ifPresent(manifest::setCaseReference);

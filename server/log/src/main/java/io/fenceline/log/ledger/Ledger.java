@@ -464,10 +464,11 @@ public final class Ledger {
         case SETTING -> settings.set(request.getSetting());
         case WRITE_CONSENTS -> answer.addAllConsents(consents.write(request.getWriteConsents()));
         case DECLARE -> registry.declare(request.getDeclare());
-        case MANIFEST ->
-            emit(
-                Event.newBuilder()
-                    .setManifest(request.getManifest().toBuilder().setAt(ordered.getOrdered())));
+        case MANIFEST -> {
+          // No node of an earlier release outlives an entry of version 4, and no leader can go back.
+          var manifest = request.getManifest().toBuilder().setTallied(entryVersion() >= 4);
+          emit(Event.newBuilder().setManifest(manifest.setAt(ordered.getOrdered())));
+        }
         // Older logs hold reads.
         case LOOKUP, PREVIEW, LIST, READ_CONSENTS, SYNC -> {}
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");

@@ -86,7 +86,9 @@ record Change(
     return new Withdrawal(first, ranOut != null && ranOut.isBefore(decided) ? ranOut : decided);
   }
 
-  /** Closing a Consent that has run out decides nothing about a grant that was made after its end. */
+  /**
+   * Closing a Consent that has run out decides nothing about a grant that was made after its end.
+   */
   private @Nullable Instant lastEnd(Consent consent, Target grant) {
     return knownAndGiven(consent)
         .flatMap(version -> version.permit(grant).stream())

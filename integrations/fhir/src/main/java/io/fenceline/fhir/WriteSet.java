@@ -158,7 +158,8 @@ final class WriteSet {
       notRedated.add(next.id());
     }
     if (earlier.version().dated().equals(next.version().dated())) {
-      inForce(earlier, now).forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
+      inForce(earlier, now)
+          .forEach(permit -> askedBefore.add(new Asked(next.id(), permit.target())));
     }
   }
 

@@ -465,7 +465,8 @@ public final class Ledger {
         case WRITE_CONSENTS -> answer.addAllConsents(consents.write(request.getWriteConsents()));
         case DECLARE -> registry.declare(request.getDeclare());
         case MANIFEST -> {
-          // No node of an earlier release outlives an entry of version 4, and no leader can go back.
+          // No node of an earlier release outlives an entry of version 4, and no leader can go
+          // back.
           var manifest = request.getManifest().toBuilder().setTallied(entryVersion() >= 4);
           emit(Event.newBuilder().setManifest(manifest.setAt(ordered.getOrdered())));
         }

@@ -15,7 +15,9 @@ The missing grants had a second cause. One run found a grant live and had nothin
 the record unchanged. The first then wrote its record, and never looked again.
 
 ## Fix
-A run leaves a live grant alone while a provisional version gives it, unless that run's own versions take it away.
+A run leaves a live grant alone if one Consent still gives it but for a provisional version, and another's provisional
+version gives it too. The first fix asked instead whether the run's own versions take the grant away. A second tester, a
+model, read that the deletion of a long-withdrawn Consent then still revoked it.
 Letting a provisional permit keep the grant against every run would have been a leak, since a rolled-back permit stays
 in the record. Not recording the withdrawal would have been one too, if the server died after its commit.
 

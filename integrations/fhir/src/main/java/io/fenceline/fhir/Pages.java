@@ -26,6 +26,7 @@ final class Pages {
 
   private final Set<Page> pages = new HashSet<>();
   private final Set<String> linkedTo = new HashSet<>();
+  private final Set<String> linkedBackTo = new HashSet<>();
   private long entries;
   private long largestTotal;
 
@@ -38,7 +39,8 @@ final class Pages {
       links.put(link.path("relation").asText(), link.path("url").asText());
     }
     String next = links.get("next");
-    boolean linksBack = links.containsKey("previous") || links.containsKey("prev");
+    String previous = links.getOrDefault("previous", links.get("prev"));
+    boolean linksBack = previous != null;
     long size = matchesIn(bundle);
     long total = bundle.path("total").asLong(Long.MAX_VALUE);
     boolean isWhole = next == null && size >= total;
@@ -49,6 +51,9 @@ final class Pages {
     }
     if (next != null) {
       linkedTo.add(next);
+    }
+    if (previous != null) {
+      linkedBackTo.add(previous);
     }
     if (!page.isWhole) {
       entries += size;
@@ -83,9 +88,20 @@ final class Pages {
     long endedAfterAPage =
         pages.stream().filter(page -> page.next == null && page.linksBack).count();
     return entries < largestTotal
+        || lacksAPageBetweenTwo(present)
         || begun > ended
         || endedAfterAPage > begun
         || (ended == 0 && !linkedTo.isEmpty());
+  }
+
+  /** Both neighbours name such a page alike. It may still be here, under a link of its own. */
+  private boolean lacksAPageBetweenTwo(Set<String> present) {
+    return linkedTo.stream()
+            .filter(link -> linkedBackTo.contains(link) && !present.contains(link))
+            .count()
+        > pages.stream()
+            .filter(page -> page.linksBack && page.next != null && !linkedTo.contains(page.self))
+            .count();
   }
 
   /** A search's {@code total} counts neither included resources nor its outcome. */

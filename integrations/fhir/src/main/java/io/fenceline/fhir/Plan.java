@@ -300,29 +300,34 @@ final class Plan {
     if (held.isClaimed(target)
         && !wanted.containsKey(target)
         && !isRevoked(target)
-        && !mayBeKeptByAnotherRun(target)) {
+        && !isBeingReplaced(target)) {
       revokes.put(target, held.isLive(target) ? 1 : 0);
     }
   }
 
   /**
-   * While a server commits the replacement of a Consent, the record has the old one as withdrawn
-   * and the new one as provisional. Whichever way that ends, an active Consent gives the grant. So
-   * only a run that takes the grant away itself may revoke it.
+   * While a server commits the replacement of a Consent, the record has the old one's withdrawal
+   * and the new one as provisional. Whichever way that ends, an active Consent gives the grant.
    */
-  private boolean mayBeKeptByAnotherRun(Target grant) {
+  private boolean isBeingReplaced(Target grant) {
+    List<String> replaced =
+        change.after().consents().values().stream()
+            .filter(firm -> firm.gives(grant, now) && !hasProvisionalVersionAtHand(firm))
+            .map(Consent::id)
+            .filter(change.after().provisional()::containsKey)
+            .toList();
     return held.isLive(grant)
-        && change.after().provisional().values().stream().anyMatch(one -> one.gives(grant, now))
-        && change.given().stream().noneMatch(given -> takesAway(given.consent(), grant));
+        && !replaced.isEmpty()
+        && change.after().provisional().values().stream()
+            .filter(next -> next.gives(grant, now) && !replaced.contains(next.id()))
+            .anyMatch(next ->
+                denialsNotOlderThan(next.decided()).noneMatch(denial -> denial.touches(grant)));
   }
 
-  private boolean takesAway(Consent version, Target grant) {
-    return (version.provisional() || !version.gives(grant, now))
-        && inEffect.stream()
-            .filter(consent -> consent.id().equals(version.id()))
-            .anyMatch(consent ->
-                consent.withdrawn().contains(grant)
-                    || consent.denials().stream().anyMatch(denial -> denial.touches(grant)));
+  private boolean hasProvisionalVersionAtHand(Consent consent) {
+    return change.given().stream()
+        .map(Given::consent)
+        .anyMatch(version -> version.provisional() && version.id().equals(consent.id()));
   }
 
   /**

@@ -149,7 +149,7 @@ final class Review {
             ", since another version says so, and neither meta.versionId, meta.lastUpdated nor"
                 + " dateTime shows that this one is newer";
         findings.report(given, REFUSED, target, what + why);
-      } else if (revives(version, target)) {
+      } else if (revives(version, permit)) {
         String why = "Consent.dateTime must be after the withdrawal, to give the grant again";
         findings.report(given, REVIVED, target, why);
       }
@@ -174,7 +174,8 @@ final class Review {
    * Whether the permit is not dated after some withdrawal of its grant, under whatever id. That
    * matters even while another Consent gives the grant, since this one may outlast it.
    */
-  private boolean revives(Consent version, Target grant) {
+  private boolean revives(Consent version, Permit permit) {
+    Target grant = permit.target();
     PatientRecord before = change.before();
     Instant decided = version.decided().first();
     Consent own = before.consents().get(version.id());
@@ -187,11 +188,27 @@ final class Review {
         return true;
       }
     }
+    if (held.isLive(grant)) {
+      return outlastsAShorterSuccessor(version, permit);
+    }
     // An old record that was imported as withdrawn has ended nothing.
     return held.state(grant).epoch() > 0
         && before.inEffect(change.now()).stream()
             .filter(other -> !other.id().equals(version.id()) && other.withdrawn().contains(grant))
             .map(other -> before.provisional().getOrDefault(other.id(), other).version())
             .anyMatch(withdrawal -> !decided.isAfter(withdrawal.changedAt()));
+  }
+
+  /** A withdrawal that is only provisional, or of this run, may be this very replacement's. */
+  private boolean outlastsAShorterSuccessor(Consent version, Permit permit) {
+    Target grant = permit.target();
+    Instant ends = held.state(grant).ends();
+    return ends != null
+        && (permit.ends() == null || permit.ends().isAfter(ends))
+        && change.before().consents().values().stream()
+            .filter(other -> !findings.isOfThisRun(other) && other.withdrawn().contains(grant))
+            .map(Consent::version)
+            .filter(withdrawal -> withdrawal.number() > 1 || held.state(grant).epoch() > 0)
+            .anyMatch(withdrawal -> !version.decided().first().isAfter(withdrawal.changedAt()));
   }
 }

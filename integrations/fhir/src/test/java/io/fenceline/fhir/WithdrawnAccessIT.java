@@ -213,6 +213,7 @@ class WithdrawnAccessIT extends OnePatient {
         "2 - 1",
         "1 2 -,2 3 1,4 - 3",
         "1 2 -,3 4 2,4 - 3",
+        "1 2 -,3 - 2",
       })
   void anExportThatLacksAPageEndsNothing(String pages) {
     load(consent("a", V1));
@@ -221,7 +222,14 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1 - -", "1 2 -,2 - -", "1 2 -,b - a", "1 2 -,2 3 1,3 - 2,9 - -"})
+  @ValueSource(
+      strings = {
+        "1 - -",
+        "1 2 -,2 - -",
+        "1 2 -,b - a",
+        "a 2 -,b 3 1,c - 2",
+        "1 2 -,2 3 1,3 - 2,9 - -"
+      })
   void wholeExportsEndTheGrant(String pages) {
     load(consent("a", V1));
     assertThat(load(pagesWithAWithdrawal(pages)).notes).isEmpty();

@@ -560,6 +560,25 @@ class HapiJpaIT {
   }
 
   @Test
+  void deletingAnEarlierConsentDuringAReplacementEndsNothing() throws Exception {
+    put(permit("first", APP));
+    commit(add(add(new Bundle(), withdrawal("first")), permit("a", APP)));
+    GrantState before = state();
+    Runnable tidy = () -> consents.delete(id("first"), new SystemRequestDetails());
+    replaceThen(() -> CompletableFuture.runAsync(tidy).join());
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void anOldCopyUndoesNoReplacementByAShorterConsent() throws Exception {
+    put(permit("a", APP));
+    Consent brief = permit("b", APP).setDateTimeElement(time(Instant.now()));
+    brief.getProvision().getPeriod().setEndElement(time(Instant.now().plusSeconds(3_600)));
+    commit(add(add(new Bundle(), withdrawal("a")), brief));
+    assertRefused(422, () -> put(permit("copy", APP)));
+  }
+
+  @Test
   void aReplacementThatWasRolledBackKeepsNoGrantFromItsWithdrawal() throws Exception {
     put(permit("a", APP));
     Runnable fail =

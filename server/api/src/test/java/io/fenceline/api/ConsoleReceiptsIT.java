@@ -234,8 +234,8 @@ class ConsoleReceiptsIT {
   void aDeclaredComponentThatNeverRegisteredShows() {
     await(client.declare(List.of(new Declaration("billing", "", "finance", 1))));
     try {
-      grantAndRevoke(Targets.grant("fay", "declared", "labs"));
-      browser.search(Map.of("patient", "fay"));
+      grantAndRevoke(Targets.grant("flo", "declared", "labs"));
+      browser.search(Map.of("patient", "flo"));
 
       browser.shows("header", "1 declared component absent");
       browser.shows("#components tr:first-child", "billing", "finance", "absent: 0 of 1");

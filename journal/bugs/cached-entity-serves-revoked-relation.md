@@ -20,7 +20,7 @@ See [exact-sources.md](../exact-sources.md).
 ## Test
 
 `ChartsIT.aCachedEntityServesNoRevokedRelation`. It failed on 0.3.0 under both versions of Boot, and passes now. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.
 
 ## Cost
 

@@ -19,4 +19,4 @@ It asks `Attempts`, as listeners do. The job runs again, and fails if the same t
 ## Test
 
 `GuardedQueueIT.aJobThatIsRefusedForAnothersTicketRunsAgainAndIsNeverDropped`. It failed without the fix, and passes
-now. The tester's script was not rerun.
+now. The tester's script, rerun, exits with 0.

@@ -19,4 +19,4 @@ A recurring task is wrapped once, at the scheduler's methods, and reports nothin
 ## Test
 
 `ChartsIT.aCronJobsRunInheritsNothingFromTheLast`. It failed on 0.3.0 under both versions of Boot, and passes now. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.

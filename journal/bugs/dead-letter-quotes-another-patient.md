@@ -19,7 +19,7 @@ A letter keeps the exception's message and stack trace only if it has all the ti
 ## Test
 
 `JobsIT.aDeadLetterQuotesNoOtherPatient`. It failed on 0.3.0 under both versions of Boot, and passes now. The tester's
-script was not rerun.
+script, rerun, exits with 0.
 
 ## Cost
 

@@ -19,4 +19,4 @@ The exception has the record's headers. A revoked job is skipped, and any other 
 ## Test
 
 `GuardedQueueIT.aValueThatCannotBeDeserializedIsSkippedIfRevokedAndOtherwiseNamed`. It failed without the fix, and
-passes now. The tester's script was not rerun.
+passes now. The tester's script, rerun, exits with 0.

@@ -19,4 +19,4 @@ Each index, in an exception, a `nack` or a partial acknowledgement, is turned in
 ## Test
 
 `JobsIT.anIndexNamesTheJobThatTheListenerMeant` and `aNackNamesTheJobThatTheListenerMeant`. Both failed on 0.3.0, and
-pass now under both versions of Boot. The tester's script was not rerun.
+pass now under both versions of Boot. The tester's script, rerun, exits with 0.

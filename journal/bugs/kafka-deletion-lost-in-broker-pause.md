@@ -19,4 +19,4 @@ As for [P1](kafka-deletion-overtaken-by-later-send.md): the guarded producer sta
 ## Test
 
 `JobsIT.aDeletionMarkerSurvivesAPauseOfTheBroker`. It failed on 0.3.0 under both versions of Boot, and passes now. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.

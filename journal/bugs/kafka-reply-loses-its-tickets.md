@@ -19,7 +19,7 @@ The template is refused unless its replies' topic is unguarded.
 ## Test
 
 `WiringIT`, in its case `replies`. The service started on 0.3.0, and is refused now under both versions of Boot. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.
 
 ## Cost
 

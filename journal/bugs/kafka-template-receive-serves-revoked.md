@@ -19,4 +19,4 @@ What it receives is checked as a read, and a revoked record is absent.
 ## Test
 
 `JobsIT.aRecordThatAHandlerLooksUpIsChecked`. It failed on 0.3.0 under both versions of Boot, and passes now. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.

@@ -19,4 +19,4 @@ Kafka's producer is called outside the effect, for guarded and unguarded topics.
 ## Test
 
 `JobsIT.aCompressedSendIsStoredOnce`. It failed on 0.3.0 under both versions of Boot, and passes now. The tester's
-script was not rerun.
+script, rerun, exits with 0.

@@ -19,4 +19,4 @@ Liquibase is treated alike.
 ## Test
 
 `WiringIT`, in its case `liquibase`. That case was not run on 0.3.0. It passes now under both versions of Boot. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.

@@ -19,7 +19,7 @@ Such a mapping is refused at start-up.
 ## Test
 
 `WiringIT`, in its case `lob`. The service started on 0.3.0, and is refused now under both versions of Boot. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.
 
 ## Cost
 

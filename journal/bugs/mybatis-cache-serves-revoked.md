@@ -20,4 +20,6 @@ manual forbids the cache, as it does any other that it cannot see.
 ## Test
 
 `WiringIT`, in its case `mybatis`. The service started on 0.3.0, and is refused now under both versions of Boot. The
-tester's script was not rerun. It does not use the starter, so it would still get the row.
+tester's script does not use the starter. When it was rerun it still got the row, and it can exit with 0 only because
+the manual names MyBatis. That half is the known issue `mapper-cache-serves-revoked`, and
+`ChartsIT.myBatisWithoutTheStarterServesNoRevokedRow` is its expected failure.

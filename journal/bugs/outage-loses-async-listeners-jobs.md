@@ -21,7 +21,7 @@ Such a listener is refused at start-up. A task that a listener starts has
 ## Test
 
 `WiringIT`, in its case `detached-listener`, and `JobsIT.aJobsTaskThatLosesTheLeaseRunsAgain`. Both failed on 0.3.0, and
-pass now under both versions of Boot. The tester's script was not rerun.
+pass now under both versions of Boot. The tester's script, rerun, exits with 0.
 
 ## Cost
 

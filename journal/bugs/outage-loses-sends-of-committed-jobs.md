@@ -19,4 +19,4 @@ A refused send is noted in its work, and the job waits and runs again.
 ## Test
 
 `JobsIT.aJobThatCatchesARefusedSendRunsAgain`. On 0.3.0 it failed under Boot 4 and passed under Boot 3, since the old
-code has only 0.4 s in which to go wrong. It passes now under both. The tester's script was not rerun.
+code has only 0.4 s in which to go wrong. It passes now under both. The tester's script, rerun, exits with 0.

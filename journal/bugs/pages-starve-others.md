@@ -20,4 +20,4 @@ problem that names the remedy.
 ## Test
 
 `ChartsIT.largeResponsesLeaveRoomForSmallOnes`. It failed on 0.3.0 under both versions of Boot, and passes now. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.

@@ -22,7 +22,7 @@ error handler, which rewinds the kept partitions and commits nothing. See
 ## Test
 
 `JobsIT.aPausedListenerGivesUpThePartitionThatItLost`. It failed on 0.3.0 under both versions of Boot, and passes now.
-The tester's script was not rerun.
+The tester's script, rerun, exits with 0.
 
 ## Cost
 

@@ -19,5 +19,5 @@ off a row that has others.
 
 ## Test
 
-`JobsIT.aPlainConsumerStoresNoReadersTicket`. It failed without the fix, and passes now. The tester's script was not
-rerun.
+`JobsIT.aPlainConsumerStoresNoReadersTicket`. It failed without the fix, and passes now. The tester's script, rerun,
+exits with 0.

@@ -19,7 +19,7 @@ The task is refused before its body, so nothing acknowledges, and Spring pauses 
 ## Test
 
 `WiringIT`, in its case `async-acks`. The service started on 0.3.0, and is refused now under both versions of Boot. The
-tester's script was not rerun.
+tester's script, rerun, exits with 0.
 
 ## Cost
 

@@ -20,4 +20,4 @@ The starter acknowledged a skipped job at once, which commits every earlier offs
 ## Test
 
 `JobsIT.aSkippedJobCommitsNoUnfinishedOne`. It failed on 0.3.0 under both versions of Boot, and passes now. The tester's
-script was not rerun.
+script, rerun, exits with 0.

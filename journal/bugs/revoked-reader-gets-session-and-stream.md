@@ -19,4 +19,4 @@ Both do, as a read does.
 ## Test
 
 `ChartsIT.aSessionsAttributeNeedsAReader` and `JobsIT.aListenerFeedsOnlyAStreamThatNamesItsReader`. Both failed on
-0.3.0, and pass now. The tester's script was not rerun.
+0.3.0, and pass now. The tester's script, rerun, exits with 0.

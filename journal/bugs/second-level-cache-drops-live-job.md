@@ -19,4 +19,4 @@ A job is skipped only for its own tickets, and an attempt that follows a refusal
 ## Test
 
 `JobsIT.aJobThatMeetsRevokedEntitiesInTheCacheStillRuns`. It failed on 0.3.0 under both versions of Boot, and passes
-now. The tester's script was not rerun.
+now. The tester's script, rerun, exits with 0.

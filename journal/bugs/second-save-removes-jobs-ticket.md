@@ -21,4 +21,4 @@ A merge listener carries the application's word over. Without one, the row keeps
 ## Test
 
 `JobsIT.aSecondSaveKeepsTheJobsTicket`. It failed on 0.3.0 under both versions of Boot, and passes now. The tester's
-script was not rerun.
+script, rerun, exits with 0.

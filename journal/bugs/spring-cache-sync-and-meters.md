@@ -20,4 +20,4 @@ shown the cache inside.
 ## Test
 
 `ChartsIT.callersThatMissTogetherLoadOnceAndAreEachChecked` and `aCheckedCacheHasItsMeters`. The first failed on 0.3.0,
-and the second was not run there. Both pass now under both versions of Boot. The tester's script was not rerun.
+and the second was not run there. Both pass now under both versions of Boot. The tester's script, rerun, exits with 0.

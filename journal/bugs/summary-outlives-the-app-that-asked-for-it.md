@@ -20,7 +20,7 @@ reader's.
 ## Test
 
 `ChartsIT.aStoredRowIsASourceEvenForTheAppThatItCameFrom`. It failed on 0.3.0 under both versions of Boot, and passes
-now. The tester's script was not rerun.
+now. The tester's script, rerun, exits with 0.
 
 ## Cost
 

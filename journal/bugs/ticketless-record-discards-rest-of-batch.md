@@ -21,4 +21,4 @@ afresh. A container with no handler is given Spring's default, so that it has th
 ## Test
 
 `JobsIT.aRecordWithNoTicketCostsARetriedBatchNoOtherJob`. It failed on 0.3.0 under both versions of Boot, and passes
-now. The tester's script was not rerun.
+now. The tester's script, rerun, exits with 0.

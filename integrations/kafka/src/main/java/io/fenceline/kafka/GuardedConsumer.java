@@ -54,6 +54,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   private static final ThreadLocal<@Nullable Ticketed<?>> RUNNING = new ThreadLocal<>();
 
+  /** Why a send on this thread lacked a lease, since its handler began. */
+  private static final ThreadLocal<@Nullable Refused> UNSENT = new ThreadLocal<>();
+
   private final Guard guard;
   private final Consumer<K, V> consumer;
   private final Skipped<K, V> skipped;
@@ -151,6 +154,20 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   /** The job whose handler {@link #poll} is running on this thread, or null. */
   static @Nullable Ticketed<?> runningJob() {
     return RUNNING.get();
+  }
+
+  /** A handler may never look at the future that holds a send's refusal. */
+  static void noteRefusedSend(Refused why) {
+    if (why.reason() == Refused.Reason.LEASE_EXPIRED) {
+      UNSENT.set(why);
+    }
+  }
+
+  private static void requireAllSent() {
+    Refused why = UNSENT.get();
+    if (why != null) {
+      throw why.unchecked();
+    }
   }
 
   /** Finishes with some records, or throws the refusal that must be waited out. */
@@ -388,7 +405,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private static <T, X extends Exception> void runWhole(Guard.HandOver<T, X> handler, T record)
       throws X {
     Permit effect = Objects.requireNonNull(Permit.current());
+    UNSENT.set(null);
     handler.accept(record);
+    requireAllSent();
     Refused abort = effect.abortedBy();
     if (abort != null && abort.reason() == Refused.Reason.LEASE_EXPIRED) {
       throw abort.unchecked();
@@ -448,7 +467,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       List<Ticketed<ConsumerRecord<K, V>>> jobs, BatchHandler<K, V, X> handler) throws Refused, X {
     BitSet stale = Batches.skippingRevoked(guard, jobs, some -> guard.check(Tickets.of(some)));
     List<Ticketed<ConsumerRecord<K, V>>> rest = Batches.without(jobs, stale);
+    UNSENT.set(null);
     BitSet leftOut = rest.isEmpty() ? new BitSet() : handler.handle(rest);
+    requireAllSent();
     stale.stream().mapToObj(jobs::get).forEach(this::reportRevoked);
     leftOut.stream().mapToObj(rest::get).forEach(this::reportRevoked);
     finished += jobs.size();

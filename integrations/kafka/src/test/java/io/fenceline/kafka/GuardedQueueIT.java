@@ -39,6 +39,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -272,6 +273,54 @@ class GuardedQueueIT {
           .hasMessageStartingWith("revoked");
     }
     assertThat(events).containsExactly("a", "a");
+  }
+
+  /**
+   * A send needs more of the lease than its job does, so it is refused before the job is aborted.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatIgnoresARefusedSendRunsAgain(boolean batch) throws Exception {
+    Ticket ticket = cluster.grant("ignores", topic);
+    producer.send(job(ticket, "job"));
+    var isShort = new AtomicBoolean(true);
+    var shortOnce =
+        (Guard)
+            Proxy.newProxyInstance(
+                Guard.class.getClassLoader(),
+                new Class<?>[] {Guard.class},
+                (unused, method, arguments) -> {
+                  if (method.getName().equals("begin") && isShort.getAndSet(false)) {
+                    throw Refused.leaseExpired("too little of the lease is left");
+                  }
+                  return method.invoke(guard, arguments);
+                });
+    var text = new StringSerializer();
+    var words = new StringDeserializer();
+    var config = Map.of("bootstrap.servers", kafka.address(), "group.id", topic);
+    try (var sender = new GuardedProducer<>(shortOnce, config, text, text);
+        var consumer =
+            new GuardedConsumer<>(guard, config, words, words, List.of(topic), new Log())) {
+      Runnable send =
+          () -> {
+            var result = new ProducerRecord<String, String>(topic, "result");
+            result.headers().add(Tickets.HEADER, ticket.toString().getBytes(US_ASCII));
+            var unused = sender.asProducer().send(result);
+          };
+      GuardedConsumer.BatchHandler<String, String, RuntimeException> sendOne =
+          jobs -> {
+            send.run();
+            return new BitSet();
+          };
+      Wait.until(
+          "the job",
+          Duration.ofMinutes(1),
+          () ->
+              (batch ? consumer.pollBatch(TICK, sendOne) : consumer.poll(TICK, job -> send.run()))
+                  > 0);
+    }
+    assertThat(isShort).isFalse();
+    assertThat(Topics.values(kafka, topic)).containsExactly("job", "result");
   }
 
   @Test

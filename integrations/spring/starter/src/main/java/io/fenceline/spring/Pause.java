@@ -6,8 +6,10 @@ import io.fenceline.guard.Guard;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import org.apache.commons.logging.LogFactory;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
@@ -108,14 +110,18 @@ final class Pause {
     running.removeAll(consumer.paused());
     consumer.pause(running);
     paused.addAll(running);
+    ConsumerRecords<?, ?> early = ConsumerRecords.empty();
     try {
-      // A partition that is assigned during this poll is not paused yet, and may yield records.
-      ConsumerRecords<?, ?> early = consumer.poll(Duration.ZERO);
-      for (TopicPartition partition : early.partitions()) {
-        consumer.seek(partition, early.records(partition).get(0).offset());
-      }
+      early = consumer.poll(Duration.ZERO);
     } catch (WakeupException stopping) {
       // The next step asks the container.
+    } catch (KafkaException failure) {
+      // If it lasts, the container's own poll meets it once the lease is back.
+      LogFactory.getLog(Pause.class).warn("a poll failed during a pause: " + failure);
+    }
+    // A partition that is assigned during this poll is not paused yet, and may yield records.
+    for (TopicPartition partition : early.partitions()) {
+      consumer.seek(partition, early.records(partition).get(0).offset());
     }
   }
 }

@@ -38,6 +38,10 @@ final class Redeliveries {
   /** One way forward through a partition. It ends when the partition has been taken back. */
   private static final class Pass {
     long highest = -1;
+
+    /** Whether the consumer's own thread has asked to go back. */
+    boolean isSought;
+
     volatile long backTo = NEVER;
   }
 
@@ -56,12 +60,14 @@ final class Redeliveries {
             Pass pass = passes.computeIfAbsent(partition, unused -> new Pass());
             if (pass.backTo != NEVER) {
               backTo.put(partition, pass.backTo);
-              if (first <= pass.highest) {
+              // Compaction may have removed the job itself.
+              if (first <= pass.backTo || (pass.isSought && first <= pass.highest)) {
                 pass = new Pass();
                 passes.put(partition, pass);
               } else {
                 // The partition may have been with another consumer when this was first asked.
                 seek(partition, pass.backTo);
+                pass.isSought = true;
               }
             }
             call.inPass.put(partition, pass);

@@ -236,6 +236,11 @@ class Jobs {
   }
 
   @KafkaListener(id = "${topic}-moves", topics = "${topic}-moves", autoStartup = "false")
+  @KafkaListener(
+      id = "${topic}-shaky",
+      topics = "${topic}-shaky",
+      autoStartup = "false",
+      containerFactory = "shaky")
   void runInOrder(ConsumerRecord<String, String> job) {
     awaitAbortOnce(job.topic());
     Clinic.say("ran " + job.topic() + " " + job.partition() + " " + job.value());

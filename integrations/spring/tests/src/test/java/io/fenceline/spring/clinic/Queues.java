@@ -1,8 +1,14 @@
 package io.fenceline.spring.clinic;
 
 import io.fenceline.data.Tickets;
+import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
@@ -10,6 +16,7 @@ import org.springframework.context.annotation.Primary;
 import org.springframework.core.NestedExceptionUtils;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
 import org.springframework.kafka.listener.ContainerProperties.AckMode;
@@ -61,6 +68,34 @@ class Queues {
       ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
     var factory = lettered(consumers, kafka);
     factory.getContainerProperties().setAckMode(AckMode.MANUAL_IMMEDIATE);
+    return factory;
+  }
+
+  /** Its consumer's first poll in a pause, which is the first that does not wait, fails. */
+  @Bean
+  @SuppressWarnings("unchecked")
+  ConcurrentKafkaListenerContainerFactory<Object, Object> shaky(
+      ConsumerFactory<Object, Object> consumers) {
+    var failed = new AtomicBoolean();
+    MethodInterceptor failOnce =
+        call -> {
+          if (call.getMethod().getName().equals("poll")
+              && Duration.ZERO.equals(call.getArguments()[0])
+              && !failed.getAndSet(true)) {
+            Clinic.say("a poll fails");
+            throw new KafkaException("User rebalance callback throws an error");
+          }
+          return call.proceed();
+        };
+    var own =
+        new DefaultKafkaConsumerFactory<Object, Object>(consumers.getConfigurationProperties());
+    own.addPostProcessor(consumer -> {
+      var proxy = new ProxyFactory(Consumer.class, failOnce);
+      proxy.setTarget(consumer);
+      return (Consumer<Object, Object>) proxy.getProxy();
+    });
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(own);
     return factory;
   }
 

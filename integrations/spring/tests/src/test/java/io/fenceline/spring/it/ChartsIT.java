@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
+import io.fenceline.spring.standalone.MapperCache;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
@@ -360,6 +362,26 @@ class ChartsIT {
     assertThat(app.get("/body?id=" + patient.id(), patient.ticket()).body())
         .as("what the revoked app wrote")
         .isNotEqualTo("sent");
+  }
+
+  @Test
+  @KnownBug(name = "mapper-cache-serves-revoked", failsWith = "what the mapper gave")
+  void myBatisWithoutTheStarterServesNoRevokedRow() throws Exception {
+    Patient patient = site.patientWithChart();
+    try (Child child =
+        Boot.BOOT4.start(
+            site.directory.resolve("mapper.log"),
+            MapperCache.class,
+            site.app(Boot.BOOT4).host.directory(),
+            site.databaseUrl(),
+            patient.id(),
+            patient.ticket(),
+            site.reader(patient, "viewer"))) {
+      child.awaitOutput("before of-" + patient.id());
+      site.revoke(patient);
+      child.finish();
+      assertThat(child.output()).as("what the mapper gave").contains("after null");
+    }
   }
 
   /** Its body is its id. */

@@ -224,6 +224,25 @@ class JobsIT {
 
   @ParameterizedTest
   @EnumSource
+  void aPollThatFailsInAPauseStopsNoListener(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "shaky");
+    queue(topic, site.patient(), "valid");
+    listen(boot, topic);
+    app.awaitSaid("holding " + topic);
+    app.host.cutOff();
+    try {
+      app.awaitSaid("a poll fails");
+    } finally {
+      heal(app);
+    }
+    assertThat(app.printed("the listener stops")).as("stopped listeners").isZero();
+    awaitCommitted(boot, topic, 1);
+    assertThat(app.said("ran " + topic + " 0 valid")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aFullGuardMakesAJobWait(Boot boot) throws Exception {
     App app = site.app(boot);
     String topic = newTopic(boot, "full");

@@ -16,7 +16,7 @@ Entities stay in a writing transaction's context, and Hibernate follows an assoc
 ## Fix
 
 Once a part has left entities behind, each load notes those that it leads to as possible sources. An entity that a query
-finds in the context fires no event, so its associations are not noted.
+finds in the context fires no event, so each write also looks at what the entities of its sources lead to.
 
 ## Test
 

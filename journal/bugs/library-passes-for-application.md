@@ -15,9 +15,9 @@ The first two parts of a package's name were taken to name its maker.
 ## Fix
 
 Under the domains that unrelated makers are known to share, three parts are compared. Comparing jars or whole packages
-would refuse the valid writes of an application that has several modules. A library of the application's own maker still
-counts as its code.
+would refuse the valid writes of an application that has several modules. A library of the application's own maker, or
+under a shared domain that is not listed, still counts as its code. That half stays a known issue.
 
 ## Test
 
-`ApplicationCodeTest`, whose first case was an expected failure.
+`ApplicationCodeTest`, and `LibraryCodeTest`, whose first case was an expected failure and whose second still is.

@@ -16,7 +16,9 @@ Only the headers of Spring's own recoverer were cleaned.
 
 `Recoverers` gives the recoverer of a `DefaultErrorHandler` a copy without messages, if the failed call had tickets
 beyond the job's. Withholding the whole letter would have lost the job's data. An error handler of another class still
-gets the exception itself, since Spring's handlers choose their retries by it.
+gets the exception itself, since Spring's handlers choose their retries by it. A copy would also lose the job that a
+`BatchListenerFailedException` names, and with it the rest of the batch. That half is the known issue
+`own-error-handler-quotes-another-grant`.
 
 ## Test
 

@@ -185,7 +185,7 @@ final class CheckedCache implements Cache {
       if (CachedCall.fillsFromKey(placeOf(key), key)) {
         guessed.retainAll(
             Libraries.HIBERNATE && !exact.isEmpty()
-                ? Set.copyOf(Work.union(read.guessed(), Contexts.reachedFrom(exact)))
+                ? Set.copyOf(Work.union(read.guessed(), Contexts.reachedFrom(exact::contains)))
                 : read.guessed());
       }
     } else {

@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.hibernate.Hibernate;
 import org.hibernate.engine.spi.EntityEntry;
@@ -84,13 +85,13 @@ final class Contexts {
   }
 
   /** The tickets of all that can be reached with no event from the entities of these sources. */
-  static List<Ticket> reachedFrom(Set<Set<Ticket>> sources) {
+  static List<Ticket> reachedFrom(Predicate<Set<Ticket>> isSource) {
     List<Object> read = new ArrayList<>();
     for (EntityManager context : bound()) {
       var session = context.unwrap(SessionImplementor.class);
       for (var entry : session.getPersistenceContextInternal().reentrantSafeEntityEntries()) {
         if (entry.getKey() instanceof GuardedEntity entity
-            && sources.contains(Set.copyOf(entity.tickets()))) {
+            && isSource.test(Set.copyOf(entity.tickets()))) {
           read.add(entity);
         }
       }

@@ -99,10 +99,18 @@ final class Inheritance {
       }
       known = union(known, source);
     }
-    if (work != null && work.hasGuessBeyond(Set.copyOf(union(known, own)))) {
+    Set<Ticket> all = Set.copyOf(union(known, own));
+    if (work != null && (work.hasGuessBeyond(all) || !all.containsAll(leftByParts(work)))) {
       return null;
     }
     return union(known, withoutReaders(Tickets.withCurrent(List.of())));
+  }
+
+  /** A query fires no event for an entity that an earlier part has left in the context. */
+  private static List<Ticket> leftByParts(Work work) {
+    return work.havePartsLeftEntities()
+        ? Contexts.reachedFrom(tickets -> work.findSource(tickets::equals) != null)
+        : List.of();
   }
 
   private Set<Ticket> withJobs(Set<Ticket> source) {

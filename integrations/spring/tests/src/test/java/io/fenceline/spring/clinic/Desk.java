@@ -111,6 +111,23 @@ class Desk {
     }
   }
 
+  /** As above, but the first part has loaded the item too, and a query finds it again. */
+  @PostMapping("/inherit-queried")
+  @Transactional
+  void inheritQueried(String item) {
+    try (var part = Work.begin(guard)) {
+      Clinic.say("first " + entities.find(Item.class, item).chart.text());
+    }
+    try (var part = Work.begin(guard)) {
+      Item own =
+          entities
+              .createQuery("select i from Item i where i.id = ?1", Item.class)
+              .setParameter(1, item)
+              .getSingleResult();
+      own.body = "again " + own.chart.text();
+    }
+  }
+
   @GetMapping("/items")
   String items(String id) {
     return lookups.chart(id).items.stream().map(item -> item.body).toList().toString();

@@ -461,6 +461,11 @@ class Jobs {
       topics = "${topic}-deletes",
       autoStartup = "false",
       containerFactory = "lettered")
+  @KafkaListener(
+      id = "${topic}-hand-made",
+      topics = "${topic}-hand-made",
+      autoStartup = "false",
+      containerFactory = "handMade")
   void parse(ConsumerRecord<String, String> job) {
     Clinic.say("parsed " + Double.parseDouble(load(job.key()).body));
   }

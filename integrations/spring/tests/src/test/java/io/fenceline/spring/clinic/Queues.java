@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.springframework.aop.framework.ProxyFactory;
@@ -19,9 +20,11 @@ import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DeadLetterPublishingRecoverer;
 import org.springframework.kafka.listener.DefaultErrorHandler;
+import org.springframework.kafka.listener.MessageListenerContainer;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
 import org.springframework.util.backoff.FixedBackOff;
 
@@ -115,6 +118,29 @@ class Queues {
             },
             new FixedBackOff(0, 1)));
     return factory;
+  }
+
+  /** Its error handler is of the application's own class. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> handMade(
+      ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(new Explaining(kafka));
+    return factory;
+  }
+
+  private record Explaining(KafkaTemplate<String, String> kafka) implements CommonErrorHandler {
+    @Override
+    public boolean handleOne(
+        Exception failure,
+        ConsumerRecord<?, ?> job,
+        Consumer<?, ?> consumer,
+        MessageListenerContainer container) {
+      String text = NestedExceptionUtils.getMostSpecificCause(failure).toString();
+      kafka.send(job.topic() + "-dlt", text).join();
+      return true;
+    }
   }
 
   /** Its recoverer does not copy the job's tickets. */

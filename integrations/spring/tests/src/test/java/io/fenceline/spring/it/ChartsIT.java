@@ -139,6 +139,11 @@ class ChartsIT {
         .as("a copy into a row of another grant")
         .isEqualTo(500);
     app.child.awaitOutput("cannot tell which grants a changed Item comes under");
+    assertThat(app.post("/inherit-queried?item=same-" + patient.id(), viewer).statusCode())
+        .isEqualTo(200);
+    assertThat(app.post("/inherit-queried?item=other-" + patient.id(), viewer).statusCode())
+        .as("such a copy after a query")
+        .isEqualTo(500);
   }
 
   @ParameterizedTest

@@ -636,6 +636,20 @@ class JobsIT {
     }
   }
 
+  @Test
+  @KnownBug(name = "own-error-handler-quotes-another-grant", failsWith = "the handler's letter")
+  void anErrorHandlerOfTheApplicationsOwnIsToldNothingOfAnotherGrantsRow() throws Exception {
+    String topic = newTopic(Boot.BOOT4, "hand-made");
+    broker.createGuarded(topic + "-dlt");
+    Patient patient = site.patientWithChart();
+    broker.send(topic, patient.id(), "job", site.reader(patient, "importer").toString());
+    listen(Boot.BOOT4, topic);
+    awaitCommitted(Boot.BOOT4, topic, 1);
+    assertThat(broker.read(topic + "-dlt").get(0).value())
+        .as("the handler's letter")
+        .doesNotContain("of-" + patient.id());
+  }
+
   @ParameterizedTest
   @EnumSource
   void aFailedCommitOfOffsetsIsNotTheJobsFailure(Boot boot) throws Exception {

@@ -89,9 +89,10 @@ final class SetAside {
     if (first < 0 && offset >= ranUpTo) {
       return new OffsetAndMetadata(offset);
     }
-    int under = cluster == 0 || offset <= ranUpTo ? ranUnder : cluster;
+    // A consumer that has finished no job may be another cluster's, and can vouch for none.
+    boolean gotFurther = cluster != 0 && offset > ranUpTo;
+    String ran = gotFurther ? offset + " " + cluster : ranUpTo + " " + ranUnder;
     return new OffsetAndMetadata(
-        first < 0 ? offset : Math.min(first, offset),
-        "fenceline-set-aside " + last + " " + Math.max(offset, ranUpTo) + " " + under);
+        first < 0 ? offset : Math.min(first, offset), "fenceline-set-aside " + last + " " + ran);
   }
 }

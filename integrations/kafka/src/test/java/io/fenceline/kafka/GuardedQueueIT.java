@@ -428,14 +428,7 @@ class GuardedQueueIT {
     producer.delete(topic, "a");
     producer.send(job(ticket, "b"));
     producer.delete(topic, "b");
-    var misled =
-        (Guard)
-            Proxy.newProxyInstance(
-                Guard.class.getClassLoader(),
-                new Class<?>[] {Guard.class},
-                (unused, method, arguments) ->
-                    method.getName().equals("isForeign") ? true : method.invoke(guard, arguments));
-    try (var consumer = consumer(misled)) {
+    try (var consumer = consumer(misled())) {
       assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
           .hasMessageEndingWith("its ticket is from another cluster");
       pollUntil(consumer, guard, false, () -> events.contains("deleted b"));
@@ -446,6 +439,39 @@ class GuardedQueueIT {
     }
     assertThat(events).containsExactly("a", "deleted a", "b", "deleted b");
     assertThat(committed()).isEqualTo(4);
+  }
+
+  @Test
+  void aConsumerOfTheWrongClusterVouchesForNoJob() throws Exception {
+    Ticket ticket = cluster.grant("vouches", topic);
+    plain.send(new ProducerRecord<>(topic, "bare")).get();
+    producer.send(job(ticket, "a"));
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+          .hasMessageStartingWith("cannot run offset 0 of");
+      pollUntil(consumer, guard, false, () -> events.contains("a"));
+    }
+    producer.send(job(ticket, "b"));
+    producer.delete(topic, "end");
+    try (var consumer = consumer(misled())) {
+      pollUntil(consumer, guard, false, () -> events.contains("deleted end"));
+    }
+    events.clear();
+    producer.send(job(ticket, "c"));
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("c"));
+    }
+    assertThat(events).containsExactly("b", "deleted end", "c");
+  }
+
+  /** A guard to which every ticket is another cluster's. */
+  private static Guard misled() {
+    return (Guard)
+        Proxy.newProxyInstance(
+            Guard.class.getClassLoader(),
+            new Class<?>[] {Guard.class},
+            (unused, method, arguments) ->
+                method.getName().equals("isForeign") ? true : method.invoke(guard, arguments));
   }
 
   @Test

@@ -111,6 +111,7 @@ final class Redeliveries {
             pass.backTo = Math.min(pass.backTo, offset);
           }
           newest.highest = Math.max(newest.highest, offset);
+          newest.isSought = false;
           seek(partition, newest.backTo);
         });
       }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Decodes a follower's entries and reads their rows while they are synced and committed, as the
  * leader does for its proposals. Any thread may call.
  */
-final class AppendedEntries {
+final class AppendedEntries implements AutoCloseable {
   /** A smaller entry is prepared in less time than it takes to wake a thread. */
   static final int MIN_BYTES = 512;
 
@@ -28,6 +28,7 @@ final class AppendedEntries {
   private final Function<LogEntry, ReadAhead> reader;
   private final Executor workers;
   private final NavigableMap<Long, Appended> byIndex = new TreeMap<>();
+  private final StallWatch watch = new StallWatch();
   private long takenIndex;
   private long heldBytes;
 
@@ -52,9 +53,24 @@ final class AppendedEntries {
   /** A later leader may have put another entry in the place of the one that was prepared. */
   Committed prepare(Replica.Entry entry) {
     Appended appended = take(entry.index());
-    return appended != null && entry.proposal() == null && appended.data.equals(entry.data())
-        ? appended.prepared.join()
-        : Committed.decode(entry, reader);
+    watch.watch(Thread.currentThread());
+    try {
+      return appended != null && entry.proposal() == null && appended.data.equals(entry.data())
+          ? Committed.awaitOrRedo(appended.prepared, () -> Committed.decode(entry, reader))
+          : Committed.decode(entry, reader);
+    } finally {
+      watch.watch(null);
+    }
+  }
+
+  /** Whether {@link #prepare} is blocked in a read, so that no entry is applied. */
+  boolean isStalled() {
+    return watch.isStalled();
+  }
+
+  @Override
+  public void close() {
+    watch.close();
   }
 
   private synchronized @Nullable Appended take(long index) {

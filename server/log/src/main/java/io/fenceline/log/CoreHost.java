@@ -232,7 +232,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   @Override
   public boolean isStalled() {
-    return thread.isStalled();
+    return thread.isStalled() || appended.isStalled();
   }
 
   @Override
@@ -283,6 +283,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   @Override
   public void close() {
     setting.cancel(false);
+    appended.close();
     thread.close();
     if (core != null) {
       core.retire("this node is stopping");

@@ -7,6 +7,7 @@ import java.lang.management.ThreadMXBean;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when a thread is blocked, as in a read from a disk that has stopped answering.
@@ -29,9 +30,16 @@ final class StallWatch implements AutoCloseable {
   /** The thread's processor time at the first of those looks. */
   private long cpuNanos;
 
-  void watch(Thread thread) {
-    var _ =
-        timer.scheduleWithFixedDelay(() -> look(thread), LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS);
+  private volatile @Nullable Thread watched;
+
+  StallWatch() {
+    var _ = timer.scheduleWithFixedDelay(this::look, LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS);
+  }
+
+  /** Begins anew, with this thread or with none. */
+  void watch(@Nullable Thread thread) {
+    watched = thread;
+    stepped();
   }
 
   /** The watched thread calls this whenever it has got somewhere. */
@@ -43,7 +51,11 @@ final class StallWatch implements AutoCloseable {
     return stillLooks.get() >= LOOKS;
   }
 
-  private void look(Thread thread) {
+  private void look() {
+    Thread thread = watched;
+    if (thread == null) {
+      return;
+    }
     long nowNanos = threads.getThreadCpuTime(thread.threadId());
     int looks = stillLooks.getAndIncrement();
     boolean working =

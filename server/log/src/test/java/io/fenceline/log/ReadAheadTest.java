@@ -4,6 +4,7 @@ import static io.fenceline.log.OneNode.granting;
 import static io.fenceline.log.OneNode.revoking;
 import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.ledger.Ledger;
@@ -16,11 +17,14 @@ import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.Replica;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -126,6 +130,28 @@ class ReadAheadTest extends OnOneNode {
     read.clear();
     LongStream.rangeClosed(1, 4L * room).forEach(index -> appended.add(index, bytes(entry)));
     assertThat(read).hasSize(room);
+  }
+
+  @Test
+  void aReadThatHangsIsAStallAndOneThatIsOnlyLateIsNot() throws Exception {
+    CompletableFuture<ReadAhead> disk = new CompletableFuture<>();
+    LogEntry entry = large("any");
+    // Its workers never get to anything.
+    try (AppendedEntries appended = new AppendedEntries(_ -> disk.join(), _ -> {})) {
+      appended.add(1, bytes(entry));
+      appended.add(2, bytes(entry));
+      var prepared =
+          CompletableFuture.supplyAsync(
+              () -> appended.prepare(new Replica.Entry(1, bytes(entry), null)));
+
+      await().atMost(Duration.ofSeconds(30)).until(appended::isStalled);
+      disk.complete(ReadAhead.NONE);
+
+      assertThat(prepared.get(30, TimeUnit.SECONDS).entry()).isEqualTo(entry);
+      assertThat(appended.prepare(new Replica.Entry(2, bytes(entry), null)).entry())
+          .isEqualTo(entry);
+      await().during(Duration.ofSeconds(1)).until(() -> !appended.isStalled());
+    }
   }
 
   private static AppendedEntries recording(List<LogEntry> read) {

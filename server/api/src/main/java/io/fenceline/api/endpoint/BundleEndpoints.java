@@ -31,13 +31,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /**
  * Bundles. One is gathered, its manifest is logged, and then both are proven against a checkpoint.
  * A majority of the nodes then gather it too, and sign that it is whole.
+ *
+ * @param latest completes when the last request so far has ended. The heap has room for one bundle,
+ *     so a second token's request, which is admitted beside the first, waits for that.
  */
-public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Executor worker) {
+public record BundleEndpoints(
+    HistoryReader receipts,
+    Cosigning cosigning,
+    Executor worker,
+    AtomicReference<CompletableFuture<Void>> latest) {
   /** A silent host holds a receipt open for a lease. */
   private static final int SEAL_WAIT_MILLIS = 6_000;
 
@@ -48,6 +56,14 @@ public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Execu
 
   private record Proven(Bundle bundle, Tally tally) {}
 
+  public BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Executor worker) {
+    this(
+        receipts,
+        cosigning,
+        worker,
+        new AtomicReference<>(CompletableFuture.completedFuture(null)));
+  }
+
   public List<Endpoint> all() {
     return List.of(
         Endpoint.of("POST /v1/bundles", Set.of(Role.AUDIT), RequestKind.BUNDLE, this::export));
@@ -56,8 +72,15 @@ public record BundleEndpoints(HistoryReader receipts, Cosigning cosigning, Execu
   private Future<Reply> export(ApiCall call) {
     return call.body()
         .map(body -> selection(RequestReader.fields(body, List.of("case", "from", "until"))))
-        .compose(of ->
-            receipts.upToDate(call).compose(_ -> export(call, of, receipts.history().position())));
+        .compose(of -> exportInTurn(call, of));
+  }
+
+  private Future<Reply> exportInTurn(ApiCall call, Selection of) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    return call.await(latest.getAndSet(ended))
+        .compose(_ -> receipts.upToDate(call))
+        .compose(_ -> export(call, of, receipts.history().position()))
+        .andThen(_ -> ended.complete(null));
   }
 
   private Future<Reply> export(ApiCall call, Selection of, long through) {

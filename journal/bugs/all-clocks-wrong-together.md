@@ -16,5 +16,5 @@ messages, apart from that offset, so no rule can tell which is right. An outside
 new feature and a new party to trust. An auditor who runs a witness already has one bound, since a cosignature carries
 the witness's own time. The wide intervals under clocks that disagree are true, and are left.
 
-## Test
-There is none. The manual lists it under what is not promised.
+## Test `EndDatesTest.clocksThatAreAllAheadEndNoGrantEarly` is an expected failure for the end dates. The manual lists
+it under what is not promised.

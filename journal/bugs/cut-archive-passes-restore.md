@@ -19,8 +19,8 @@ Both open the file, and a failed read has its era read in full in the next round
 
 ## Test
 
-Two tests in `ArchiveTest`, for the rounds. None covers the restore's check. They were not run without the fix, and nor
-were the scripts run again.
+Two tests in `ArchiveTest`, for the rounds. None covers the restore's check. They were not run without the fix. The
+script `cut-archive-passes-restore` now exits with 0.
 
 ## Cost
 

@@ -19,5 +19,5 @@ own threads. A search still does not stop when its caller leaves.
 
 ## Test
 
-`EdgesTest.theHistoryOfAPatientWithTheMostGrantsIsAnswered`. It fails on the jars of 0.3.0. The tester's script was not
-run again.
+`EdgesTest.theHistoryOfAPatientWithTheMostGrantsIsAnswered`. It fails on the jars of 0.3.0. The tester's script now
+exits with 0.

@@ -18,4 +18,5 @@ That line now says "elected", and the core logs "leading" when it takes office.
 
 ## Test
 
-There is none for this line.
+`LeadingLineTest` requires that only the thread which applies the entries writes that line. It was not run without the
+fix.

@@ -19,4 +19,5 @@ pools have closed.
 
 ## Test
 
-No test fills a disk. `DamagedDiskIT` meets the 503 only if a repair is under way.
+`StoppedHistoryTest` stops a history by the same path, and was not run without the fix. No test fills a disk.
+`DamagedDiskIT` meets the 503 only if a repair is under way.

@@ -473,6 +473,17 @@ class EndDatesTest extends OnOneNode {
     assertThat(node.ledger.position() - before).as("revokes that renewals queue behind").isOne();
   }
 
+  @Test
+  @KnownBug(name = "wrong-clocks-move-end-dates", failsWith = "revoked before its end")
+  void clocksThatAreAllAheadEndNoGrantEarly() {
+    assertThat(grant(item(LABS, 0, 3_600_000)).getTicket()).isNotEmpty();
+
+    node.wallErrorMicros = 7_200_000_000L;
+    node.pass(1_000);
+
+    assertThat(revoked()).as("revoked before its end").isEmpty();
+  }
+
   /** Applies the first entry of its ends, and returns a grant that is only announced. */
   private Target announceAMass(int size) {
     List<Target> mass =

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Founded;
@@ -130,6 +131,21 @@ class MixedReleasesTest {
     PeerMessage passed = PeerMessage.parseFrom(sent.getLast());
     assertThat(passed.getCall().getRequest()).isEqualTo(grant);
     assertThat(passed.getSenderVersion()).isEqualTo(OLD);
+  }
+
+  @Test
+  @KnownBug(name = "upgrade-cannot-be-undone", failsWith = "what the last release can still read")
+  void aClusterThatHasJustBeenUpgradedCanGoBack() {
+    hear("n2", Ledger.FORMAT_VERSION);
+    hear("n3", Ledger.FORMAT_VERSION);
+    node.elect();
+    node.pass(50);
+
+    assertThat(node.revoke(OneNode.target("p", "", ""))).isOne();
+
+    assertThat(node.ledger.entryVersion())
+        .as("what the last release can still read")
+        .isEqualTo(OLD);
   }
 
   private void assertThatTheVersionRisesWithin(int millis) {

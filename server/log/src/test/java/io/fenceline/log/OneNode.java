@@ -63,6 +63,7 @@ final class OneNode implements ReplicatedLog, Clock {
   List<String> offeredTo = List.of();
   boolean commits = true;
   boolean clockAtFault;
+  long wallErrorMicros;
   private int applied;
   private long nanos;
   private long term = 1;
@@ -325,7 +326,7 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public long wallMicros() {
-    return nanos / 1_000;
+    return nanos / 1_000 + wallErrorMicros;
   }
 
   @Override

@@ -4,7 +4,9 @@ import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +36,26 @@ class SlowLogTest {
       scene.time.pass(SECONDS);
     }
     assertThat(primaries(scene)).isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(name = "starved-or-slow-log", failsWith = "a lease while commits are slow")
+  void commitsThatTakeFourSecondsCostNoLease() {
+    Scene scene = new Scene(1, 3, 1);
+    scene.time.pass(5 * SECONDS);
+    assertThat(allHaveLeases(scene)).isTrue();
+
+    scene.world.consensus.slownessNanos = 4 * SECONDS;
+
+    for (int i = 0; i < 100; i++) {
+      scene.time.pass(100 * MILLIS);
+      assertThat(allHaveLeases(scene)).as("a lease while commits are slow").isTrue();
+    }
+  }
+
+  private static boolean allHaveLeases(Scene scene) {
+    return scene.world.hosts.stream()
+        .allMatch(host -> host.agent().core.status().leaseMillisLeft() > 0);
   }
 
   private static List<String> primaries(Scene scene) {

@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Reply;
 import io.fenceline.history.History;
+import io.fenceline.history.HistoryException;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SyncRequest;
@@ -65,7 +66,10 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
   Future<Boolean> complete(ApiCall call, long first, long last, int waitMillis) {
     CompletableFuture<Void> completion = history.completion(first, last);
     if (completion.isCompletedExceptionally()) {
-      return Future.failedFuture(unavailable("this node can take no more waits"));
+      return Future.failedFuture(
+          completion.exceptionNow() instanceof HistoryException stopped
+              ? stopped
+              : unavailable("this node can take no more waits"));
     }
     return within(call, waitMillis, completion).andThen(_ -> completion.cancel(false));
   }

@@ -2,10 +2,12 @@ package io.fenceline.raft.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
+import io.fenceline.harness.KnownBug;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -65,6 +67,17 @@ class TornWriteTest {
     Files.delete(directory.resolve("synced"));
 
     assertThatThrownBy(() -> new EntryDb(directory, false)).isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  @KnownBug(name = "restored-memory-skips-the-gate", failsWith = "rot in a write that was synced")
+  void rotInTheLastSyncedWriteIsFoundAfterAPowerCut() throws IOException {
+    spoil(write(100, 100, 100).get(1) + 60, 1, (byte) 85);
+    Files.delete(directory.resolve("synced"));
+
+    assertThat(catchThrowable(() -> new EntryDb(directory, false).close()))
+        .as("rot in a write that was synced")
+        .isInstanceOf(CorruptionException.class);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.receipt.Receipt;
@@ -240,6 +241,21 @@ class ArchiveTest extends Nodes {
     assertThat(first.checkArchive())
         .hasSizeGreaterThan(1)
         .allMatch(file -> file.sound() == (file.first() > 1));
+  }
+
+  @Test
+  @KnownBug(name = "archive-is-the-only-copy", failsWith = "a receipt after the archive's loss")
+  void aSavedStateOutlivesTheLossOfTheArchive() throws Exception {
+    archiveBoth();
+    History fresh = restoredFrom(first);
+    for (Path archive : archives) {
+      Files.delete(files(archive, ".seg").getFirst());
+    }
+    fresh.archiveTo(archives);
+
+    assertThat(catchThrowable(() -> fresh.compact(1)))
+        .as("a receipt after the archive's loss")
+        .isNull();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Join;
@@ -23,6 +24,16 @@ class HostTroubleTest extends OnOneNode {
 
     node.new Agent("h1").say(FromAgent.newBuilder().setHello(hello.setCluster(2)));
     assertThat(node.core.ownStatus().getHosts(0).getTrouble()).contains("remove the table");
+  }
+
+  @Test
+  @KnownBug(name = "status-omits-unknown-table", failsWith = "the hosts in the status")
+  void theStatusNamesItAlsoIfTheRegistryLacksIt() {
+    Hello.Builder hello = Hello.newBuilder().setVersion(2).setGeneration(7).setIncarnation(1);
+
+    node.new Agent("h1").say(FromAgent.newBuilder().setHello(hello.setCluster(2)));
+
+    assertThat(node.core.ownStatus().getHostsList()).as("the hosts in the status").hasSize(1);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.ClockRateCheck;
 import io.fenceline.protocol.pb.Feed;
@@ -316,6 +317,22 @@ class LeasesTest extends OnMemoryHost {
     }
 
     assertThat(longestMillis / rate).as("the lease on the log's clock").isBetween(3_450.0, 3_510.0);
+  }
+
+  @Test
+  @KnownBug(name = "newly-slow-clock-keeps-its-lease", failsWith = "the lease after the bound")
+  void leaseThatIsRunningWhenTheClockSlowsEndsWithinTheBound() throws Exception {
+    enrolled();
+    long asked = log.lastRenew().getRequest();
+    while (log.lastRenew().getRequest() == asked) {
+      run(1);
+    }
+    log.setLeasing(false);
+    hostRate = 0.83;
+
+    run(4_000);
+
+    assertThat(agent.status().leaseMillisLeft()).as("the lease after the bound").isZero();
   }
 
   @Test

@@ -14,7 +14,8 @@ Its proof needs the registry's leaf, which stayed in the era in which the regist
 
 ## Fix
 
-Each new era begins with a leaf for the registry. Backups, and searches that reach the lost file, still fail.
+Each new era begins with a leaf for the registry. Backups and searches are in
+[lost-archive-file-stops-backups](lost-archive-file-stops-backups.md).
 
 ## Test
 

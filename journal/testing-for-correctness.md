@@ -41,6 +41,7 @@ cost of the fixes has not been measured.
 
 ## Leads that nobody has followed
 
-- **The log.** Damage during an upgrade is untried.
+- **The log.** In one run, a follower's history was damaged during an upgrade. It was mended once its peers were
+  upgraded, and nothing was lost. Until then, the leader of 0.3.0 left that damage out of its status.
 - **The black-box check** failed once at a load average of about 165, where no dated grant got an answer, so that its
   planted faults had nothing to alter. Its judge found no violation in that run.

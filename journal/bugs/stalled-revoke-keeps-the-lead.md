@@ -22,7 +22,8 @@ is not given the lead.
 
 ## Test
 
-`ReadAheadTest.aReadThatHangsIsAStallAndOneThatIsOnlyLateIsNot`, which cannot be compiled without the fix.
+`ReadAheadTest.aReadThatHangsIsAStallAndOneThatIsOnlyLateIsNot`, which cannot be compiled without the fix. The tester's
+script now exits with 0: another node accepted a revoke after 0.6 and 1.0 s.
 
 ## Cost
 

@@ -18,4 +18,4 @@ The second request is still admitted, so that no token can keep all others out, 
 
 ## Test
 
-`BundleTurnsTest`.
+`BundleTurnsTest`, which was not run without the fix.

@@ -58,4 +58,3 @@ No fix was built for these.
 - **A failed commit on HAPI** leaves its revoke. Revoking after the commit would leave a stored withdrawal with live access whenever the log is away.
 - **A grant that fails after HAPI's commit** needs an outbox in the server's database.
 - **A bulk revoke whose progress file is lost** looks like a finished file that is run again, which must revoke every row.
-- **A revoke over HTTP that ends a grant** looks for no similar one. That look runs on the log's core thread, and would have to move first.

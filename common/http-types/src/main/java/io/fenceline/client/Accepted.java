@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param endedNothing the targets that covered no live grant, which are often misspelt
  * @param liveAgain for a repeated key, the targets that have been granted since and are <b>not
  *     revoked</b>. It takes a new key to revoke them. For a true retry this is empty.
- * @param stillLive the live grants that the targets in {@code endedNothing} may have been meant for
+ * @param stillLive the live grants that the targets resemble and do not cover
  * @param liveAgainChecked null, unless a repeated key's patients have gained so many grants that
  *     only so many of its first targets were checked for {@code liveAgain}. A preview tells of the
  *     rest.

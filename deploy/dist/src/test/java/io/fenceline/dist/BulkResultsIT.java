@@ -95,7 +95,6 @@ class BulkResultsIT extends OnLocalCluster {
   }
 
   @Test
-  @KnownBug(name = "api-revoke-misses-similar-grant", failsWith = "the grants that it leaves live")
   void aRevokeInJavaThatEndsAGrantNamesTheOverlappingOne() {
     FencelineClient.await(client.grant(Grant.of("near", "miss", "labs")));
     FencelineClient.await(client.grant(Grant.of("near", "miss", "labs meds")));

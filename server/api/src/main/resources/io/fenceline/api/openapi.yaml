@@ -1163,8 +1163,8 @@ components:
     StillLive:
       description: |
         Live grants that the target at `index` resembles and does not cover. They are under the other form
-        of its patient's id (`8` or `Patient/8`), or to the same app in another scope. A revoke looks only
-        for targets that ended nothing, and leaves this out if it finds none. A preview looks for all.
+        of its patient's id (`8` or `Patient/8`), or to the same app in another scope. A revoke leaves this
+        out if it finds none.
         One request looks beside about 500 targets, starting with those that were never granted.
       type: array
       items: { $ref: "#/components/schemas/LiveTarget" }

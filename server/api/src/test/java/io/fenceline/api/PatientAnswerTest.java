@@ -124,6 +124,19 @@ class PatientAnswerTest extends OnThreeNodes {
   }
 
   @Test
+  void aRevokeThatHitsPointsToWhatItLeavesLive() {
+    Target labs = grant("ida", "diary", "labs", 0);
+    Target wider = grant("ida", "diary", "labs meds", 0);
+    Target reference = grant("Patient/ida", "diary", "labs", 0);
+    grant("ida", "diary", "notes", 0);
+
+    assertThat(await(client.revoke(labs).accepted()).stillLive())
+        .containsExactly(new StillLive(0, wider, 1), new StillLive(0, reference, 1));
+    assertThat(client.revokeBatch(List.of(Targets.patient("ida"))).await().stillLive())
+        .containsExactly(new StillLive(0, Targets.patient("Patient/ida"), 1));
+  }
+
+  @Test
   void aBatchDoesNotPointToWhatItEndedItselfAndItsReplyIsBounded() {
     Target reference = grant("Patient/fay", "batch", "labs", 0);
     assertThat(client.revokeBatch(List.of(Targets.patient("fay"), reference)).await().stillLive())

@@ -155,7 +155,6 @@ public final class RevokeCommand extends TargetCommand {
             + " 'fenceline grants --patient ID' lists what a patient has granted.");
   }
 
-  /** It asks by a preview, since a revoke that ends something does not look any further. */
   private boolean leavesNothingAlike(FencelineClient client, Target target) {
     try {
       List<StillLive> alike = await(client.preview(List.of(target))).stillLive();

@@ -42,35 +42,29 @@ final class NearMisses {
   }
 
   /**
-   * Only for the targets that ended nothing, so that a revoke that hits costs nothing more.
+   * Looks first beside the targets that were never granted, and last beside those that ended some.
    *
    * @param read the row of each target's patient, if it has been read already
    */
-  List<StillLive> ofMissed(List<Target> targets, Tally tally, IntFunction<@Nullable Patient> read) {
-    if (tally.getEndedNothing().isEmpty()) {
-      return List.of();
-    }
-    return find(targets, BitSet.valueOf(tally.getEndedNothing().toByteArray()), tally, read);
-  }
-
-  List<StillLive> ofAll(List<Target> targets, Tally tally) {
-    BitSet all = new BitSet();
-    all.set(0, targets.size());
-    return find(targets, all, tally, ReadAhead.NONE::patient);
-  }
-
-  private List<StillLive> find(
-      List<Target> targets, BitSet wanted, Tally tally, IntFunction<@Nullable Patient> read) {
+  List<StillLive> of(List<Target> targets, Tally tally, IntFunction<@Nullable Patient> read) {
     BitSet neverGranted = BitSet.valueOf(tally.getNeverGranted().toByteArray());
-    neverGranted.and(wanted);
-    wanted.andNot(neverGranted);
+    BitSet missed = BitSet.valueOf(tally.getEndedNothing().toByteArray());
+    missed.or(neverGranted);
+    BitSet hit = (BitSet) missed.clone();
+    hit.flip(0, targets.size());
+    missed.andNot(neverGranted);
     List<StillLive> found = new ArrayList<>();
     lookBeside(targets, neverGranted, true, read, found);
-    lookBeside(targets, wanted, false, read, found);
+    lookBeside(targets, missed, false, read, found);
+    lookBeside(targets, hit, false, read, found);
     if (found.size() > 1) {
       found.sort(Comparator.comparingInt(StillLive::getIndex));
     }
     return found;
+  }
+
+  List<StillLive> ofAll(List<Target> targets, Tally tally) {
+    return of(targets, tally, ReadAhead.NONE::patient);
   }
 
   private void lookBeside(

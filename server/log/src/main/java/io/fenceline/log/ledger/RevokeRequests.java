@@ -60,8 +60,7 @@ record RevokeRequests(
       answer.mergeFrom(repeated(key.requireOwn(earlier)).build());
       if (answered) {
         answer.addAllLive(revokes.liveUnder(targets));
-        answer.addAllStillLive(
-            revokes.nearMisses().ofMissed(targets, answer.getTally(), ahead::patient));
+        answer.addAllStillLive(revokes.nearMisses().of(targets, answer.getTally(), ahead::patient));
       }
       return;
     }
@@ -76,8 +75,7 @@ record RevokeRequests(
       event.addAllItems(items);
       answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
       if (answered) {
-        answer.addAllStillLive(
-            revokes.nearMisses().ofMissed(targets, answer.getTally(), ahead::patient));
+        answer.addAllStillLive(revokes.nearMisses().of(targets, answer.getTally(), ahead::patient));
       }
     } else {
       event.addAllItems(version1.revoke(targets, accepted.getLatestMicros()));
@@ -192,8 +190,8 @@ record RevokeRequests(
       }
       int item = i;
       List<StillLive> near =
-          answered
-              ? nearMisses.ofMissed(
+          answered && !outcome.hasRejection()
+              ? nearMisses.of(
                   group.getRevokes(i).getTargetsList(),
                   outcome.getTally(),
                   _ -> ahead.patient(item))

@@ -12,11 +12,13 @@ misread row is worse than a refused one, since it comes back with a complete rec
 | Idempotency keys from the rows only | The log forgets a key after 20 million later ones, about a day of normal traffic |
 | Both (the first release) | The same list, meant again a month later, did nothing and exited with 0 |
 | No memory: always revoke anew | Simplest, but an interrupted million rows get two receipts each, and end consents given in between |
-| **A progress file with a random run id in each key, deleted after the summary** | If the file is lost, rows are revoked twice |
+| A progress file with a random run id in each key, deleted after the summary (until 0.3.0) | If the file is lost, or the run had finished, rows are revoked twice |
+| **Both, with status 4 for a row that is live again, and a random run id only for `--again`** | A list that is meant again needs that option. Another token, or a forgotten key, revokes anew |
 
 The first release guarded against the wrong harm. A second revoke ends a consent, which the patient can give again; a
 skipped one leaves data flowing behind a summary that says it has stopped. It did print a warning and had `--again`,
-but scripts read exit statuses. Now every doubt falls on the side of revoking.
+but scripts read exit statuses. The next two releases let every doubt fall on the side of revoking. That was wrong too: the patient can consent again, but the data
+under the ended ticket is gone for good, and the status was 0. A repeat now does neither in silence.
 
 Deleting the file does not cure the whole fault, since a run can also be resumed a month after its interruption. So rows
 from before are looked up, and any that is granted again, or cannot be looked up, makes the status 4. A single revoke with

@@ -57,4 +57,3 @@ No fix was built for these.
 - **A replacement that comes in a later command,** from files without links, is likewise the same input as two decisions.
 - **A failed commit on HAPI** leaves its revoke. Revoking after the commit would leave a stored withdrawal with live access whenever the log is away.
 - **A grant that fails after HAPI's commit** needs an outbox in the server's database.
-- **A bulk revoke whose progress file is lost** looks like a finished file that is run again, which must revoke every row.

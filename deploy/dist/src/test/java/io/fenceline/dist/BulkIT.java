@@ -45,7 +45,7 @@ class BulkIT extends OnLocalCluster {
     assertThat(position()).isEqualTo(start + rows);
     assertThat(FencelineClient.await(client.lookUp(regranted)).ticket()).isEqualTo(ticket);
 
-    var again = shell.fenceline("revoke --file big.csv --json").expect(4).json();
+    var again = shell.fenceline("revoke --file big.csv --json --again").expect(4).json();
     assertThat(again.at("/ended").asInt()).isEqualTo(1);
     assertThat(again.at("/results/not_granted_now").asInt()).isEqualTo(rows - 1);
     assertThat(position()).isEqualTo(start + 2L * rows);
@@ -58,7 +58,11 @@ class BulkIT extends OnLocalCluster {
     write("twice.csv", "patient,app,scope\neve,twice,labs\n");
     for (int epoch = 0; epoch < 2; epoch++) {
       FencelineClient.await(client.grant(new Grant(target, epoch)));
-      shell.ok("revoke --file twice.csv");
+      if (epoch > 0) {
+        assertThat(shell.fenceline("revoke --file twice.csv").expect(4).err())
+            .contains("line 2: granted again", "--again");
+      }
+      shell.ok("revoke --file twice.csv" + (epoch > 0 ? " --again" : ""));
       assertThat(FencelineClient.await(client.lookUp(target)).ticket()).isNull();
     }
 

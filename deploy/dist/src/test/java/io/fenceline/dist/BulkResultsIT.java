@@ -81,14 +81,28 @@ class BulkResultsIT extends OnLocalCluster {
   }
 
   @Test
-  @KnownBug(name = "finished-file-revokes-again", failsWith = "the consent that was given since")
   void aFileWhoseProgressIsGoneEndsNoLaterConsent() throws Exception {
     Target target = Targets.grant("gone", "progress", "labs");
     FencelineClient.await(client.grant(new Grant(target, 0)));
     write("gone.csv", "patient,app,scope\ngone,progress,labs\n");
     shell.ok("revoke --file gone.csv");
     String ticket = FencelineClient.await(client.grant(new Grant(target, 1)));
-    shell.fenceline("revoke --file gone.csv");
+    shell.fenceline("revoke --file gone.csv").expect(4);
+    assertThat(FencelineClient.await(client.lookUp(target)).ticket())
+        .as("the consent that was given since")
+        .isEqualTo(ticket);
+  }
+
+  @Test
+  @KnownBug(name = "forgotten-file-revokes-again", failsWith = "the consent that was given since")
+  void aFileThatAnotherTokenRepeatsEndsNoLaterConsent() throws Exception {
+    Target target = Targets.grant("handed", "over", "labs");
+    FencelineClient.await(client.grant(new Grant(target, 0)));
+    write("handed.csv", "patient,app,scope\nhanded,over,labs\n");
+    shell.ok("revoke --file handed.csv");
+    String ticket = FencelineClient.await(client.grant(new Grant(target, 1)));
+    shell.ok("token issue colleague --role revoke,audit --out colleague");
+    shell.fenceline("revoke --file handed.csv --dir colleague");
     assertThat(FencelineClient.await(client.lookUp(target)).ticket())
         .as("the consent that was given since")
         .isEqualTo(ticket);

@@ -28,8 +28,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Revokes a file's rows, each once however often the run is resumed. A row from before an
- * interruption counts as revoked only if it still is.
+ * Revokes a file's rows, each once however often the run is resumed or repeated. A row from an
+ * earlier run counts as revoked only if it still is.
  */
 public final class BulkRevoke {
   /**
@@ -113,7 +113,7 @@ public final class BulkRevoke {
         client.revokeBatch(targets(rows), progress.idempotencyKey(batch), caseReference);
     Accepted accepted = FencelineClient.await(revocation.accepted());
     progress.accepted(batch, accepted.first());
-    if (accepted.repeated() && progress.isResumed()) {
+    if (accepted.repeated()) {
       fromEarlierRun += rows.size();
     }
     if (accepted.liveAgainChecked() != null) {

@@ -63,7 +63,7 @@ public record BulkSummary(
       return fromEarlierRun == 0
           ? text
           : text
-              + "%,d rows had been accepted before the run was interrupted, and keep those receipts.\n"
+              + "%,d rows had been accepted in an earlier run or try, and keep those receipts.\n"
                   .formatted(fromEarlierRun);
     }
   }

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * patient.
  *
  * <p>A batch's idempotency key holds the run's id, so the log knows the batch even if a crash came
- * before its line here. Without this file there is no run to resume, and every row is revoked anew.
+ * before its line here. Only a run that is meant to revoke anew has an id of its own, so the log
+ * also knows the batch if this file is lost, or was deleted when the run finished.
  *
  * <p>A batch is named by its number. Since format 2, one that was too large has halves, such as 3a
  * and 3b. The split is noted first: once a half is revoked, the whole might be let through.
@@ -48,7 +49,7 @@ public final class ProgressFile implements AutoCloseable {
   private final String rows;
   private final Map<String, Long> firstReceipts = new HashMap<>();
   private final Set<String> splits = new HashSet<>();
-  private String run = UUID.randomUUID().toString();
+  private String run = "";
   private boolean resumed;
 
   private ProgressFile(Path path, FileChannel channel, String rows) {
@@ -60,7 +61,7 @@ public final class ProgressFile implements AutoCloseable {
   /**
    * Resumes the run that the file records, or begins one.
    *
-   * @param again give up any unfinished run
+   * @param again revoke every row anew, whatever an earlier run did
    */
   public static ProgressFile open(
       Path path, BulkFile file, String cluster, @Nullable String caseReference, boolean again)
@@ -99,6 +100,8 @@ public final class ProgressFile implements AutoCloseable {
     // A last line without its end was cut short by a crash.
     String whole = again ? "" : text.substring(0, text.lastIndexOf('\n') + 1);
     if (whole.isEmpty()) {
+      // A restored cluster still has its original's keys, but all its grants are newer.
+      run = again ? UUID.randomUUID().toString() : "on-" + cluster;
       channel.truncate(0);
       append(MAGIC + "2 cluster=" + cluster + " rows=" + rows + " run=" + run);
     } else {
@@ -137,9 +140,7 @@ public final class ProgressFile implements AutoCloseable {
     }
   }
 
-  /**
-   * Ends the run, so that the same command is a new one. Call it once the result has been given.
-   */
+  /** Ends the run. Call it once the result has been given. */
   public void finish() throws IOException {
     Files.delete(path);
   }
@@ -149,10 +150,6 @@ public final class ProgressFile implements AutoCloseable {
     if (!resumed && firstReceipts.isEmpty()) {
       finish();
     }
-  }
-
-  boolean isResumed() {
-    return resumed;
   }
 
   String idempotencyKey(String batch) {

@@ -12,7 +12,7 @@ public enum RowStatus {
   OTHER_EPOCH("in another epoch, so not granted", true),
   END_PASSED("past their end, so not granted", true),
   REVOKED("revoked", false),
-  GRANTED_AGAIN("revoked before the run was interrupted, and GRANTED AGAIN since", true),
+  GRANTED_AGAIN("revoked by an earlier run, and GRANTED AGAIN since", true),
   WOULD_REVOKE("granted now, and would be revoked", false),
   NOT_GRANTED_NOW("ending nothing, as an earlier revoke or row has covered them", true),
   UNKNOWN("ending nothing, as they match no known grant", true),
@@ -43,7 +43,7 @@ public enum RowStatus {
       case UNKNOWN -> "matches no known grant; check the spelling, and any leading zeros";
       case NOT_GRANTED_NOW -> "ends no live grant, as an earlier revoke or row has covered it";
       case GRANTED_AGAIN ->
-          "granted again since receipt " + detail + "; run the file again to end that";
+          "granted again since receipt " + detail + ", and still LIVE; to end that, give --again";
       case OTHER_SPELLING -> OtherSpelling.warning(row.target(), ((Number) detail).longValue());
       case OVERLAPPING_SCOPE -> OverlappingScopes.warning(row.target());
       default -> words;

@@ -76,7 +76,7 @@ public final class RevokeCommand extends TargetCommand {
   @Option(
       names = "--again",
       order = 28,
-      description = "Do not resume an unfinished run: revoke every row anew.")
+      description = "Revoke every row anew, even if an earlier run of these rows has revoked it.")
   boolean again;
 
   @Option(

@@ -75,14 +75,17 @@ class ProgressFileTest {
   }
 
   @Test
-  void aFinishedRunIsNotResumed() throws IOException {
+  void aFinishedRunLeavesNoNotesAndItsRowsKeepTheirKeys() throws IOException {
     try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, false)) {
-      assertThat(progress.isResumed()).isTrue();
+      assertThat(progress.firstReceipt("0")).hasValue(41);
       progress.finish();
     }
     try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, false)) {
-      assertThat(progress.isResumed()).isFalse();
       assertThat(progress.firstReceipt("0")).isEmpty();
+      assertThat(progress.idempotencyKey("0")).isEqualTo(firstKey);
+      progress.finish();
+    }
+    try (ProgressFile progress = ProgressFile.open(path, rows, "restored", null, false)) {
       assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
     }
   }

@@ -148,6 +148,21 @@ class MixedReleasesTest {
         .isEqualTo(OLD);
   }
 
+  @Test
+  void aLeaderOfTheLastReleaseIsPassedNoRevokeWhoseConditionItWouldIgnore() {
+    node.leader = "n2";
+    hear("n2", OLD);
+    Request.Builder single = OneNode.revoking("", OneNode.target("p", "", "")).toBuilder();
+    single.getRevokeBuilder().setOnlyTicket("nothing");
+    Request.Builder group = Request.newBuilder();
+    group.getGroupBuilder().setRequester("caller").addRevokes(single.getRevoke());
+
+    for (Request request : List.of(single.build(), group.build())) {
+      assertThat(node.offer(request).resultNow().getRejection().getReason())
+          .contains("newer than its leader");
+    }
+  }
+
   private void assertThatTheVersionRisesWithin(int millis) {
     node.pass(millis);
     node.revoke(OneNode.target("p", "", ""));

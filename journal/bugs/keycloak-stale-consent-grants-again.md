@@ -14,6 +14,7 @@ Every scope that was new in a call to the account API counted as the user's word
 If the body's `lastUpdatedDate` is older than the stored consent's, or that consent is gone, a scope that has ever been revoked stays out. The rest of
 the write applies, since it may hold a withdrawal. A portal that sends no date cannot be told from a user who agrees anew. Noting the reads was not
 possible, as Keycloak's cache answers them.
+The write without a date stays open as `undated-write-grants-again`: it is the same bytes as a new consent.
 A late write still takes out a scope that was added after its read, since that cannot be told from the user's No.
 
 ## Test

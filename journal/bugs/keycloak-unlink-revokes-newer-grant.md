@@ -12,6 +12,8 @@ The outbox revoked by name, although the row's ticket had died epochs ago.
 
 ## Fix
 A revoke that is not the user's own No keeps its row's ticket, and the log refuses it if another is live. See [the design](../late-revokes.md).
+An imported consent that no token has used stays open as `unused-consent-ends-newer-grant`. Nothing records whether the live grant was loaded for that
+consent or came later, and sparing it would leave a migrated grant live after its user was unlinked.
 
 ## Test
 `KeycloakGrantsIT.aConsentWhoseGrantHadEndedTakesNoNewerOneWithIt` takes all five ways. `aScopeThatIsTakenOutEndsItsGrantWhoeverGaveThat` checks the

@@ -325,6 +325,31 @@ class KeycloakGrantsIT {
   }
 
   @Test
+  @KnownBug(name = "unused-consent-ends-newer-grant", failsWith = "the grant that was given since")
+  void anImportedConsentThatNoTokenHasUsedTakesNoNewerGrantWithIt() throws Exception {
+    keycloak.importUser(
+        patient,
+        ",\"clientConsents\":[{\"clientId\":\"app\",\"grantedClientScopes\":[\"" + LABS + "\"]}]");
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
+    String newer = await(client.grant(new Grant(Targets.grant(patient, APP, LABS), 1)));
+    link("[]");
+    keycloak.child.await("an empty outbox", () -> !isRevokeOwed());
+    assertThat(state(APP, LABS).ticket()).as("the grant that was given since").isEqualTo(newer);
+  }
+
+  @Test
+  @KnownBug(name = "undated-write-grants-again", failsWith = "the scope that was revoked")
+  void aListThatIsWrittenBackLateWithoutItsDateGrantsNoRevokedScopeAgain() throws Exception {
+    Login login = login(LABS);
+    String read = only(LABS);
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
+    assertThat(login.refresh().statusCode()).isEqualTo(400);
+    keycloak.account(patient, "PUT", CONSENT, adding(DRUGS, read));
+    assertThat(live()).contains(DRUGS);
+    assertThat(live()).as("the scope that was revoked").doesNotContain(LABS);
+  }
+
+  @Test
   @KnownBug(name = "keycloak-grant-without-consent", failsWith = "grants with no stored consent")
   void aConsentThatFailsToCommitLeavesNoGrant() throws Exception {
     execute(

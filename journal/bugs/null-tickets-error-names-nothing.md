@@ -10,7 +10,8 @@ A write failed with "RAISE statement option cannot be null".
 Null tickets reached the report's `RAISE`.
 
 ## Fix
-The trigger refuses them by name. The observing mode still does not name such statements.
+The trigger refuses them by name. The observing mode still does not name such statements, since nothing tells it
+which tables will be protected. No fix of that was tried, and `OpenBugsIT` has a test that is expected to fail.
 
 ## Test
 `RowTicketsIT.aRowWithoutTicketsIsRefusedByName`. It failed on 0.3.0, and passes now.

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.intercept.CommitWindow;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -43,7 +44,7 @@ final class Catalog {
         UNION SELECT s.oid, s.name FROM sources s, notifying n WHERE source ~ ('\\m' || lower(n.name) || '"?\\s*\\(|:funcid ' || n.oid || ' '))
       SELECT to_regproc('%s') IS NOT NULL, %s, (SELECT coalesce(string_agg('|' || name, ''), '') FROM notifying)
       """
-          .formatted(NEWEST_FUNCTION, GuardedCommit.NOW_MILLIS);
+          .formatted(NEWEST_FUNCTION, CommitWindow.NOW_MILLIS);
 
   /** The parameter is whether the driver puts values into the text of its statements. */
   private static final String TABLES =

@@ -6,6 +6,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.intercept.CommitWindow;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -33,29 +34,8 @@ import org.postgresql.util.PSQLWarning;
  * before the check, after the commit, or under a time limit, and the server refuses a late commit.
  */
 final class GuardedCommit {
-  static final String NOW_MILLIS = "(date_part('epoch', clock_timestamp()) * 1000)::int8";
-
-  /** How long the server waits for the commit and its locks, on its own clock. */
-  private static final int WINDOW_MILLIS = 400;
-
   /** After how much silence the server ends a committing session, to free its locks. */
   private static final int SILENCE_MILLIS = 5_000;
-
-  /** How many windows a commit may miss. */
-  private static final int MAX_WINDOWS = 10;
-
-  /** Takes back the failure of a message that came late, and leaves the transaction as it was. */
-  static final String REOPEN = "ROLLBACK TO fenceline_commit";
-
-  /** For a commit that arrives at the last moment. It waits for no lock, disk or standby. */
-  private static final int FINISH_MILLIS = 200;
-
-  /** The guard allows for the two clocks' rates itself. */
-  private static final Duration LIMIT = Duration.ofMillis(WINDOW_MILLIS + FINISH_MILLIS);
-
-  /** A commit that has been sent cannot be called back, so an abort does nothing. */
-  static final EffectOptions OPTIONS =
-      EffectOptions.receiverEnforced(LIMIT).withReceiverClock().withAbort(() -> {});
 
   /**
    * Deferred triggers and constraints would run, and wait, inside the commit. So would the flush to
@@ -70,11 +50,11 @@ final class GuardedCommit {
         set_config('synchronous_commit', 'off', true),
         set_config('idle_in_transaction_session_timeout', '%s', true), %s\
       """
-          .formatted(SILENCE_MILLIS, NOW_MILLIS);
+          .formatted(SILENCE_MILLIS, CommitWindow.NOW_MILLIS);
 
   /** The errors of a commit that missed its window: the timer, the clock, and the lock's limit. */
   static final Set<String> LATE =
-      Set.of(SqlStates.TOO_LATE, PSQLState.INVALID_PARAMETER_VALUE.getState(), "55P03");
+      Set.of(SqlStates.TOO_LATE, CommitWindow.CAME_LATE, "55P03");
 
   /**
    * The server's answer to {@link #OPEN_WINDOW}.
@@ -125,7 +105,7 @@ final class GuardedCommit {
    * and the WAL, so a component without a lease must not send them at all.
    */
   static void requirePossible(Guard guard, List<Ticket> tickets) throws Refused {
-    guard.begin(tickets, OPTIONS).close();
+    guard.begin(tickets, CommitWindow.OPTIONS).close();
   }
 
   /**
@@ -137,8 +117,8 @@ final class GuardedCommit {
     requireUsable(driver);
     boolean isInTime = commitWithin(opened == null ? openWindow() : opened, tickets);
     try {
-      for (int missed = 1; !isInTime && missed < MAX_WINDOWS; missed++) {
-        DriverStatement.send(driver, REOPEN).orThrow();
+      for (int missed = 1; !isInTime && missed < CommitWindow.MAX_MISSED; missed++) {
+        DriverStatement.send(driver, CommitWindow.REOPEN).orThrow();
         isInTime = commitWithin(openWindow(), tickets);
       }
     } catch (Refused meanwhile) {
@@ -160,11 +140,11 @@ final class GuardedCommit {
     }
     String message = message(openedMillis, first.durability);
     try (Statement statement = driver.createStatement();
-        Permit permit = guard.begin(tickets, OPTIONS)) {
+        Permit permit = guard.begin(tickets, CommitWindow.OPTIONS)) {
       try {
-        sendWhole(statement, message);
+        CommitWindow.sendWhole(statement, message);
       } catch (SQLException failure) {
-        if (PSQLState.INVALID_PARAMETER_VALUE.getState().equals(failure.getSQLState())
+        if (CommitWindow.CAME_LATE.equals(failure.getSQLState())
             && driver.getTransactionState() == TransactionState.FAILED) {
           return false;
         }
@@ -179,21 +159,12 @@ final class GuardedCommit {
   }
 
   /**
-   * The commit reads the server's clock, and makes the time that is left its limit for locks, one
-   * of which NOTIFY takes inside COMMIT. A negative limit is an error, and the odd bit keeps it
-   * from being 0, which means none.
-   *
-   * <p>The second transaction writes to the WAL alone, and its commit makes the first durable. It
+   * The second transaction writes to the WAL alone, and its commit makes the first durable. It
    * is in the same message, since a pooler may give the next message to another server.
    */
   static String message(long openedMillis, String durability) {
-    return "SAVEPOINT fenceline_commit; SELECT set_config('lock_timeout', (least("
-        + (openedMillis + WINDOW_MILLIS)
-        + " - "
-        + NOW_MILLIS
-        + ", "
-        + WINDOW_MILLIS
-        + ") | 1)::text, true); COMMIT; SET LOCAL synchronous_commit = '"
+    return CommitWindow.commit(openedMillis)
+        + "; SET LOCAL synchronous_commit = '"
         + durability
         + "'; SET LOCAL client_min_messages = warning;"
         + " SELECT pg_logical_emit_message(true, 'fenceline', ''::text)";
@@ -201,7 +172,7 @@ final class GuardedCommit {
 
   static boolean isLeasedByServersClock(ReceiverClock clock, long openedMillis) {
     clock.observe(openedMillis);
-    return clock.covers(openedMillis + LIMIT.toMillis());
+    return clock.covers(openedMillis + CommitWindow.LIMIT.toMillis());
   }
 
   private Window openWindow() throws SQLException {
@@ -209,18 +180,6 @@ final class GuardedCommit {
       statement.execute();
       return Window.lastResultOf(statement);
     }
-  }
-
-  /**
-   * Sends the text as one message. The driver would make one of each statement, or several with
-   * {@code Connection.commit}, and the network could hold up all but the first.
-   */
-  private void sendWhole(Statement statement, String sql) throws SQLException {
-    Query whole = driver.getQueryExecutor().wrap(List.of(new NativeQuery(sql, SqlCommand.BLANK)));
-    statement
-        .unwrap(BaseStatement.class)
-        .executeWithFlags(
-            new CachedQuery(sql, whole, false), QueryExecutor.QUERY_EXECUTE_AS_SIMPLE);
   }
 
   private static SQLException explain(SQLException failure, Permit permit) {
@@ -236,10 +195,7 @@ final class GuardedCommit {
   }
 
   private static SQLException missedWindow() {
-    return new SqlStates.Stated(
-        "the commit missed its window of " + WINDOW_MILLIS + " ms, and was rolled back",
-        SqlStates.TOO_LATE,
-        null);
+    return new SqlStates.Stated(CommitWindow.MISSED, SqlStates.TOO_LATE, null);
   }
 
   /** A wait for a standby that someone cancels ends with a mere warning. */

@@ -5,6 +5,7 @@ import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.intercept.CommitWindow;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ public final class RemoteCommit {
   public static final Set<String> LATE = GuardedCommit.LATE;
 
   /** To run if the commit failed with state 22023. The window can then be opened again. */
-  public static final String REOPEN = GuardedCommit.REOPEN;
+  public static final String REOPEN = CommitWindow.REOPEN;
 
   /** An open permit, and the text to send under it as one simple-protocol message. */
   public record Permitted(Permit permit, String sql) {}
@@ -47,7 +48,7 @@ public final class RemoteCommit {
     }
     if (GuardedCommit.isLeasedByServersClock(clock, openedMillis)) {
       String sql = GuardedCommit.message(openedMillis, durability);
-      return new Permitted(guard.begin(tickets, GuardedCommit.OPTIONS), sql);
+      return new Permitted(guard.begin(tickets, CommitWindow.OPTIONS), sql);
     }
     GuardedCommit.requirePossible(guard, tickets);
     ReceiverClock.requireWithinTimeout(System.nanoTime() - attempt * ReceiverClock.RETRY.toNanos());

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.data.Ticketed;
+import static org.awaitility.Awaitility.await;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Gate;
+import io.fenceline.harness.FaultProxy;
 import java.sql.Connection;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No revoked value gets out by a call that outlasts a rollback, by bare SQL or by a trigger. */
+/** No revoked value gets out by a call that outlasts a rollback, by bare SQL, a trigger or a late commit. */
 class EscapesIT extends Patients {
   record Row(int id, int value) {}
 
@@ -123,5 +127,27 @@ class EscapesIT extends Patients {
     cluster.revoke(patient, "cy");
     assertThat(run("TABLE history")).containsExactly("4");
     assertThat(run("SELECT value FROM t")).containsExactly("6");
+  }
+
+  @Test
+  void aPlainConnectionsCommitDoesNotLandAfterTheReceipt() throws Exception {
+    create("CREATE TABLE plain (n int)");
+    try (var proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "&currentSchema=s");
+        var own = Gate.exempt()) {
+      Connection plain = remote.getConnection();
+      var permit = guard.begin(cy, EffectOptions.DEFAULT);
+      plain.setAutoCommit(false);
+      run(plain, "INSERT INTO plain VALUES (1)");
+      permit.close();
+      proxy.holdAfter("COMM");
+      var commit = inBackground(() -> catchThrowable(plain::commit));
+      await().until(proxy::isHolding);
+      cluster.revoke(patient, "cy");
+      proxy.heal();
+      commit.get();
+      await().until(() -> postgres.number(sessions() + " AND state <> 'idle'") == 0);
+      assertThat(count("plain")).as("the rows after the receipt").isZero();
+    }
   }
 }

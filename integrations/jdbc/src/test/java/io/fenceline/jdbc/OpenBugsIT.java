@@ -9,6 +9,12 @@ import io.fenceline.guard.Gate;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.KnownBug;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.testkit.TestPostgres;
+import java.time.Duration;
+import org.postgresql.ds.PGSimpleDataSource;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
@@ -96,25 +102,54 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
-  @KnownBug(name = "plain-commit-lands-late", failsWith = "the rows after the receipt")
-  void aPlainConnectionsCommitDoesNotLandAfterTheReceipt() throws Exception {
+  @KnownBug(name = "plain-statement-lands-late", failsWith = "the rows after the receipt")
+  void aPlainStatementThatCommitsItselfDoesNotLandAfterTheReceipt() throws Exception {
     create("CREATE TABLE plain (n int)");
     try (var proxy = new FaultProxy(postgres.port());
-        var remote = pool(proxy.port(), 1, "&currentSchema=s");
+        var remote = pool(proxy.port(), 1, "&currentSchema=s&preferQueryMode=simple");
         var own = Gate.exempt()) {
       Connection plain = remote.getConnection();
-      var permit = guard.begin(cy, EffectOptions.DEFAULT);
-      plain.setAutoCommit(false);
-      run(plain, "INSERT INTO plain VALUES (1)");
-      permit.close();
-      proxy.holdAfter("COMM");
-      var commit = inBackground(() -> catchThrowable(plain::commit));
+      proxy.holdAfter("INSERT");
+      var insert =
+          inBackground(() ->
+              catchThrowable(() ->
+                  guard.run(cy, permit -> run(plain, "INSERT INTO plain VALUES (1)"))));
       await().until(proxy::isHolding);
       cluster.revoke(patient, "cy");
       proxy.heal();
-      commit.get();
-      await().until(() -> postgres.number(sessions() + " AND state <> 'idle'") == 0);
+      insert.get();
+      Thread.sleep(1_000);
       assertThat(count("plain")).as("the rows after the receipt").isZero();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "observing-misses-table-refusals", failsWith = "what the observing guard said")
+  void theObservingModeNamesAWriteThatProtectionWillRefuse(@TempDir Path logs) throws Exception {
+    create("CREATE TABLE later (n int)");
+    postgres.declareNoPatientData("s.later");
+    Path host = testHost.directory();
+    try (Child service =
+        Child.java(logs.resolve("log"), Observed.class.getName(), host, postgres.port(), bob)) {
+      service.finish();
+      assertThat(count("later")).isOne();
+      assertThat(service.output()).as("what the observing guard said").contains("later");
+    }
+  }
+
+  /** A service whose table has no tickets yet, and whose insert gives none. */
+  static final class Observed {
+    public static void main(String[] arguments) throws Exception {
+      var options = GuardOptions.of(Path.of(arguments[0]), "observed", "test", "tests");
+      var direct = new PGSimpleDataSource();
+      direct.setUrl(TestPostgres.url(Integer.parseInt(arguments[1]), "component"));
+      try (Guard own = Guard.open(options.observing());
+          Connection database = new GuardedDataSource(own, direct).getConnection()) {
+        own.awaitLease(Duration.ofMinutes(1));
+        own.run(
+            Ticket.parse(arguments[2]),
+            permit -> database.createStatement().execute("INSERT INTO s.later VALUES (1)"));
+      }
     }
   }
 }

@@ -8,6 +8,9 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.testkit.TestPostgres;
 import java.io.StringReader;
+import static org.awaitility.Awaitility.await;
+import io.fenceline.harness.Threads;
+import java.util.concurrent.locks.LockSupport;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -129,6 +132,43 @@ class BareJdbcIT extends OnCluster {
           .isInstanceOfSatisfying(
               SQLException.class, failure -> assertThat(failure.getSQLState()).isEqualTo("FL001"));
     }
+  }
+
+  @Test
+  void validCommitOutlastsAStall() throws Exception {
+    try (var proxy = new FaultProxy(postgres.port())) {
+      proxy.holdAfter("COMM");
+      Threads.start(() -> {
+        await().until(proxy::isHolding);
+        LockSupport.parkNanos(1_000_000_000);
+        proxy.heal();
+      });
+      guard.run(
+          ticket,
+          permit -> {
+            try (Connection remote =
+                DriverManager.getConnection(TestPostgres.url(proxy.port(), "postgres"))) {
+              remote.setAutoCommit(false);
+              remote.createStatement().execute("INSERT INTO notes VALUES ('a note')");
+              remote.commit();
+            }
+          });
+    }
+    assertThat(rows()).isOne();
+  }
+
+  @Test
+  void commitThatADeferredConstraintFailsEndsItsTransaction() throws Exception {
+    connection.setAutoCommit(false);
+    try (Statement plain = connection.createStatement()) {
+      write(ticket);
+      plain.execute(
+          "CREATE TABLE once (n int UNIQUE INITIALLY DEFERRED); INSERT INTO once VALUES (1), (1)");
+    }
+    assertThatThrownBy(connection::commit).hasMessageContaining("once_n_key");
+    write(ticket);
+    connection.commit();
+    assertThat(rows()).isOne();
   }
 
   @Test

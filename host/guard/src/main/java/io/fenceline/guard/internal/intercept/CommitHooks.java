@@ -139,23 +139,43 @@ final class CommitHooks {
     if (!(subject instanceof Connection connection)) {
       return null;
     }
-    Pending pending = take(executorOf(connection));
-    if (pending == null || isIdle(connection)) {
+    Object executor = executorOf(connection);
+    Pending pending = PENDING.remove(executor);
+    if (pending == null || isIdle(executor)) {
       return null;
     }
-    boolean[] sent = {false};
+    boolean isOpen = stateOf(executor).equals("OPEN");
+    boolean[] began = {false};
+    List<Ticket> tickets = List.copyOf(pending.tickets());
     try {
+      if (isHeld(pending)) {
+        commit(connection, pending.guard(), tickets, isOpen);
+        return true;
+      }
       return pending.perform(permit -> {
-        sent[0] = true;
-        connection.commit();
+        began[0] = true;
+        commit(connection, pending.guard(), tickets, isOpen);
         return true;
       });
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
-      if (sent[0]) {
+      if (began[0] && (connection.isClosed() || isIdle(executor))) {
         throw new SQLException("the commit was cut short, and may have happened", "08007", why);
       }
       rollBack(connection, why);
       return true;
+    } finally {
+      // The commit's own statements have joined it.
+      PENDING.remove(executor);
+    }
+  }
+
+  /** The driver's own commit of a transaction that has failed rolls it back. */
+  private static void commit(Connection connection, Guard guard, List<Ticket> tickets, boolean isOpen)
+      throws SQLException, Refused {
+    if (isOpen && !tickets.isEmpty()) {
+      PlainCommit.commit(connection, guard, tickets);
+    } else {
+      connection.commit();
     }
   }
 
@@ -212,13 +232,16 @@ final class CommitHooks {
         && Set.copyOf(effect.tickets()).containsAll(pending.tickets());
   }
 
-  private static Object executorOf(Connection connection) throws ReflectiveOperationException {
+  static Object executorOf(Connection connection) throws ReflectiveOperationException {
     return EXECUTOR.get(connection.getClass()).invoke(connection);
   }
 
-  /** Takes a connection or its executor. */
-  private static boolean isIdle(Object either) throws ReflectiveOperationException {
-    return String.valueOf(STATE.get(either.getClass()).invoke(either)).equals("IDLE");
+  private static boolean isIdle(Object executor) throws ReflectiveOperationException {
+    return stateOf(executor).equals("IDLE");
+  }
+
+  private static String stateOf(Object executor) throws ReflectiveOperationException {
+    return String.valueOf(STATE.get(executor.getClass()).invoke(executor));
   }
 
   /** The driver may be in a class loader that this one cannot see. */

@@ -4,7 +4,6 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.jdbc.StatementCheck.Lineage;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;

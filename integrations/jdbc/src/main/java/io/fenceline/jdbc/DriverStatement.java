@@ -2,7 +2,7 @@ package io.fenceline.jdbc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.jdbc.StatementCheck.Reply;
+import io.fenceline.jdbc.StatementServer.Answer;
 import java.lang.reflect.Field;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -144,7 +144,7 @@ final class DriverStatement {
   }
 
   /** Runs SQL of our own, with text parameters. */
-  static Reply send(BaseConnection connection, String sql, String... parameters)
+  static Answer send(BaseConnection connection, String sql, String... parameters)
       throws SQLException {
     try (PreparedStatement own = prepareOwn(connection, sql)) {
       for (int i = 0; i < parameters.length; i++) {
@@ -160,7 +160,7 @@ final class DriverStatement {
   }
 
   /** Takes the reports out of the call's warnings, and leaves the others for the caller. */
-  Reply run(Execute execute) throws SQLException {
+  Answer run(Execute execute) throws SQLException {
     SQLException failure = null;
     try {
       execute.call();
@@ -181,7 +181,7 @@ final class DriverStatement {
         statement.addWarning(new PSQLWarning(notice.getServerErrorMessage()));
       }
     }
-    return new Reply(reports, failure);
+    return new Answer(reports, failure);
   }
 
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // Each field has one type.

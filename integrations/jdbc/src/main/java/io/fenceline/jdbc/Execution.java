@@ -3,12 +3,11 @@ package io.fenceline.jdbc;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.Reports.Fact;
-import io.fenceline.jdbc.StatementCheck.Lineage;
 import io.fenceline.jdbc.StatementCheck.Outcome;
-import io.fenceline.jdbc.StatementCheck.Reply;
 import io.fenceline.jdbc.StatementCheck.Request;
-import io.fenceline.jdbc.StatementCheck.Rows;
 import io.fenceline.jdbc.StatementCheck.Work;
+import io.fenceline.jdbc.StatementServer.Answer;
+import io.fenceline.jdbc.StatementServer.Rows;
 import java.sql.CallableStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -29,7 +28,7 @@ import org.postgresql.util.PSQLState;
  * StatementCheck} or bare. Safety never depends on that choice, since the server refuses a bare
  * statement that uses a protected table, and a commit that is not ours.
  */
-final class Execution implements StatementCheck.Server {
+final class Execution implements StatementServer {
   /** The states of a statement that cannot run in a transaction, such as VACUUM. */
   private static final Set<String> NEEDS_NO_TRANSACTION = Set.of("25001", "2D000");
 
@@ -166,11 +165,11 @@ final class Execution implements StatementCheck.Server {
   }
 
   private Lineage bareFirst(Request request) throws SQLException, Refused {
-    Reply reply = withRemedy(driver.run(execute));
+    Answer answer = withRemedy(driver.run(execute));
     Reports reports = new Reports(null);
-    reports.add(reply.reports());
-    if (!reports.has(Fact.UNCHECKED) || reply.failure() == null || !session.isIdle()) {
-      reply.orThrow();
+    reports.add(answer.reports());
+    if (!reports.has(Fact.UNCHECKED) || answer.failure() == null || !session.isIdle()) {
+      answer.orThrow();
       return Lineage.NONE;
     }
     session.source.catalog.noteUsedProtected(sql);
@@ -275,16 +274,16 @@ final class Execution implements StatementCheck.Server {
   }
 
   @Override
-  public Reply send(String own, String... parameters) throws SQLException {
+  public Answer send(String own, String... parameters) throws SQLException {
     return DriverStatement.send(session.driver, own, parameters);
   }
 
   @Override
-  public Reply run(String first, String[] parameters, boolean whole) throws SQLException {
+  public Answer run(String first, String[] parameters, boolean whole) throws SQLException {
     send(first, parameters).orThrow();
-    Reply reply = run(whole);
-    complaint = canUndo() ? reply.failure() : null;
-    return complaint == null ? reply : new Reply(reply.reports(), null);
+    Answer answer = run(whole);
+    complaint = canUndo() ? answer.failure() : null;
+    return complaint == null ? answer : new Answer(answer.reports(), null);
   }
 
   @Override
@@ -303,7 +302,7 @@ final class Execution implements StatementCheck.Server {
     return session.source.catalog.listing(session.driver).notifying().matcher(sql).find();
   }
 
-  private Reply run(boolean whole) throws SQLException {
+  private Answer run(boolean whole) throws SQLException {
     PgStatement statement = driver.statement;
     int fetchSize = statement.getFetchSize();
     // A cursor would not outlast a transaction of our own, and of several only the first is seen.
@@ -311,21 +310,21 @@ final class Execution implements StatementCheck.Server {
     if (!batch.isEmpty()) {
       driver.setBatch(batch);
     }
-    Reply reply = withRemedy(driver.run(execute));
+    Answer answer = withRemedy(driver.run(execute));
     if (!statement.isClosed()) {
       statement.setFetchSize(fetchSize);
     }
     if (session.transaction().hasRun && canUndo()) {
       session.source.catalog.requireNoneFaulty(session.driver);
     }
-    return reply;
+    return answer;
   }
 
-  private Reply withRemedy(Reply reply) {
-    SQLException failure = reply.failure();
+  private Answer withRemedy(Answer answer) {
+    SQLException failure = answer.failure();
     return failure != null && session.source.catalog.hasViews() && ViewLimits.mayExplain(failure)
-        ? new Reply(reply.reports(), ViewLimits.withRemedy(failure))
-        : reply;
+        ? new Answer(answer.reports(), ViewLimits.withRemedy(failure))
+        : answer;
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.ReceiverClock;
-import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -12,18 +11,11 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
-import org.postgresql.core.BaseStatement;
-import org.postgresql.core.CachedQuery;
-import org.postgresql.core.NativeQuery;
-import org.postgresql.core.Query;
-import org.postgresql.core.QueryExecutor;
-import org.postgresql.core.SqlCommand;
 import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.AutoSave;
 import org.postgresql.util.PSQLState;
@@ -53,8 +45,7 @@ final class GuardedCommit {
           .formatted(SILENCE_MILLIS, CommitWindow.NOW_MILLIS);
 
   /** The errors of a commit that missed its window: the timer, the clock, and the lock's limit. */
-  static final Set<String> LATE =
-      Set.of(SqlStates.TOO_LATE, CommitWindow.CAME_LATE, "55P03");
+  static final Set<String> LATE = Set.of(SqlStates.TOO_LATE, CommitWindow.CAME_LATE, "55P03");
 
   /**
    * The server's answer to {@link #OPEN_WINDOW}.
@@ -159,8 +150,8 @@ final class GuardedCommit {
   }
 
   /**
-   * The second transaction writes to the WAL alone, and its commit makes the first durable. It
-   * is in the same message, since a pooler may give the next message to another server.
+   * The second transaction writes to the WAL alone, and its commit makes the first durable. It is
+   * in the same message, since a pooler may give the next message to another server.
    */
   static String message(long openedMillis, String durability) {
     return CommitWindow.commit(openedMillis)

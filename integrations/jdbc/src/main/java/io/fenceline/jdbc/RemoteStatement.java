@@ -155,12 +155,12 @@ public final class RemoteStatement implements AutoCloseable {
     }
   }
 
-  private final class Relay implements StatementCheck.Server {
+  private final class Relay implements StatementServer {
     private List<Integer> ticketColumns = List.of();
     private boolean mayHaveRows;
 
     @Override
-    public StatementCheck.Reply send(String sql, String... parameters) {
+    public Answer send(String sql, String... parameters) {
       return translate(ask(Step.of(Action.SEND, commands(sql, parameters))));
     }
 
@@ -172,7 +172,7 @@ public final class RemoteStatement implements AutoCloseable {
     }
 
     @Override
-    public StatementCheck.Reply run(String first, String[] parameters, boolean whole) {
+    public Answer run(String first, String[] parameters, boolean whole) {
       Reply reply = ask(Step.of(Action.RUN, commands(first, parameters)));
       ticketColumns = reply.ticketColumns;
       mayHaveRows = reply.mayHaveRows;
@@ -185,8 +185,8 @@ public final class RemoteStatement implements AutoCloseable {
     }
 
     @Override
-    public StatementCheck.@Nullable Rows rows() {
-      return isQuery ? new StatementCheck.Rows(ticketColumns, false, false) : null;
+    public @Nullable Rows rows() {
+      return isQuery ? new Rows(ticketColumns, false, false) : null;
     }
 
     /** A write's result is not used, so what computes one is there for its effects. */
@@ -204,9 +204,8 @@ public final class RemoteStatement implements AutoCloseable {
       }
     }
 
-    private static StatementCheck.Reply translate(Reply reply) {
-      return new StatementCheck.Reply(
-          reply.reports, reply.failure == null ? null : new Failure(reply.failure));
+    private static Answer translate(Reply reply) {
+      return new Answer(reply.reports, reply.failure == null ? null : new Failure(reply.failure));
     }
   }
 }

@@ -5,7 +5,6 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.jdbc.StatementCheck.Lineage;
 import java.lang.reflect.Method;
 import java.sql.ResultSet;
 import java.sql.SQLException;

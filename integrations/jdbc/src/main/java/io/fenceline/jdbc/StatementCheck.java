@@ -1,11 +1,12 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.Reports.Fact;
 import io.fenceline.jdbc.RunSettings.Mode;
+import io.fenceline.jdbc.StatementServer.Answer;
+import io.fenceline.jdbc.StatementServer.Rows;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -17,7 +18,7 @@ import org.postgresql.util.PSQLState;
 /**
  * Makes one statement give what it would if all revoked rows had been deleted. It runs the
  * statement from a savepoint, hides the revoked tickets that the server reports, and runs it again
- * until there are none. The server's half is protect.sql.
+ * until there are none. The server's half is protect.sql, which is made from src/main/sql.
  *
  * <p>Reports cost time for each row. So once a statement proves large, its plan may allow fewer:
  * see {@link Mode}.
@@ -40,62 +41,6 @@ final class StatementCheck {
   /** Failures that are about the connection, locks, resources or a cancel, and not about a row. */
   private static final Pattern NOT_OF_A_ROW = Pattern.compile("(08|25|40|5.|FL)...");
 
-  /** The connection, and the statement that is to run on it. */
-  interface Server {
-    /** Runs SQL of our own. */
-    Reply send(String sql, String... parameters) throws SQLException;
-
-    /**
-     * Runs SQL of our own, and then the statement.
-     *
-     * @param whole whether to fetch all rows at once, whatever the fetch size
-     */
-    Reply run(String first, String[] parameters, boolean whole) throws SQLException;
-
-    /** The result of {@link Plan#EXPLAIN} for it. A batch gives that of its first statement. */
-    @Nullable String explain() throws SQLException;
-
-    /** The last run's result, or null if it has none. */
-    @Nullable Rows rows() throws SQLException;
-
-    /** Whether the transaction is known to be open, and has not failed. */
-    default boolean canUndo() {
-      return false;
-    }
-
-    /** Whether it is several executions, which could be made one at a time. */
-    default boolean isBatch() {
-      return false;
-    }
-
-    /** Whether the last run may send what it read at the commit, though it stores none of it. */
-    boolean mayNotify() throws SQLException;
-
-    /** Whether the last run's result is a plan, whose counts include the rows that were hidden. */
-    default boolean gavePlan() throws SQLException {
-      return false;
-    }
-  }
-
-  /** The reports that came, also before a failure. */
-  record Reply(List<String> reports, @Nullable SQLException failure) {
-    List<String> orThrow() throws SQLException {
-      if (failure != null) {
-        throw failure;
-      }
-      return reports;
-    }
-  }
-
-  /**
-   * A result.
-   *
-   * @param ticketColumns those, from 1, that are a protected table's tickets and can be checked
-   * @param isUnfinished whether the server has more rows to send
-   * @param isCapped whether the driver stops at a number of rows
-   */
-  record Rows(List<Integer> ticketColumns, boolean isUnfinished, boolean isCapped) {}
-
   /**
    * What the caller knows of the statement.
    *
@@ -116,27 +61,6 @@ final class StatementCheck {
   record Work(List<Ticket> tickets, boolean mayBeReaders) {}
 
   /**
-   * Which tickets the values of a result come under.
-   *
-   * @param columns where each row has its own
-   * @param shared those that every row comes under, if there are no such columns
-   * @param sources the same, as the stored rows had them
-   */
-  record Lineage(
-      List<Integer> columns, List<Ticket> shared, List<List<Ticket>> sources, Skipping skipping) {
-    static final Lineage NONE = byRow(List.of(), () -> false);
-
-    static Lineage byRow(List<Integer> columns, Skipping skipping) {
-      return new Lineage(columns, List.of(), List.of(), skipping);
-    }
-  }
-
-  /** Whether a result stays right if the rows that are revoked later are left out of it. */
-  interface Skipping {
-    boolean isAllowed() throws SQLException;
-  }
-
-  /**
    * What came of it.
    *
    * @param commitUnder the tickets that the commit needs from now on
@@ -148,7 +72,7 @@ final class StatementCheck {
   static final class NeedsSplitting extends SQLException {}
 
   private final Guard guard;
-  private final Server server;
+  private final StatementServer server;
   private final Request request;
   private final Set<Ticket> hidden;
   private final RunSettings settings;
@@ -175,7 +99,7 @@ final class StatementCheck {
    *
    * @param hidden tickets that are known to be revoked, to which it adds
    */
-  StatementCheck(Guard guard, Server server, Request request, Set<Ticket> hidden) {
+  StatementCheck(Guard guard, StatementServer server, Request request, Set<Ticket> hidden) {
     this.guard = guard;
     this.server = server;
     this.request = request;
@@ -215,11 +139,11 @@ final class StatementCheck {
       String begin = (run == 0 ? first : UNDO + discard()) + BEGIN;
       String[] parameters = settings.parameters(hidden);
       boolean whole = settings.fetchesWhole;
-      Reply reply = server.run(begin, parameters, whole);
+      Answer answer = server.run(begin, parameters, whole);
       reports = new Reports(reports);
       reports.add(settings.known);
-      reports.add(reply.reports);
-      SQLException failure = reply.failure;
+      reports.add(answer.reports());
+      SQLException failure = answer.failure();
       requireRepeatable(failure);
       if (failure == null && reports.batchedPages > 0) {
         reports.add(server.send("SELECT fenceline_guard.flush()").orThrow());
@@ -255,7 +179,7 @@ final class StatementCheck {
     }
     Set<String> after;
     try {
-      requireRepeatable(server.run(UNDO + discard() + BEGIN, parameters, whole).failure);
+      requireRepeatable(server.run(UNDO + discard() + BEGIN, parameters, whole).failure());
       after = countLocks("?", "{" + String.join(",", before) + "}");
     } catch (SQLException cutShort) {
       throw sessionEnded(cutShort);
@@ -332,7 +256,7 @@ final class StatementCheck {
       settings.scannedPages = RunSettings.ALL_PAGES;
       keepReports(wasSurvey);
       return true;
-    } else if (wasStopped || (rows != null && rows.isUnfinished && settings.mode != Mode.QUIET)) {
+    } else if (wasStopped || (rows != null && rows.isUnfinished() && settings.mode != Mode.QUIET)) {
       chooseModeForLarge(rows);
       return true;
     } else if (wasSurvey || metRevoked) {
@@ -377,8 +301,8 @@ final class StatementCheck {
         && !request.isRemote
         && plan.allowsSkipping()
         && (unfinished == null
-            || (!unfinished.isCapped
-                && plan.showsTickets(unfinished.ticketColumns, reports.uses)))) {
+            || (!unfinished.isCapped()
+                && plan.showsTickets(unfinished.ticketColumns(), reports.uses)))) {
       settings.mode = Mode.QUIET;
       settings.surveyShare = 0;
       quietPlan = plan;
@@ -400,7 +324,7 @@ final class StatementCheck {
   private @Nullable Outcome finish() throws SQLException, Refused {
     Rows rows = server.rows();
     if (!reports.usedProtected()) {
-      if (rows != null && rows.isUnfinished && mayReadLater()) {
+      if (rows != null && rows.isUnfinished() && mayReadLater()) {
         settings.fetchesWhole = true;
         return null;
       }
@@ -415,17 +339,15 @@ final class StatementCheck {
       askForConstants();
       return null;
     }
-    if (readsOnlyConflicts()) {
-      reports.read.clear();
-    }
-    addReturnedToRead();
+    var copies = new CopyRules(server, reports, request.statements);
+    copies.settleWhatWasRead();
     Set<Ticket> read;
     Set<Ticket> stored;
     try {
       read = Reports.tickets(reports.read);
       stored = Reports.tickets(reports.stored);
       stored.addAll(Reports.tickets(reports.handedOver));
-      requireNoCopy(read);
+      copies.requireNoCopy(read);
       if (!hidden.isEmpty() && server.gavePlan()) {
         throw SqlStates.unchecked("this plan's counts would tell of revoked rows; purge first");
       }
@@ -451,7 +373,7 @@ final class StatementCheck {
     if (!end()) {
       return null;
     }
-    Lineage lineage = lineage(rows, read);
+    Lineage lineage = Lineage.of(server, reports, settings.mode, rows, read);
     if ((rows == null && reports.has(Fact.NESTED_READ)) || server.mayNotify()) {
       stored.addAll(read);
     }
@@ -466,35 +388,12 @@ final class StatementCheck {
     return plan != null && plan.readsProtected();
   }
 
-  /** A policy also sees the row that an upsert collides with, which is not thereby copied. */
-  private boolean readsOnlyConflicts() throws SQLException {
-    boolean mayBe =
-        reports.has(Fact.INSERTED)
-            && request.statements == 1
-            && !reports.has(Fact.NESTED_READ)
-            && !reports.read.isEmpty()
-            && reports.touched.containsAll(reports.read);
-    Plan plan = mayBe ? Plan.parse(server.explain()) : null;
-    return plan != null && !plan.readsProtected();
-  }
-
-  /** The row that an upsert meets is read, if its values can go on to another write. */
-  private void addReturnedToRead() throws SQLException {
-    reports.read.addAll(reports.returnedNested);
-    if (!reports.returned.isEmpty()) {
-      Plan plan = reports.has(Fact.NESTED_READ) ? null : Plan.parse(server.explain());
-      if (plan == null || !plan.isOneWrite()) {
-        reports.read.addAll(reports.returned);
-      }
-    }
-  }
-
   private boolean staysQuiet(@Nullable Rows rows) {
     return rows != null
-        && !rows.isCapped
+        && !rows.isCapped()
         && quietPlan != null
         && !reports.isNested()
-        && quietPlan.showsTickets(rows.ticketColumns, reports.uses);
+        && quietPlan.showsTickets(rows.ticketColumns(), reports.uses);
   }
 
   /** An update may drop a row's old tickets if it gives all its values, which its plan shows. */
@@ -516,51 +415,28 @@ final class StatementCheck {
     }
   }
 
-  /** Only an update that uses one table once is sure to keep each row's values in that row. */
-  private void requireNoCopy(Set<Ticket> read) throws SQLException {
-    if (reports.uses > 1 || reports.has(Fact.NESTED_READ) || reports.has(Fact.INSERTED)) {
-      requireTickets(
-          reports.stored,
-          read,
-          "this statement stores a row without the tickets of every row that it reads; give it those, or read first and write each row under its own");
-    }
-    requireTickets(
-        reports.storedByTriggers,
-        Reports.tickets(reports.overwritten),
-        "a trigger reads the rows that this upsert overwrites, and stores a row without their tickets; have it add OLD.tickets, and upsert one row in each statement");
-  }
-
-  private void requireTickets(Set<String> rows, Set<Ticket> needed, String refusal)
-      throws SQLException {
-    for (String row : rows) {
-      if (!Set.copyOf(TicketsColumn.parse(row)).containsAll(needed)) {
-        throw server.isBatch() ? new NeedsSplitting() : SqlStates.unchecked(refusal);
-      }
-    }
-  }
-
   /** False if the statement must run again. */
   private boolean end() throws SQLException {
     boolean scanned =
         reports.has(Fact.SCANNED) || (settings.mode != Mode.EARLY && reports.uses > 0);
     boolean copies = (!reports.read.isEmpty() || scanned) && !onlyTriggersCopy;
     boolean isRolledBack = request.isRemote && !request.writes;
-    Reply reply =
+    Answer answer =
         server.send(
             discard()
                 + VERIFY.formatted(reports.seen)
                 + (isRolledBack ? "" : END.formatted(usedProtected(), copies)));
-    reports.add(reply.reports);
-    if (reply.failure == null) {
+    reports.add(answer.reports());
+    if (answer.failure() == null) {
       isPending = false;
       return true;
     }
-    String state = String.valueOf(reply.failure.getSQLState());
+    String state = String.valueOf(answer.failure().getSQLState());
     if (state.equals(NEEDS_BASELINE) && !settings.writes) {
       settings.writes = true;
       return false;
     } else if (!state.equals(WROTE_PLAIN)) {
-      SQLException failure = isKeyHeld(reply.failure) ? keyHeld() : reply.failure;
+      SQLException failure = isKeyHeld(answer.failure()) ? keyHeld() : answer.failure();
       throw state.equals(SqlStates.UNCHECKED) ? undone(failure) : failure;
     } else if (reports.read.isEmpty() && settings.mode != Mode.EARLY) {
       // Its plan showed no side effects, but a row that was not reported may have caused this one.
@@ -578,38 +454,6 @@ final class StatementCheck {
     }
 
     return false;
-  }
-
-  /** A sort or a join reads more rows than it gives, and the work should not depend on those. */
-  private Lineage lineage(@Nullable Rows rows, Set<Ticket> read) throws SQLException {
-    if (rows == null) {
-      return Lineage.NONE;
-    } else if (settings.mode == Mode.QUIET) {
-      return Lineage.byRow(rows.ticketColumns, () -> true);
-    } else if (reports.read.size() <= 1) {
-      // The plan is not worth a round trip unless a revoke comes while the result is being read.
-      return shared(read, () -> allowsSkipping(rows, planShowing(rows)));
-    }
-    Plan plan = planShowing(rows);
-    return plan == null
-        ? shared(read, () -> false)
-        : Lineage.byRow(rows.ticketColumns, () -> allowsSkipping(rows, plan));
-  }
-
-  private Lineage shared(Set<Ticket> read, Skipping skipping) {
-    var rows = Stream.concat(reports.read.stream(), reports.touched.stream()).distinct();
-    return new Lineage(List.of(), List.copyOf(read), rows.map(Tickets::parse).toList(), skipping);
-  }
-
-  /** The plan, if it shows that each row of the result has all its tickets. */
-  private @Nullable Plan planShowing(Rows rows) throws SQLException {
-    Plan plan =
-        rows.ticketColumns.isEmpty() || reports.isNested() ? null : Plan.parse(server.explain());
-    return plan != null && plan.showsTickets(rows.ticketColumns, reports.uses) ? plan : null;
-  }
-
-  private static boolean allowsSkipping(Rows rows, @Nullable Plan plan) {
-    return plan != null && plan.allowsSkipping() && !rows.isCapped;
   }
 
   private boolean hideRevoked() {

@@ -6,7 +6,6 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.jdbc.DriverStatement.Entry;
-import io.fenceline.jdbc.StatementCheck.Lineage;
 import io.fenceline.jdbc.StatementCheck.Work;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;

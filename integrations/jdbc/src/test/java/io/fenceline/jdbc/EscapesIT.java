@@ -3,9 +3,9 @@ package io.fenceline.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.data.Ticketed;
-import static org.awaitility.Awaitility.await;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.harness.FaultProxy;
@@ -17,7 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No revoked value gets out by a call that outlasts a rollback, by bare SQL, a trigger or a late commit. */
+/**
+ * No revoked value gets out by a call that outlasts a rollback, by bare SQL, a trigger or a late
+ * commit.
+ */
 class EscapesIT extends Patients {
   record Row(int id, int value) {}
 

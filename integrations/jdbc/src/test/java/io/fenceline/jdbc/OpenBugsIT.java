@@ -4,23 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import io.fenceline.guard.EffectOptions;
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.KnownBug;
-import io.fenceline.base.Ticket;
-import io.fenceline.guard.Guard;
-import io.fenceline.guard.GuardOptions;
 import io.fenceline.testkit.TestPostgres;
-import java.time.Duration;
-import org.postgresql.ds.PGSimpleDataSource;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** What a protected table should do, and does not yet. */
 class OpenBugsIT extends Patients {
@@ -112,8 +111,8 @@ class OpenBugsIT extends Patients {
       proxy.holdAfter("INSERT");
       var insert =
           inBackground(() ->
-              catchThrowable(() ->
-                  guard.run(cy, permit -> run(plain, "INSERT INTO plain VALUES (1)"))));
+              catchThrowable(
+                  () -> guard.run(cy, permit -> run(plain, "INSERT INTO plain VALUES (1)"))));
       await().until(proxy::isHolding);
       cluster.revoke(patient, "cy");
       proxy.heal();

@@ -170,7 +170,8 @@ final class CommitHooks {
   }
 
   /** The driver's own commit of a transaction that has failed rolls it back. */
-  private static void commit(Connection connection, Guard guard, List<Ticket> tickets, boolean isOpen)
+  private static void commit(
+      Connection connection, Guard guard, List<Ticket> tickets, boolean isOpen)
       throws SQLException, Refused {
     if (isOpen && !tickets.isEmpty()) {
       PlainCommit.commit(connection, guard, tickets);

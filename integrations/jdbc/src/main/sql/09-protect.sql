@@ -1,0 +1,363 @@
+----------------------------------------------------------------------------------------------------
+-- Protecting a table.
+
+-- The columns whose defaults differ between a stored table and its view, with the one that was set later.
+CREATE OR REPLACE FUNCTION fenceline_guard.changed_defaults(stored regclass, shown regclass) RETURNS TABLE (name name, expression text, is_of_view boolean)
+LANGUAGE sql STABLE AS $$
+  WITH sides AS (
+    SELECT attname, attrelid = shown AS is_of_view, attgenerated, pg_get_expr(adbin, adrelid) AS expression, abs(age(coalesce(d.xmin, a.xmin))::int8) AS age
+    FROM pg_attribute a LEFT JOIN pg_attrdef d ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attrelid IN (stored, shown) AND attnum > 0 AND NOT attisdropped)
+  SELECT attname, CASE WHEN v.age < t.age THEN v.expression ELSE t.expression END, v.age < t.age FROM sides v JOIN sides t USING (attname)
+  WHERE v.is_of_view AND NOT t.is_of_view AND t.attgenerated = '' AND v.expression IS DISTINCT FROM t.expression $$;
+
+-- Refuses a write through a protected table's view that has not got the table's latest defaults.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_defaults(shown regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  needed oid[] := ARRAY(SELECT refobjid FROM pg_depend WHERE classid = 'pg_rewrite'::regclass AND refobjid <> shown
+    AND objid = (SELECT r.oid FROM pg_rewrite r WHERE (ev_class, rulename) = (shown, '_RETURN')));
+  ignored name;
+BEGIN
+  IF 'fenceline_guard.open_table'::regproc = ANY (needed) THEN
+    ignored := (SELECT name FROM pg_class c, fenceline_guard.changed_defaults(c.oid, shown)
+      WHERE c.oid = ANY (needed) AND (NOT is_of_view OR expression IS NULL) LIMIT 1);
+  END IF;
+  IF ignored IS NOT NULL THEN
+    RAISE 'the default of %.% was changed outside a migration, and would be ignored; as its owner run SELECT fenceline_guard.protect(%) again',
+      shown, quote_ident(ignored), quote_literal(shown) USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
+END $$;
+
+-- Gives a stored table the defaults that were set on its view, before the view is made again.
+CREATE OR REPLACE FUNCTION fenceline_guard.keep_defaults(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE coalesce((SELECT string_agg(format('ALTER TABLE ONLY %s ALTER %I %s', part, name, coalesce('SET DEFAULT ' || expression, 'DROP DEFAULT')), ';')
+    FROM fenceline_guard.tables, fenceline_guard.changed_defaults(stored, shown) WHERE stored = part AND is_of_view), '');
+END $$;
+
+-- Views and SQL functions are bound to a relation, and not to its name. Running these after another
+-- relation has taken the name binds them to that one.
+CREATE OR REPLACE FUNCTION fenceline_guard.definitions_on(target regclass) RETURNS text[]
+LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(
+    SELECT format('CREATE OR REPLACE VIEW %s %s AS %s', ev_class::regclass,
+      'WITH (' || array_to_string(reloptions, ',') || ')', pg_get_viewdef(ev_class))
+    FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class v ON v.oid = ev_class AND relkind = 'v'
+    WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, target) AND ev_class <> target
+    UNION SELECT pg_get_functiondef(objid) FROM pg_depend
+    WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)) $$;
+
+-- Gives one relation the grants of another and no others, or none at all.
+CREATE OR REPLACE FUNCTION fenceline_guard.copy_grants(source regclass, target regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  command text;
+BEGIN
+  FOR command IN
+    SELECT CASE WHEN c.oid = target THEN format('REVOKE ALL ON %s FROM %s CASCADE', target, role)
+      ELSE format('GRANT %s %s ON %s TO %s %s', privilege_type, columns, target, role, CASE WHEN is_grantable THEN 'WITH GRANT OPTION' END) END
+    FROM pg_class c,
+      LATERAL (SELECT relacl, '' UNION ALL SELECT attacl, format('(%I)', attname) FROM pg_attribute
+               WHERE attrelid = c.oid AND NOT attisdropped) AS granted(acl, columns),
+      aclexplode(acl), coalesce(nullif(grantee, 0)::regrole::text, 'PUBLIC') AS role
+    WHERE c.oid IN (source, target) AND grantee <> relowner ORDER BY c.oid <> target
+  LOOP
+    EXECUTE command;
+  END LOOP;
+END $$;
+
+-- The planner expects nearly every row to pass a test for null, and only half to pass another.
+-- An operator here, or NULLIF, would add to the cost, and put a condition of one call ahead of it.
+CREATE OR REPLACE FUNCTION fenceline_guard.filter_sql(stage text) RETURNS text
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT format($f$CASE WHEN fenceline_guard.filter_%s(tickets, (SELECT fenceline_guard.filter_keys(%1$L))) IS NOT FALSE THEN true END IS NOT NULL$f$,
+    stage) $$;
+
+-- Adds the policy, which filters a statement that names the stored table. Conditions that are not
+-- leakproof can use no index under a policy, which is why the table also gets a view.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_policy(part regclass, exempt text) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = part) THEN
+    EXECUTE format('DROP POLICY IF EXISTS fenceline_all_rows ON %1$s; CREATE POLICY fenceline_all_rows ON %1$s USING (true);'
+      ' ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY', part);
+  END IF;
+  -- A row that is being written has no place yet, and the triggers see to it.
+  EXECUTE format($p$DROP POLICY IF EXISTS fenceline ON %1$s; CREATE POLICY fenceline ON %1$s AS RESTRICTIVE
+    USING (CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
+      WHEN (SELECT fenceline_guard.open_table(%1$L, 'policy')) THEN %2$s END) WITH CHECK (true)$p$,
+    part, fenceline_guard.filter_sql('late'), exempt);
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.add_definer_check(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  own pg_class := (SELECT c FROM pg_class c WHERE oid = part);
+BEGIN
+  EXECUTE coalesce('DROP STATISTICS ' || fenceline_guard.definer_check_on(part), '');
+  EXECUTE format('CREATE STATISTICS %1$s.%2$I ON (fenceline_guard.check_definer(%3$L) AND tickets IS NULL) FROM %3$s;'
+    ' ALTER STATISTICS %1$s.%2$I SET STATISTICS 0; ALTER STATISTICS %1$s.%2$I OWNER TO %4$s',
+    own.relnamespace::regnamespace, 'fenceline_' || md5(own.relname), part, own.relowner::regrole);
+END $$;
+
+-- The name of the function that purges a table with its owner's rights.
+CREATE OR REPLACE FUNCTION fenceline_guard.purger_of(part regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_purge') FROM pg_class WHERE oid = coalesce(pg_partition_root(part), part) $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass, exempt text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  checked text := 'fenceline_guard.is_checked()';
+  handler text;
+  owner regrole;
+  key_changed text;
+BEGIN
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER "~fenceline_open" BEFORE INSERT OR UPDATE OR DELETE ON %1$s
+      FOR EACH STATEMENT %3$s EXECUTE FUNCTION fenceline_guard.open_write();
+    CREATE OR REPLACE TRIGGER "~fenceline_sets" BEFORE UPDATE OF tickets ON %1$s
+      FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$,
+    part, checked, 'WHEN (NOT ' || nullif(exempt, 'false') || ')');
+  -- A partition takes its row triggers from its parent.
+  SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
+  FROM pg_class WHERE oid = part AND NOT relispartition;
+  IF NOT FOUND THEN
+    RETURN;
+  END IF;
+  EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER'
+    ' SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS %L', handler, format($b$
+    #variable_conflict use_column
+    DECLARE
+      holders jsonb;
+      before text := coalesce(current_setting('fenceline.making_room', true), '');
+      done text;
+    BEGIN
+      -- A foreign key's action can reach a revoked row, which needs no room.
+      IF TG_OP = 'UPDATE' THEN
+        IF fenceline_guard.is_hidden(OLD.tickets) THEN
+          RETURN NEW;
+        END IF;
+      END IF;
+      done := set_config('fenceline.making_room', 'on', true);
+      IF TG_NARGS > 0 THEN
+        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, '{}');
+      ELSIF TG_OP = 'DELETE' THEN
+        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, OLD.tickets);
+      ELSIF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.look_up_keys(TG_RELID, %L) THEN
+        holders := (%s);
+      ELSE
+        EXECUTE fenceline_guard.holders_query(TG_RELID, '$1') INTO holders USING NEW;
+      END IF;
+      IF TG_OP <> 'DELETE' AND (holders IS NOT NULL OR current_setting('fenceline.parents') <> '{}') THEN
+        PERFORM fenceline_guard.make_room(holders, NEW, TG_OP = 'INSERT');
+      END IF;
+      done := set_config('fenceline.making_room', before, true);
+      -- A survey goes on past a row that would end it.
+      RETURN CASE WHEN holders IS NULL OR fenceline_guard.option('survey') IS NULL THEN coalesce(NEW, OLD) END;
+    END$b$, fenceline_guard.keys_of(part), fenceline_guard.holders_query(part, 'NEW')));
+  EXECUTE format('ALTER FUNCTION %1$s() OWNER TO %2$s; REVOKE ALL ON FUNCTION %1$s() FROM PUBLIC', handler, owner);
+  EXECUTE format('CREATE OR REPLACE FUNCTION %1$s(regclass, jsonb) RETURNS int[] LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp'
+    ' AS ''SELECT fenceline_guard.purge_as_owner($1, $2)''; ALTER FUNCTION %1$s OWNER TO %2$s; GRANT EXECUTE ON FUNCTION %1$s TO PUBLIC',
+    fenceline_guard.purger_of(part), owner);
+  -- Column 0 stands for a key whose changes the columns alone do not show.
+  SELECT CASE WHEN bool_or(attname IS NULL OR attgenerated <> '') THEN 'true'
+    ELSE string_agg(format('OLD.%1$I::text IS DISTINCT FROM NEW.%1$I::text', coalesce(attname, '')), ' OR ') END INTO key_changed
+  FROM (SELECT unnest(CASE WHEN indpred IS NULL THEN indkey[0:indnkeyatts - 1] ELSE '{0}' END)
+        FROM pg_index WHERE indrelid = part AND (indisunique OR indisexclusion)
+        UNION SELECT unnest(conkey) FROM pg_constraint WHERE conrelid = part AND contype = 'f') AS keys(k)
+    LEFT JOIN pg_attribute ON (attrelid, attnum) = (part, k);
+  EXECUTE format($t$CREATE OR REPLACE TRIGGER "~fenceline_insert" BEFORE INSERT ON %1$s
+      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION %3$s();
+    CREATE OR REPLACE TRIGGER "~fenceline_delete" BEFORE DELETE ON %1$s
+      FOR EACH ROW WHEN (current_setting('fenceline.mode', true) IN ('early', 'late')) EXECUTE FUNCTION %3$s();
+    CREATE OR REPLACE TRIGGER "~fenceline_tickets" BEFORE INSERT OR UPDATE ON %1$s
+      FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.write_tickets(%5$s);
+    CREATE OR REPLACE TRIGGER "~fenceline_update" BEFORE UPDATE ON %1$s
+      FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'),
+    (SELECT '''partitioned''' FROM pg_class WHERE oid = part AND relkind = 'p'));
+  PERFORM fenceline_guard.add_parents_triggers(part);
+END $$;
+
+-- The tables without tickets whose rows this table's can hold back, if the caller may give them triggers.
+CREATE OR REPLACE FUNCTION fenceline_guard.plain_parents(part regclass) RETURNS SETOF regclass
+LANGUAGE sql STABLE AS $$
+  SELECT DISTINCT confrelid::regclass FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND conparentid = 0 AND confdeltype IN ('a', 'r')
+    AND NOT fenceline_guard.is_protected(confrelid) AND has_table_privilege(confrelid, 'TRIGGER') $$;
+
+-- Has each delete from those tables first clear this one's revoked rows out of its way. The triggers
+-- go with this table's function, when a migration drops that.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_parents_triggers(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE coalesce((SELECT string_agg(format($t$CREATE OR REPLACE TRIGGER %I BEFORE DELETE ON %s FOR EACH ROW
+      WHEN (current_setting('fenceline.mode', true) IN ('early', 'late')) EXECUTE FUNCTION %s('parent')$t$,
+      '~fenceline_for_' || left(md5(format('%s.%s', relnamespace::regnamespace, relname)), 8), parent, tgfoid::regproc), ';')
+    FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid, fenceline_guard.plain_parents(part) AS parent
+    WHERE (tgrelid, tgname) = (part, '~fenceline_insert') AND has_function_privilege(tgfoid, 'EXECUTE')), '');
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = part AND polname <> 'fenceline_owner' ORDER BY 1) <> '{fenceline,fenceline_all_rows}' $$;
+
+-- Whether a component's role, which is one that hide_values has set up, has the owner's rights.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_owned_by_component(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_roles r, pg_class c WHERE c.oid = part AND NOT rolsuper
+    AND rolconfig @> '{log_parameter_max_length=0, log_min_error_statement=panic}' AND pg_has_role(r.oid, relowner, 'USAGE')) $$;
+
+-- Renames the table, and gives its name and its grants to a view. The view reads as the owner, to
+-- whom no policy applies. Where one must, the view acts as its caller, and the table keeps its grants.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_view(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  binds_owner boolean := fenceline_guard.is_owned_by_component(part);
+  invoker boolean := binds_owner OR fenceline_guard.has_own_policies(part);
+  definitions text[] := fenceline_guard.definitions_on(part);
+  shown text := (SELECT t.shown FROM fenceline_guard.tables t WHERE stored = part);
+  is_new boolean := shown IS NULL;
+  own pg_class := (SELECT c FROM pg_class c WHERE oid = part);
+BEGIN
+  PERFORM fenceline_guard.keep_defaults(part);
+  IF is_new THEN
+    shown := format('%s.%I', own.relnamespace::regnamespace, own.relname);
+    EXECUTE format('ALTER TABLE %s RENAME TO %I', part, left(own.relname, 56) || '_stored');
+  END IF;
+  EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_invoker = %L) AS SELECT * FROM %s'
+    ' WHERE (SELECT fenceline_guard.open_table(%3$L, %L)) AND %s AND %s; ALTER VIEW %1$s OWNER TO %7$s',
+    shown, invoker::text, part, CASE WHEN invoker THEN 'invoker' ELSE 'view' END,
+    fenceline_guard.filter_sql('early'), fenceline_guard.filter_sql('late'), own.relowner::regrole);
+  -- Without these, SET x = DEFAULT would give null.
+  EXECUTE coalesce((SELECT string_agg(format('ALTER VIEW %s ALTER %I %s', shown, attname,
+      coalesce('SET DEFAULT ' || pg_get_expr(adbin, adrelid), 'DROP DEFAULT')), ';')
+    FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''
+    WHERE attrelid = part AND attnum > 0 AND NOT attisdropped), '');
+  IF is_new THEN
+    PERFORM fenceline_guard.copy_grants(part, shown::regclass);
+    EXECUTE format('COMMENT ON VIEW %s IS %L', shown, format('A dump of this view has no rows. Fenceline keeps them in %s, so dump that too.', part));
+    EXECUTE array_to_string(definitions, ';');
+    IF pg_trigger_depth() = 0 AND NOT own.relispartition THEN
+      RAISE WARNING 'the rows of % are now in %; pg_dump --table, pg_get_serial_sequence and replication need that name', shown, part;
+    END IF;
+  END IF;
+  -- The table's own policies did not apply to its owner, and must hide no row from it now.
+  IF binds_owner AND NOT own.relforcerowsecurity THEN
+    EXECUTE format('DROP POLICY IF EXISTS fenceline_owner ON %1$s; CREATE POLICY fenceline_owner ON %1$s TO %2$s USING (true);'
+      ' ALTER TABLE %1$s FORCE ROW LEVEL SECURITY', part, own.relowner::regrole);
+  END IF;
+  IF invoker THEN
+    PERFORM fenceline_guard.copy_grants(shown::regclass, part);
+  ELSE
+    EXECUTE format('DROP POLICY IF EXISTS fenceline_owner ON %1$s; ALTER TABLE %1$s NO FORCE ROW LEVEL SECURITY', part);
+    IF is_new THEN
+      PERFORM fenceline_guard.copy_grants(NULL, part);
+    END IF;
+  END IF;
+END $$;
+
+-- The tables that the open transactions' migrations have yet to protect. The targets 0 and 1 are the
+-- two steps of end_migration, and 2 has what begin_migration found.
+CREATE TABLE IF NOT EXISTS fenceline_guard.migrating (target oid NOT NULL);
+ALTER TABLE fenceline_guard.migrating REPLICA IDENTITY FULL, ADD IF NOT EXISTS found jsonb;
+GRANT SELECT, INSERT, DELETE ON fenceline_guard.migrating TO PUBLIC;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.end_at_commit() RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  SET CONSTRAINTS fenceline_guard.at_commit DEFERRED;
+  INSERT INTO fenceline_guard.migrating SELECT 0 WHERE NOT EXISTS (SELECT FROM fenceline_guard.migrating WHERE target = 0);
+END $$;
+
+-- Whether a component of version 1 has checked this statement. The planner runs it, as that version
+-- expects: it changes the search path to have a statement planned again.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_admitted(stored regclass) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  stack text;
+BEGIN
+  GET DIAGNOSTICS stack = PG_CONTEXT;
+  RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack NOT LIKE E'%\n%SQL%') IS TRUE;
+END $$;
+
+-- Locks these tables, their plain parents and the caller's views, outermost first. A component that waited for
+-- one while it held another would fail as a deadlock, so this lets go in time, and starts again.
+CREATE OR REPLACE FUNCTION fenceline_guard.lock_all(parts regclass[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  callers text := current_setting('lock_timeout');
+  give_up timestamptz := clock_timestamp() + nullif(callers::interval, '0');
+  let_go timestamptz;
+  command text;
+BEGIN
+  LOOP
+    BEGIN
+      let_go := clock_timestamp() + current_setting('deadlock_timeout')::interval / 2;
+      -- LOCK would go on to every table that a view reads. This takes the same lock, and changes nothing.
+      FOR command IN WITH RECURSIVE above(id, depth) AS (
+          SELECT unnest(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))))::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
+            JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
+            JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth < 2)
+        SELECT format('ALTER TABLE %s OWNER TO %s', id::regclass, relowner::regrole) FROM above JOIN pg_class c ON c.oid = id
+        WHERE pg_has_role(relowner, 'USAGE') ORDER BY depth DESC, relispartition
+      LOOP
+        PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM let_go - clock_timestamp()) * 1000)::int::text, true);
+        EXECUTE command;
+      END LOOP;
+      EXIT WHEN set_config('lock_timeout', callers, true) IS NOT NULL;
+    EXCEPTION WHEN lock_not_available THEN
+      IF clock_timestamp() > give_up THEN
+        RAISE;
+      END IF;
+      PERFORM pg_sleep(0.1);
+    END;
+  END LOOP;
+END $$;
+
+-- It changes no row. With "rolling", a table that version 1 protected stays open to its components.
+-- That spares an upgrade an outage. It is off because those components check less, and only leakproof
+-- conditions then use the indexes. Use it while both releases run. See journal/protected-tables.md.
+DROP FUNCTION IF EXISTS fenceline_guard.protect(regclass);
+CREATE OR REPLACE FUNCTION fenceline_guard.protect(target regclass, rolling boolean DEFAULT false) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+  part regclass;
+  fault text;
+  exempt text := CASE WHEN rolling THEN 'fenceline_guard.is_admitted(%L::regclass)' ELSE 'false' END;
+BEGIN
+  target := coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = target), target);
+  IF NOT EXISTS (SELECT FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p')
+                 WHERE attrelid = target AND attname = 'tickets' AND atttypid = 'text[]'::regtype AND attnotnull) THEN
+    RAISE 'the table % needs the column "tickets text[] NOT NULL"', target;
+  ELSIF rolling AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = target AND tgname = 'fenceline') THEN
+    RAISE 'the table % was not protected by version 1, so call protect without "rolling"', target;
+  ELSIF current_setting('fenceline.migrating', true) = 'on' AND NOT rolling THEN
+    PERFORM fenceline_guard.end_at_commit();
+    INSERT INTO fenceline_guard.migrating VALUES (target);
+    RETURN;
+  END IF;
+  PERFORM fenceline_guard.lock_all(ARRAY(SELECT fenceline_guard.with_children(target)));
+  IF rolling THEN
+    EXECUTE format($t$CREATE OR REPLACE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
+      WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row' AND coalesce(current_setting('fenceline.mode', true), '') = '')
+      EXECUTE FUNCTION fenceline_guard.keep_tickets()$t$, target);
+  ELSE
+    EXECUTE format('DROP TRIGGER IF EXISTS fenceline ON %s', target);
+  END IF;
+  FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    EXECUTE format('DROP TRIGGER IF EXISTS fenceline_no_patient_data ON %s', part);
+    PERFORM fenceline_guard.add_policy(part, format(exempt, part));
+    IF NOT rolling THEN
+      PERFORM fenceline_guard.add_view(part);
+    END IF;
+  END LOOP;
+  FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    PERFORM fenceline_guard.add_triggers(part, format(exempt, part)), fenceline_guard.add_definer_check(part);
+    fault := fenceline_guard.bypass(part);
+    IF fault IS NOT NULL THEN
+      RAISE 'cannot protect %: %', part, fault USING ERRCODE = 'FL003';
+    END IF;
+  END LOOP;
+END $$;

@@ -1,0 +1,120 @@
+----------------------------------------------------------------------------------------------------
+-- Purging.
+
+-- Deletes a hidden row and all that refer to it, in one statement, since rows that refer to each other
+-- can go only together. It deletes none, and gives false, if one of them must stay.
+CREATE OR REPLACE FUNCTION fenceline_guard.purge_with_referrers(first jsonb) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  rows jsonb := jsonb_build_array(first);
+  next int := 0;
+  part regclass;
+  link record;
+  referrers jsonb;
+  deletes text;
+BEGIN
+  WHILE next < jsonb_array_length(rows) LOOP
+    part := (rows -> next ->> 'part')::oid;
+    IF fenceline_guard.watches_deletes(part) THEN
+      RETURN false;
+    END IF;
+    FOR link IN SELECT * FROM fenceline_guard.links(part, false) WHERE is_protected LOOP
+      EXECUTE fenceline_guard.places_query(link.other, replace(link.condition, '($1)', format('(SELECT referred FROM ONLY %s AS referred WHERE ctid = $1)', part)))
+        INTO referrers USING (rows -> next ->> 'place')::tid;
+      -- The client may find that these are revoked too, and try again.
+      PERFORM fenceline_guard.report('P', tickets) FROM jsonb_to_recordset(referrers) AS f(tickets text[]) WHERE NOT fenceline_guard.is_hidden(tickets);
+      IF FOUND THEN
+        RETURN false;
+      END IF;
+      rows := rows || coalesce((SELECT jsonb_agg(referrer) FROM jsonb_array_elements(referrers) AS referrer WHERE NOT rows @> jsonb_build_array(referrer)), '[]');
+    END LOOP;
+    next := next + 1;
+  END LOOP;
+  SELECT string_agg(format('%I AS (DELETE FROM ONLY %s WHERE ctid = ANY (%L) AND tickets && $1)', id, id::regclass, places), ', ') INTO deletes
+  FROM (SELECT f.part AS id, set_config('fenceline.purging_' || f.part, array_agg(place)::text, true) AS places
+        FROM jsonb_to_recordset(rows) AS f(part oid, place tid) GROUP BY 1) AS by_table;
+  PERFORM set_config('fenceline.clearing', 'on', true);
+  EXECUTE 'WITH ' || deletes || ' SELECT' USING current_setting('fenceline.hidden')::text[];
+  PERFORM set_config('fenceline.clearing', '', true), set_config('fenceline.purging_' || f.part, '', true) FROM jsonb_to_recordset(rows) AS f(part oid);
+  RETURN true;
+END $$;
+
+-- Deletes the hidden rows that have these keys, and gives how many it deleted and how many it had to
+-- leave. It passes over locked rows. The owner's triggers are off meanwhile, as they could copy a row.
+CREATE OR REPLACE FUNCTION fenceline_guard.purge_as_owner(target regclass, keys jsonb) RETURNS int[]
+LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
+DECLARE
+  caller name := coalesce(nullif(current_setting('role'), 'none')::name, session_user);
+  watchers pg_trigger[] := ARRAY(SELECT DISTINCT ON (t.oid) t FROM fenceline_guard.with_children(target) AS part, fenceline_guard.owners_triggers(part, 8) t);
+  query text;
+  each record;
+  place jsonb;
+  deleted int := 0;
+  stuck int := 0;
+BEGIN
+  IF NOT EXISTS (SELECT FROM fenceline_guard.tables WHERE stored = target
+      AND (has_table_privilege(caller, stored, 'DELETE') OR has_table_privilege(caller, shown, 'DELETE'))) THEN
+    RAISE insufficient_privilege USING MESSAGE = format('the role %I may not delete from %s', caller, target);
+  END IF;
+  IF watchers <> '{}' THEN
+    SET CONSTRAINTS ALL IMMEDIATE;
+    EXECUTE (SELECT string_agg(format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', tgrelid::regclass, tgname), ';') FROM unnest(watchers));
+  END IF;
+  SELECT format($q$WITH locked AS MATERIALIZED (
+        SELECT t.tableoid AS part, t.ctid AS place, t.tickets FROM %s t JOIN jsonb_to_recordset($1) AS k(%s) ON %s
+        WHERE t.tickets && $2 FOR UPDATE OF t SKIP LOCKED)
+      SELECT part::regclass, array_agg(place) AS places, array_agg(to_jsonb(locked.*)) AS found FROM locked GROUP BY 1$q$,
+    target, string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', '),
+    string_agg(format('t.%1$I OPERATOR(%2$s.%3$s) k.%1$I', attname, oprnamespace::regnamespace, oprname), ' AND ')) INTO query
+  FROM pg_index CROSS JOIN generate_series(0, indnkeyatts - 1) AS n JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[n])
+    JOIN pg_opclass class ON class.oid = indclass[n]
+    JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)
+    JOIN pg_operator o ON o.oid = amopopr WHERE indrelid = target AND indisprimary;
+  PERFORM set_config('fenceline.making_room', 'on', true);
+  FOR each IN EXECUTE query USING keys, current_setting('fenceline.hidden')::text[] LOOP
+    IF NOT EXISTS (SELECT FROM fenceline_guard.links(each.part, false)) AND NOT fenceline_guard.watches_deletes(each.part) THEN
+      PERFORM set_config('fenceline.mode', 'quiet', true);
+      EXECUTE format('DELETE FROM ONLY %s WHERE ctid = ANY ($1)', each.part) USING each.places;
+      deleted := deleted + cardinality(each.places);
+      CONTINUE;
+    END IF;
+    PERFORM set_config('fenceline.mode', 'early', true);
+    BEGIN
+      IF NOT fenceline_guard.watches_deletes(each.part) THEN
+        PERFORM set_config('fenceline.clearing', 'on', true), set_config('fenceline.purging_' || each.part::oid, each.places::text, true);
+        EXECUTE format('DELETE FROM ONLY %s WHERE ctid = ANY ($1)', each.part) USING each.places;
+        PERFORM set_config('fenceline.clearing', '', true), set_config('fenceline.purging_' || each.part::oid, '', true);
+        deleted := deleted + cardinality(each.places);
+        CONTINUE;
+      END IF;
+    EXCEPTION WHEN OTHERS THEN
+      -- One of them must stay, or is in a cycle with another table's, so each is tried apart.
+    END;
+    FOREACH place IN ARRAY each.found LOOP
+      BEGIN
+        IF fenceline_guard.purge_with_referrers(place) THEN
+          deleted := deleted + 1;
+        ELSE
+          stuck := stuck + 1;
+        END IF;
+      EXCEPTION WHEN OTHERS THEN
+        stuck := stuck + 1;
+      END;
+    END LOOP;
+  END LOOP;
+  PERFORM set_config('fenceline.making_room', '', true);
+  EXECUTE coalesce((SELECT string_agg(format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I', tgrelid::regclass,
+    CASE tgenabled WHEN 'A' THEN 'ALWAYS' END, tgname), ';') FROM unnest(watchers)), '');
+  RETURN ARRAY[deleted, stuck];
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.purge(target regclass, keys jsonb, OUT deleted int, OUT stuck int)
+LANGUAGE plpgsql AS $$
+DECLARE
+  purger text := fenceline_guard.purger_of(target);
+BEGIN
+  IF to_regproc(purger) IS NULL THEN
+    RAISE 'the table % cannot be purged until its owner calls fenceline_guard.protect again', target USING ERRCODE = 'FL003';
+  END IF;
+  EXECUTE format('SELECT counts[1], counts[2] FROM %s($1, $2) AS counts', purger) INTO deleted, stuck USING target, keys;
+END $$;

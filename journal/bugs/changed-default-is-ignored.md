@@ -16,5 +16,5 @@ stopped a whole service for one table.
 
 ## Test
 `MigrationsIT.aDefaultThatIsSetOutsideOneIsNeverIgnored` failed on 0.3.0, and
-`ValidWorkIT.aRunningServiceNeverIgnoresAChangedDefault` after the first fix. Both pass now. The finder's script was not
-run again.
+`ValidWorkIT.aRunningServiceNeverIgnoresAChangedDefault` after the first fix. Both pass now. The finder's script now
+holds.

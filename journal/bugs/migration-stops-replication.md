@@ -14,8 +14,8 @@ The commit fails if the migration changed a published table's rows, and names th
 name](../tables-own-name.md) was tried, and made other things worse.
 
 ## Test
-`MigrationsIT.noChangeIsPublishedUnderTheWrongName`. It failed on 0.3.0, and passes now. The finder's script was not run
-again.
+`MigrationsIT.noChangeIsPublishedUnderTheWrongName`. It failed on 0.3.0, and passes now. The finder's script now holds,
+with the update made under the stored name; as written it stops at the refusal.
 
 ## Cost
 Such changes must be made outside `begin_migration`.

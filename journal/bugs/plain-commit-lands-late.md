@@ -14,7 +14,8 @@ The commit was a direct effect. Closing its socket does not call back bytes that
 current. It stays synchronous.
 
 A statement in auto-commit mode, and a `COMMIT` in SQL, are still open. The guard would have to put each such statement
-in a transaction, and take back those that cannot run in one, as `GuardedDataSource` does. That has not been tried.
+in a transaction, as `GuardedDataSource` does. That was designed and not built: threads may share a plain connection in
+that mode, and another thread's statement would join the transaction and be lost with its rollback.
 
 ## Test
 `EscapesIT.aPlainConnectionsCommitDoesNotLandAfterTheReceipt` was an expected failure, and passes now.

@@ -12,7 +12,8 @@ The check was a query in Java, whose answer was kept for 30 s.
 
 ## Fix
 The check is in `protect.sql`, and runs after each checked statement on the relations that the transaction has locked. A
-`CALL` without tickets still rests on the kept answer. See [the design](../declared-tables.md).
+`CALL` without tickets in Java has [a fix of its own](call-reads-new-exposure.md), and Python checks every statement.
+See [the design](../declared-tables.md).
 
 ## Test
 `SetUpIT.aRunningServiceReadsNoRowThroughWhatWasJustMade`, and `test_an_unsafe_set_up_is_refused` in Python. It failed

@@ -13,6 +13,8 @@ Only a protected table had the trigger that clears revoked rows out of the way o
 `protect`, a migration and `declare_no_patient_data` give the parent that trigger too, if their caller may. A change of
 the parent's key is still held back, as it is for a protected parent.
 
+That rest is open, and no fix of it was tried. `OpenBugsIT` shows it.
+
 ## Test
 `ValidWorkIT.aRevokedRowHoldsBackNoParentWithoutTickets`. It was an expected failure before the fix, and passes now.
 `aLiveRowStillHoldsBackItsPlainParentAfterAMigration` checks the other side.

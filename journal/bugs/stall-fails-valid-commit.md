@@ -14,6 +14,8 @@ The message sets a savepoint first, and the timer waits 5 s. If the message is l
 savepoint, check the tickets again and open a new window, ten times at most. A commit still fails, and says so, after 5
 s of silence or if it waits out its window for a lock.
 
+That rest is open, and `OpenBugsIT` shows it. The lock is taken inside `COMMIT`, where a failure ends the transaction.
+
 ## Test
 `ValidWorkIT.aValidCommitOutlastsAStall`. It was an expected failure before the fix, and passes now. `PythonIT` has a
 test of the same name, which was not run without the fix.

@@ -67,6 +67,37 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
+  @KnownBug(name = "revoked-child-blocks-key-change", failsWith = "the change of the parent's key")
+  void aRevokedRowHoldsBackNoChangeOfItsParentsKey() throws Exception {
+    create(
+        "CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (777), (4); ALTER TABLE t_stored ADD FOREIGN KEY (value) REFERENCES wards");
+    postgres.declareNoPatientData("s.wards");
+    assertThat(catchThrowable(() -> run("UPDATE wards SET id = 5 WHERE id = 777")))
+        .as("the change of the parent's key")
+        .isNull();
+  }
+
+  @Test
+  @KnownBug(name = "lock-wait-fails-valid-commit", failsWith = "a valid commit that waited")
+  void aValidCommitOutlastsAWaitForTheLockOfNotify() throws Exception {
+    String notifying = "SELECT pg_logical_emit_message(true, 'x', ''), pg_notify('other', '')";
+    String locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'object' AND objid = 0";
+    try {
+      setStandby("absent");
+      var unused =
+          inBackground(() -> postgres.number("SELECT count(*) FROM (" + notifying + ") AS sent"));
+      await().until(() -> postgres.number(locks) == 1);
+      var commit = inBackground(() -> catchThrowable(() -> run("NOTIFY changed")));
+      await().until(() -> commit.isDone() || postgres.number(locks) == 2);
+      Thread.sleep(1_000);
+      setStandby("");
+      assertThat(commit.get()).as("a valid commit that waited").isNull();
+    } finally {
+      setStandby("");
+    }
+  }
+
+  @Test
   @KnownBug(name = "view-refuses-valid-sql", failsWith = "a grouping by the primary key")
   void aQueryMayGroupByThePrimaryKey() {
     assertThat(catchThrowable(() -> run("SELECT value FROM t GROUP BY id")))

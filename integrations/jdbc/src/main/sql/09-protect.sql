@@ -143,7 +143,8 @@ BEGIN
       END IF;
       done := set_config('fenceline.making_room', 'on', true);
       IF TG_NARGS > 0 THEN
-        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, '{}');
+        -- A parent that has been protected since has a trigger of its own, which knows its tickets.
+        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, '{}') WHERE NOT fenceline_guard.is_protected(TG_RELID);
       ELSIF TG_OP = 'DELETE' THEN
         PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, OLD.tickets);
       ELSIF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.look_up_keys(TG_RELID, %L) THEN

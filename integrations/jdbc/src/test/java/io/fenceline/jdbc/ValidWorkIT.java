@@ -33,6 +33,21 @@ class ValidWorkIT extends Patients {
   }
 
   @Test
+  void aParentThatIsProtectedAfterItsChildLosesItsRevokedRows() throws Exception {
+    create(
+        """
+        CREATE TABLE parent (id int PRIMARY KEY, tickets text[] NOT NULL);
+        CREATE TABLE child (parent int REFERENCES parent, tickets text[] NOT NULL);
+        INSERT INTO parent SELECT generate_series(1, 3), $ANN; INSERT INTO child VALUES (2, $ANN), (3, $BOB)
+        """,
+        "child",
+        "parent");
+    assertThat(run("INSERT INTO parent VALUES (1, $BOB)")).containsExactly("count 1");
+    assertThat(new TablePurge(guard, source(""), "parent").run()).isOne();
+    assertThat(run("SELECT parent FROM child")).containsExactly("3");
+  }
+
+  @Test
   void aLiveRowStillHoldsBackItsPlainParentAfterAMigration() throws Exception {
     create("CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (777), (4)");
     postgres.declareNoPatientData("s.wards");

@@ -9,18 +9,15 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.linux.Daemons;
 import io.fenceline.guard.internal.watchdog.WatchedSocket;
+import io.fenceline.guard.sink.SocketHolds.Hold;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -44,9 +41,6 @@ public final class SocketSink implements AutoCloseable {
 
   static final String ENDED_EARLY = "the connection ended before its peer had all the bytes";
 
-  /** With this many tickets open, the socket is drained before more are taken on. */
-  private static final int MAX_OPEN_TICKETS = 256;
-
   /** How long a revoke lets a reader take its bytes. It outlasts Linux's delayed ACK of 40 ms. */
   private static final long REVOKE_GRACE_NANOS = 50_000_000;
 
@@ -54,26 +48,9 @@ public final class SocketSink implements AutoCloseable {
   private static final long LAST_WAIT_POLL_NANOS = 2_000_000;
   private static final long LAST_BACKGROUND_POLL_NANOS = 20_000_000;
 
-  /** A permit, and how far the peer must have acknowledged for it to close. */
-  private static final class Hold {
-    final Permit permit;
-    final List<Ticket> tickets;
-    final Runnable release;
-    int writers;
-    long endOffset;
-    volatile boolean released;
-
-    Hold(Permit permit, List<Ticket> tickets, Runnable release) {
-      this.permit = permit;
-      this.tickets = tickets;
-      this.release = release;
-    }
-  }
-
   private final TcpSocket socket;
   private final String peer;
-  private final List<Hold> holds = new CopyOnWriteArrayList<>();
-  private final Map<Ticket, Hold> byTicket = new HashMap<>();
+  private final SocketHolds holds = new SocketHolds();
   private @Nullable Refused abort;
   private @Nullable WatchedSocket watched;
 
@@ -106,7 +83,7 @@ public final class SocketSink implements AutoCloseable {
   public Permit.Scope writing(Guard guard, List<Ticket> tickets) throws Refused, IOException {
     register(guard, tickets);
     if (isFullFor(tickets)) {
-      await(() -> holds.stream().allMatch(hold -> hold.writers > 0));
+      await(holds::areAllInUse);
     }
     Set<Hold> used = new LinkedHashSet<>();
     boolean covered = false;
@@ -165,19 +142,9 @@ public final class SocketSink implements AutoCloseable {
   private synchronized @Nullable WatchedSocket watched(Guard guard) throws IOException {
     Path directory = guard.hostDirectory();
     if (watched == null && !closed && directory != null) {
-      watched = new WatchedSocket(directory, socket.descriptor(), this::leftNanos);
+      watched = new WatchedSocket(directory, socket.descriptor(), holds::leftNanos);
     }
     return watched;
-  }
-
-  /** Takes no lock of this sink's. A permit is marked as released before it is closed. */
-  private long leftNanos() {
-    long least = Long.MAX_VALUE;
-    for (Hold hold : holds) {
-      long left = hold.permit.remaining().toNanos();
-      least = hold.released ? least : Math.min(least, left);
-    }
-    return least;
   }
 
   private void armWatchdog() {
@@ -187,26 +154,14 @@ public final class SocketSink implements AutoCloseable {
   }
 
   private synchronized boolean isFullFor(List<Ticket> tickets) {
-    return byTicket.size() >= MAX_OPEN_TICKETS && !byTicket.keySet().containsAll(tickets);
+    return holds.isFullFor(tickets);
   }
 
-  /** Takes up the holds that cover any of the tickets, and returns the other tickets. */
   private synchronized List<Ticket> reuse(List<Ticket> tickets, Set<Hold> used) throws Refused {
     if (abort != null) {
       throw abort;
     }
-    List<Ticket> missing = new ArrayList<>();
-    Set<Ticket> wanted = new LinkedHashSet<>(tickets);
-    for (Ticket ticket : wanted) {
-      Hold hold = byTicket.get(ticket);
-      // A hold for other tickets too would let their revoke refuse this write.
-      if (hold != null && (used.contains(hold) || wanted.containsAll(hold.tickets))) {
-        hold.writers += used.add(hold) ? 1 : 0;
-      } else {
-        missing.add(ticket);
-      }
-    }
-    return missing;
+    return holds.reuse(tickets, used);
   }
 
   private void add(Hold hold, Set<Hold> used) throws IOException {
@@ -218,9 +173,7 @@ public final class SocketSink implements AutoCloseable {
           throw new IOException("the socket's sink is closed");
         }
         socket.discardOnExit(true);
-        hold.writers = 1;
         holds.add(hold);
-        hold.tickets.forEach(ticket -> byTicket.put(ticket, hold));
         added = used.add(hold);
         Unfinished.add(this);
         armWatchdog();
@@ -237,12 +190,7 @@ public final class SocketSink implements AutoCloseable {
   private synchronized void endWriting(Set<Hold> used, boolean wrote) {
     try {
       boolean counts = wrote && !used.isEmpty() && abort == null;
-      long endOffset = counts ? socket.endOffset() : 0;
-      for (Hold hold : used) {
-        hold.writers--;
-        hold.endOffset = Math.max(hold.endOffset, endOffset);
-      }
-      used.clear();
+      holds.endWriting(used, counts ? socket.endOffset() : 0);
       releaseDrained();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -270,14 +218,7 @@ public final class SocketSink implements AutoCloseable {
   private void releaseDrained() throws IOException {
     if (!holds.isEmpty()) {
       long acknowledged = settledOffset();
-      for (Hold hold : holds) {
-        if (abort != null || (hold.writers == 0 && hold.endOffset <= acknowledged)) {
-          hold.released = true;
-          hold.tickets.forEach(ticket -> byTicket.remove(ticket, hold));
-          hold.release.run();
-        }
-      }
-      if (holds.removeIf(hold -> hold.released)) {
+      if (abort == null ? holds.releaseThrough(acknowledged) : holds.releaseAll()) {
         armWatchdog();
       }
     }
@@ -315,16 +256,11 @@ public final class SocketSink implements AutoCloseable {
    * @param why the reason for the guard's reset, or null if the connection ended otherwise
    */
   private void noteLoss(long acknowledged, @Nullable Refused why) {
-    if (loss == null
-        && holds.stream().anyMatch(hold -> hold.endOffset > acknowledged && !isRevoked(hold))) {
+    if (loss == null && holds.coverValidBytesAfter(acknowledged)) {
       lostByGuard = why != null;
       loss =
           why == null ? ENDED_EARLY : Unfinished.recordDrop(peer, String.valueOf(why.getMessage()));
     }
-  }
-
-  private static boolean isRevoked(Hold hold) {
-    return !hold.permit.guard().findRevoked(hold.permit.tickets()).isEmpty();
   }
 
   private void abort(Hold hold) {
@@ -340,11 +276,11 @@ public final class SocketSink implements AutoCloseable {
     try {
       releaseDrained();
       long leftNanos = dueNanos - System.nanoTime();
-      if (!hold.released && leftNanos > 0) {
+      if (!hold.isReleased() && leftNanos > 0) {
         long nextNanos = Math.min(2 * pauseNanos, LAST_BACKGROUND_POLL_NANOS);
         Daemons.schedule(
             () -> resetUnlessDrained(hold, dueNanos, nextNanos), Math.min(pauseNanos, leftNanos));
-      } else if (!hold.released) {
+      } else if (!hold.isReleased()) {
         reset(hold.permit);
       }
     } catch (IOException e) {
@@ -419,11 +355,7 @@ public final class SocketSink implements AutoCloseable {
 
   /** Where the bytes end that have been written under such permits. */
   synchronized long endOffset(Predicate<Permit> wanted) {
-    return holds.stream()
-        .filter(hold -> wanted.test(hold.permit))
-        .mapToLong(hold -> hold.endOffset)
-        .max()
-        .orElse(0);
+    return holds.endOffset(wanted);
   }
 
   /** How many covered bytes before that offset are still in the queue. */
@@ -475,7 +407,7 @@ public final class SocketSink implements AutoCloseable {
   }
 
   private synchronized boolean isHeldBy(Permit permit) {
-    return !isDrained() && holds.stream().anyMatch(hold -> hold.permit.equals(permit));
+    return !isDrained() && holds.include(permit);
   }
 
   /** Why the guard reset the connection, or null if it has not. */

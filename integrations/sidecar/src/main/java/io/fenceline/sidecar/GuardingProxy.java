@@ -13,6 +13,7 @@ import io.fenceline.guard.UnitOfWork;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -63,6 +64,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           "www-authenticate|dpop-nonce|retry-after|allow|vary|access-control-.*",
           Pattern.CASE_INSENSITIVE);
 
+  private static final Set<Integer> BODILESS = Set.of(204, 304);
   private static final int PARTIAL_CONTENT = 206;
   private static final Pattern RANGES =
       Pattern.compile("(if-)?range|accept-ranges", Pattern.CASE_INSENSITIVE);
@@ -207,7 +209,8 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     if (perLine) {
       var whole = new UnitOfWork(guard);
       whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
-      var lines = new TicketedLines(headOnly ? body : decoded(headers, body), marksItsEnd(headers));
+      boolean empty = headOnly || BODILESS.contains(answer.statusCode());
+      var lines = new TicketedLines(empty ? body : decoded(headers, body), marksItsEnd(headers));
       relayLines(whole, lines, response);
     } else if (named.equals(NO_TICKETS)) {
       relayUnguarded(body, response);
@@ -232,15 +235,29 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     String coding = headers.firstValue("content-encoding").orElse("identity");
     return switch (coding.toLowerCase(Locale.ROOT)) {
       case "identity" -> body;
-      case "gzip" -> new GZIPInputStream(new Unmissable(body));
+      case "gzip" -> unzipped(new PushbackInputStream(body), marksItsEnd(headers));
       default -> throw new IllegalArgumentException("lines must be plain or gzip, not " + coding);
     };
   }
 
-  /** Otherwise the body ends with its connection, as it would if the service crashed. */
-  private static boolean marksItsEnd(HttpHeaders headers) {
-    return Stream.of("content-length", "transfer-encoding", "content-encoding")
-        .anyMatch(name -> !headers.firstValue(name).orElse("identity").equals("identity"));
+  /** Some servers name the coding of a body that is empty. */
+  private static InputStream unzipped(PushbackInputStream body, boolean marksItsEnd)
+      throws IOException {
+    int first = body.read();
+    if (first >= 0) {
+      body.unread(first);
+    }
+    return first < 0 && marksItsEnd ? body : new GZIPInputStream(new Unmissable(body));
+  }
+
+  /**
+   * Otherwise the body ends with its connection, as it would if the service crashed. A gzip stream
+   * does not show that either, if it is cut between two members.
+   */
+  static boolean marksItsEnd(HttpHeaders headers) {
+    return Stream.of("content-length", "transfer-encoding")
+        .anyMatch(
+            name -> !headers.firstValue(name).orElse("identity").equalsIgnoreCase("identity"));
   }
 
   /** Between two members, the JDK's gzip stream takes any {@code IOException} for the end. */

@@ -11,6 +11,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.Grant;
+import io.fenceline.data.Tickets;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.KnownBug;
@@ -28,12 +29,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -223,6 +226,33 @@ class ProxyIT {
       assertThat(rows.readNBytes(4)).asString(UTF_8).isEqualTo("row\n");
       read.countDown();
       assertThatIOException().isThrownBy(rows::readAllBytes);
+    }
+  }
+
+  @Test
+  void aContentCodingDoesNotShowThatABodyIsWhole() {
+    for (String coding : List.of("gzip", "Identity")) {
+      var headers =
+          HttpHeaders.of(Map.of("content-encoding", List.of(coding)), (name, value) -> true);
+      assertThat(GuardingProxy.marksItsEnd(headers)).as(coding).isFalse();
+    }
+  }
+
+  @Test
+  void anEmptyAnswerMayNameGzip() throws Exception {
+    for (int status : List.of(200, 304)) {
+      script =
+          exchange -> {
+            try (exchange) {
+              exchange.getResponseHeaders().set("content-encoding", "gzip");
+              exchange.getResponseHeaders().set(Tickets.HEADER, "per-line");
+              exchange.sendResponseHeaders(status, -1);
+            }
+          };
+      var response =
+          HTTP.send(request(port, "GET", "/script", ""), HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode()).isEqualTo(status);
+      assertThat(response.body()).isEmpty();
     }
   }
 

@@ -38,7 +38,7 @@ The planted bug `busy-guard-tells-no-kernel` puts the shortcut back.
 
 ## What is left
 The count is in the first page. A later page that goes back by itself, under a guard with over 128 tickets open, is not noticed, and never was. The manual used to give a swap device's older page as its example,
-which claimed too much. A count in each page would need a new slot format.
+which claimed too much. A count in each page came later ([the bug](bugs/later-page-rollback-hides-effect.md)).
 
 ## The outside judge
 It excuses a component's absence from receipts around a hand-over, and offset that with a rule for direct effects only. The rule now covers receivers' commits and every guarded route's landings. The doctor plants one of each.

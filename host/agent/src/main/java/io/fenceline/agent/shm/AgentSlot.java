@@ -4,6 +4,7 @@ import io.fenceline.base.Texts;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.PageCounts;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import java.io.IOException;
 import java.util.List;
@@ -80,7 +81,8 @@ public final class AgentSlot {
   /**
    * Rises with each effect that the guard shows, and is odd while it writes the entries.
    *
-   * @throws DamagedFileException if it has fallen since the last call
+   * @throws DamagedFileException if it has fallen since the last call, or a later page has gone
+   *     back
    */
   public long shown() throws DamagedFileException {
     return requireShown(0);
@@ -88,7 +90,7 @@ public final class AgentSlot {
 
   private long requireShown(long least) throws DamagedFileException {
     long now = read(SlotLayout.SHOWN, CheckedWords.MAX_VALUE);
-    if (now < Math.max(least, shown)) {
+    if (now < Math.max(least, shown) || PageCounts.anyLost(memory, id, entriesUsed())) {
       throw new DamagedFileException("the slot has lost an effect that it showed");
     }
     shown = now;

@@ -5,6 +5,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
+import io.fenceline.guard.internal.shm.PageCounts;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Storage;
 import java.io.IOException;
@@ -20,13 +21,15 @@ import java.util.function.LongConsumer;
  * <p>An older copy of the slot must not pass for the closing of an effect. So a count rises by one
  * before an effect's entries are written and by one after, and is then copied to the length of the
  * slot's file, which the kernel lets nobody shorten. That takes a system call for each effect, and
- * lets the agent tell without asking that the slot has gone back.
+ * lets the agent tell without asking that the slot has gone back. {@link PageCounts} does the same
+ * for its later pages.
  */
 public final class GuardSlot {
   private final Memory memory;
   private final Storage storage;
   private final long id;
   private final LongConsumer lengthen;
+  private final PageCounts pages;
   private final BitSet used = new BitSet();
   private long shown;
   private int usedCount;
@@ -62,6 +65,7 @@ public final class GuardSlot {
     write(SlotLayout.SHOWN, 0);
     lengthen.accept(SlotLayout.fileLength(0));
     write(SlotLayout.SUSPECT, SlotLayout.NO_SUSPECT);
+    pages = new PageCounts(memory, id);
     SlotLayout.FORMAT.write(memory);
   }
 
@@ -114,16 +118,21 @@ public final class GuardSlot {
 
   /** Shows tickets as open, and returns their entries. The caller reads the table afterwards. */
   int[] show(List<Ticket> tickets) {
-    makeRoom(usedCount + tickets.size());
+    assert hasRoomFor(tickets.size()) : "the slot is full";
+    makeRoom(pages.prepareFor(usedCount + tickets.size()));
     raiseShown();
     int[] entries = new int[tickets.size()];
     for (int i = 0, free = 0; i < entries.length; i++) {
       free = used.nextClearBit(free);
+      while (pages.keeps(free)) {
+        free = used.nextClearBit(free + 1);
+      }
       used.set(free);
       entries[i] = free;
       SlotLayout.writeEntry(memory, id, free, tickets.get(i));
     }
     usedCount += entries.length;
+    boolean pagesSound = pages.raise(entries);
     write(SlotLayout.ENTRIES_USED, used.length());
     raiseShown();
     try {
@@ -132,7 +141,7 @@ public final class GuardSlot {
       hide(entries);
       throw e;
     }
-    if (!countsAllUsed() || !SlotLayout.allShow(memory, id, entries)) {
+    if (!pagesSound || !countsAllUsed() || !SlotLayout.allShow(memory, id, entries)) {
       invalidate();
     }
     // Pairs with the fence in TableWriter.advance: one side always sees the other's write.
@@ -159,7 +168,6 @@ public final class GuardSlot {
   }
 
   private void makeRoom(int count) {
-    assert count <= SlotLayout.MAX_OPEN_TICKETS : "the slot is full";
     if (SlotLayout.entry(count) > backedBytes) {
       long bytes = Math.min(2 * SlotLayout.entry(count), SlotLayout.MAPPED_BYTES);
       try {

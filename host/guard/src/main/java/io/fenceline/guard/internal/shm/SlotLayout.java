@@ -52,6 +52,10 @@ public final class SlotLayout {
   /** The incarnation of the last agent that served the slot, or 0 once one has given it up. */
   static final long SERVED_BY = 184;
 
+  // The guard writes these, after the texts: 32 words of copies, and whether it keeps them.
+  static final long PAGE_COUNTS = 712;
+  static final long PAGES_COUNTED = 968;
+
   public static final long NO_SUSPECT = 1L << 32;
 
   /** Name, kind, owner and enforcement, each after one byte of length. */

@@ -17,7 +17,9 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.LinkTimings;
+import io.fenceline.guard.internal.shm.PageCounts;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
@@ -28,7 +30,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GuardCoreTest {
   private final MemoryHost host;
@@ -402,23 +409,76 @@ class GuardCoreTest {
     assertThat(host.openGrants()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {128, 297, 298, 299, 5_000, 16_287})
+  void laterPageOfTheSlotThatGoesBackHidesNoEffect(int others) throws Exception {
+    assertThat(outlastsRollback(others)).as("the agent sees the effect, or the damage").isTrue();
+  }
+
   @Test
   @KnownBug(name = "later-page-rollback-hides-effect", failsWith = "the agent sees the effect")
-  void laterPageOfTheSlotThatGoesBackHidesNoEffect() throws Exception {
+  void norInAGuardThatIsNearlyFull() throws Exception {
+    assertThat(outlastsRollback(PageCounts.MAX_TICKETS))
+        .as("the agent sees the effect, or the damage")
+        .isTrue();
+  }
+
+  /** Puts back the pages after the first, as they were before an effect beyond so many others. */
+  private boolean outlastsRollback(int others) throws Exception {
     host.lease(3_000);
-    List<Ticket> firstPage = Collections.nCopies(128, ticket(1, 0));
-    try (Permit many = guard.tryBegin(firstPage, remote)) {
+    try (Permit many = guard.tryBegin(Collections.nCopies(others, ticket(1, 0)), remote)) {
       begin(remote, ticket(2, 0)).close();
-      byte[] secondPage = host.slotMemory.getBytes(SlotLayout.FIRST_BYTES, SlotLayout.FIRST_BYTES);
+      int length = (int) SlotLayout.MAPPED_BYTES - SlotLayout.FIRST_BYTES;
+      byte[] laterPages = host.slotMemory.getBytes(SlotLayout.FIRST_BYTES, length);
       try (Permit hidden = begin(remote, ticket(2, 0))) {
-        host.slotMemory.setBytes(SlotLayout.FIRST_BYTES, secondPage);
-        List<Integer> open = new ArrayList<>();
-        Throwable damage = catchThrowable(() -> open.addAll(host.openGrants()));
-        assertThat(damage != null || open.contains(2))
-            .as("the agent sees the effect, or the damage")
-            .isTrue();
+        assertThat(host.slot.isComplete()).isTrue();
+        host.slotMemory.setBytes(SlotLayout.FIRST_BYTES, laterPages);
+        return host.openGrants().contains(2) || catchThrowable(host.slot::isComplete) != null;
       }
     }
+  }
+
+  @Test
+  void laterEffectsDoNotMakeUpForAPageThatWentBack() throws Exception {
+    host.lease(3_000);
+    try (Permit many = guard.tryBegin(Collections.nCopies(200, ticket(1, 0)), remote)) {
+      byte[] page = host.slotMemory.getBytes(SlotLayout.FIRST_BYTES, SlotLayout.FIRST_BYTES);
+      try (Permit hidden = begin(remote, ticket(2, 0))) {
+        host.slotMemory.setBytes(SlotLayout.FIRST_BYTES, page);
+        begin(remote, ticket(3, 0)).close();
+        assertThat(catchThrowable(host.slot::isComplete)).isInstanceOf(DamagedFileException.class);
+      }
+    }
+  }
+
+  @Test
+  void busyGuardsPagesAreNeverTakenForDamaged() throws Exception {
+    host.lease(3_000);
+    FutureTask<Boolean> work =
+        new FutureTask<>(() -> {
+          Random random = new Random(1);
+          Permit[] open = new Permit[64];
+          // More than a page's copy can count.
+          for (int i = 0; i < 150_000; i++) {
+            int next = random.nextInt(open.length);
+            if (open[next] != null) {
+              open[next].close();
+            }
+            int size = i % 100 == 0 ? 1 + random.nextInt(250) : 4;
+            open[next] = guard.tryBegin(Collections.nCopies(size, ticket(1, 0)), remote);
+          }
+          Stream.of(open).forEach(Permit::close);
+          guard.tryBegin(Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS, ticket(1, 0)), remote);
+          return true;
+        });
+    new Thread(work).start();
+    do {
+      assertThat(host.slot.isComplete()).isTrue();
+      host.openGrants();
+    } while (!work.isDone());
+    assertThat(work.get()).isTrue();
+    assertThat(host.slot.isComplete()).isTrue();
+    assertThat(host.openGrants()).hasSize(SlotLayout.MAX_OPEN_TICKETS);
   }
 
   @Test

@@ -14,12 +14,13 @@ The guard kept one set of tickets for the whole file system.
 revoked ticket, puts back what the file on the disk had in their place, and saves the rest under their tickets. It still
 throws, since an entry that two patients shared is gone.
 
-A replacement cannot be told from an append, so it inherits the old entry's tickets. Keeping every version would have
-saved the valid part of a shared entry, at a cost in memory that grows with the square of the appends. A `close` that an
-abort stops half way still saves nothing, and throws: the JDK's `sync` changes its entries and deletes their temporary
-files as it goes, so it cannot be run again.
+A stream or a byte channel that does not append starts afresh. A file channel always inherits the old entry's tickets.
+Keeping every version would have saved the valid part of a shared entry, at a cost in memory that grows with the square
+of the appends. A `close` that an abort stops half way still saves nothing, and throws, which remains a known issue: the
+JDK's `sync` changes its entries and deletes their temporary files as it goes, so it cannot be run again.
 
 ## Test
 `DeferredOutputIT.revokeLeavesOtherPatientsEntriesInAZipFileSystem` was an expected failure.
 `revokedBytesAreFollowedThroughAZipsCopiesMovesAndAppends` and `zipKeepsTheStoredEntriesThatARevokedJobChangedOrMoved`
-check both sides.
+check both sides, and `entryThatReplacesARevokedOneWholeIsSaved` a replacement.
+`OpenBugsIT.revokeDuringASlowCloseLeavesOtherPatientsEntriesInAZipFileSystem` is an expected failure.

@@ -351,6 +351,33 @@ class DeferredOutputIT extends OnCluster {
         .isEqualTo(Map.of("appended", "stored", "moved", "stored", "bob", "valid"));
   }
 
+  @Test
+  void entryThatReplacesARevokedOneWholeIsSaved() throws Exception {
+    FileSystem zip = zip("shared.zip");
+    guard.run(
+        ticket,
+        permit -> {
+          for (String name : List.of("stream", "channel", "appended")) {
+            Files.writeString(zip.getPath(name), "secret");
+          }
+        });
+    guard.run(
+        othersTicket,
+        permit -> {
+          Files.writeString(zip.getPath("stream"), "valid");
+          try (var whole = Files.newByteChannel(zip.getPath("channel"), WRITE);
+              var appending = Files.newByteChannel(zip.getPath("appended"), WRITE, APPEND)) {
+            whole.write(UTF_8.encode("valid"));
+            appending.write(UTF_8.encode("valid"));
+          }
+        });
+
+    revoke();
+
+    assertThatThrownBy(zip::close).hasMessageContaining("without 1 of");
+    assertThat(contents("shared.zip")).isEqualTo(Map.of("stream", "valid", "channel", "valid"));
+  }
+
   private Map<String, String> contents(String name) throws IOException {
     Map<String, String> contents = new HashMap<>();
     try (ZipFile file = new ZipFile(directory.resolve(name).toFile())) {

@@ -1,6 +1,7 @@
 package io.fenceline.example.effects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +18,7 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.Wait;
 import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -25,15 +27,20 @@ import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.logging.FileHandler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the README's known issues. */
@@ -129,6 +136,36 @@ class OpenBugsIT extends OnCluster {
     guard.run(ticket, permit -> MoreExecutors.newSequentialExecutor(pool).execute(task));
     pool.shutdown();
     assertThat(failure.get()).as("the valid task").isNull();
+  }
+
+  @Test
+  @KnownBug(name = "revoke-empties-shared-zip", failsWith = "the other patient's entry")
+  void revokeDuringASlowCloseLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
+    Path path = directory.resolve("shared.zip");
+    FileSystem zip = FileSystems.newFileSystem(path, Map.of("create", "true"));
+    guard.run(ticket, permit -> FileChannel.open(zip.getPath("ann"), CREATE, WRITE).close());
+    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
+    // Her entry waits in a temporary file. A pipe in its place holds the close up, as a slow disk
+    // would.
+    Path temporary;
+    try (var files = Files.newDirectoryStream(directory, "zipfstmp*")) {
+      temporary = files.iterator().next();
+    }
+    Files.delete(temporary);
+    Future<Throwable> closing;
+    try (Permit.Scope own = Permit.outside()) {
+      assertThat(new ProcessBuilder("mkfifo", temporary.toString()).start().waitFor()).isZero();
+      closing = inBackground(() -> catchThrowable(zip::close));
+      try (OutputStream pipe = Files.newOutputStream(temporary)) {
+        var unused = inBackground(this::revoke);
+        Wait.until("the revoke", PATIENCE, () -> guard.isKnownRevoked(ticket));
+        Thread.sleep(1_000);
+      }
+    }
+    var unused = closing.get();
+    try (ZipFile file = new ZipFile(path.toFile())) {
+      assertThat(file.getEntry("bob")).as("the other patient's entry").isNotNull();
+    }
   }
 
   @Test

@@ -156,8 +156,15 @@ record HookPoint(
                   "<init>")
               .afterwards(ZipHooks::writing),
           at(ZIP + "$1", "<init>").afterwards(ZipHooks::openedChannel),
-          at(ZIP, "update").onEnter(Operand.ALL_ARGUMENTS, ZipHooks::updating),
-          at(ZIP, "updateDelete").onEnter(Operand.ALL_ARGUMENTS, ZipHooks::deleting),
+          at(ZIP, "update")
+              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::updating)
+              .onExit(DeferredOutput::sent),
+          at(ZIP, "updateDelete")
+              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::deleting)
+              .onExit(DeferredOutput::sent),
+          at(ZIP, "newOutputStream", "newByteChannel")
+              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::opening)
+              .onExit(ZipHooks::opened),
           at(ZIP, "copyFile")
               .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::copying)
               .onExit(ZipHooks::copied),

@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whose bytes each unsaved entry of one zip file system holds, so that a revoke takes out only the
- * entries that it must. An entry that replaces another may have appended to it, and so inherits its
- * tickets.
+ * entries that it must. An entry that starts with the bytes of another inherits its tickets.
  *
  * <p>The file system's own lock comes before this one's monitor. Nothing here refers to the file
  * system, which could then never be collected.
@@ -32,7 +31,7 @@ final class ZipEntries {
 
   /** What has happened under one name. */
   private static final class Name {
-    /** The tickets of its newest entry. Entries that follow each other share the set. */
+    /** The tickets of its newest entry. One that continues it shares the set. */
     Set<Ticket> tickets = new HashSet<>();
 
     /** The entry that the file on the disk has, once that has been replaced or removed. */
@@ -67,33 +66,28 @@ final class ZipEntries {
     ticketsOf(entry).addAll(tickets);
   }
 
-  /** The entry is about to take its name. */
-  void update(Object zip, Object entry, List<Ticket> tickets, @Nullable Copy copy) {
-    try (Permit.Scope locked = lock(zip)) {
-      synchronized (this) {
-        Name name = keepStored(zip, entry);
-        if (copy == null) {
-          ticketsOf(entry).addAll(name.tickets);
-        } else {
-          Name source = name(copy.source());
-          byEntry.put(entry, copy.moves() ? source.tickets : new HashSet<>(source.tickets));
-          if (copy.moves() && source.movedTo.isEmpty()) {
-            source.movedTo = source.tickets;
-          }
-        }
-        name.tickets = ticketsOf(entry);
-        name.tickets.addAll(tickets);
-      }
-    }
+  /** An entry has been opened empty, and so has nothing of the one that it may replace. */
+  synchronized void startEmpty(Object entry) {
+    var unused = byEntry.computeIfAbsent(entry, HashSet::new);
   }
 
-  /** The entry is about to lose its name. */
-  void delete(Object zip, Object entry) {
-    try (Permit.Scope locked = lock(zip)) {
-      synchronized (this) {
-        keepStored(zip, entry).tickets = new HashSet<>();
+  /** The entry is about to take its name. The caller holds the {@link #lock} until it has. */
+  synchronized void update(Object zip, Object entry, List<Ticket> tickets, @Nullable Copy copy) {
+    Name name = keepStored(zip, entry);
+    if (copy != null) {
+      Name source = name(copy.source());
+      byEntry.put(entry, copy.moves() ? source.tickets : new HashSet<>(source.tickets));
+      if (copy.moves() && source.movedTo.isEmpty()) {
+        source.movedTo = source.tickets;
       }
     }
+    name.tickets = ticketsOf(entry);
+    name.tickets.addAll(tickets);
+  }
+
+  /** The entry is about to lose its name. The caller holds the {@link #lock} until it has. */
+  synchronized void delete(Object zip, Object entry) {
+    keepStored(zip, entry).tickets = new HashSet<>();
   }
 
   /** Those of all that closing would save. The caller holds the {@link #lock}. */

@@ -13,9 +13,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,8 @@ final class ZipHooks {
 
   private static final ThreadLocal<ZipEntries.@Nullable Copy> COPYING = new ThreadLocal<>();
 
+  private static final ThreadLocal<Boolean> OPENING_EMPTY = ThreadLocal.withInitial(() -> false);
+
   private ZipHooks() {}
 
   /**
@@ -54,6 +60,9 @@ final class ZipHooks {
   static void writing(@Nullable Object stream) {
     Object zip = stream == null ? null : zipOf(stream);
     if (stream != null && zip != null) {
+      if (OPENING_EMPTY.get()) {
+        entries(zip).startEmpty(entryOf(stream));
+      }
       entries(zip).write(entryOf(stream), writersTickets(zip));
     }
   }
@@ -88,17 +97,44 @@ final class ZipHooks {
   }
 
   static @Nullable Object updating(@Nullable Object zip, @Nullable Object arguments) {
-    if (zip != null && arguments instanceof Object[] given) {
-      entries(zip).update(zip, given[0], writersTickets(zip), COPYING.get());
+    return change(
+        zip,
+        arguments,
+        (own, entry) -> entries(own).update(own, entry, writersTickets(own), COPYING.get()));
+  }
+
+  static @Nullable Object deleting(@Nullable Object zip, @Nullable Object arguments) {
+    return change(zip, arguments, (own, entry) -> entries(own).delete(own, entry));
+  }
+
+  /** Notes a change, and keeps the file system locked until the call has made it. */
+  private static @Nullable Object change(
+      @Nullable Object zip, @Nullable Object arguments, BiConsumer<Object, Object> note) {
+    Permit.Scope locked = zip == null ? () -> {} : ZipEntries.lock(zip);
+    try {
+      if (zip != null && arguments instanceof Object[] given) {
+        note.accept(zip, given[0]);
+      }
+    } catch (RuntimeException | Error e) {
+      locked.close();
+      throw e;
+    }
+    DeferredOutput.enterCall(locked);
+    return null;
+  }
+
+  /** A stream or a byte channel starts empty unless it appends. A file channel never does. */
+  static @Nullable Object opening(@Nullable Object zip, @Nullable Object arguments) {
+    if (arguments instanceof Object[] given) {
+      Collection<?> options =
+          given[1] instanceof Object[] array ? Arrays.asList(array) : (Set<?>) given[1];
+      OPENING_EMPTY.set(!options.contains(StandardOpenOption.APPEND));
     }
     return null;
   }
 
-  static @Nullable Object deleting(@Nullable Object zip, @Nullable Object arguments) {
-    if (zip != null && arguments instanceof Object[] given) {
-      entries(zip).delete(zip, given[0]);
-    }
-    return null;
+  static void opened(@Nullable Object result) {
+    OPENING_EMPTY.remove();
   }
 
   static @Nullable Object copying(@Nullable Object zip, @Nullable Object arguments) {

@@ -12,7 +12,8 @@ The guard kept one set of tickets for the whole file system.
 ## Fix
 `ZipEntries` keeps tickets for each entry, and follows copies, moves and appends. `close` takes out the entries with a
 revoked ticket, puts back what the file on the disk had in their place, and saves the rest under their tickets. It still
-throws, since an entry that two patients shared is gone.
+throws, since an entry that two patients shared is gone. So is a new one that had taken the name of a stored entry that
+a revoked job moved.
 
 A stream or a byte channel that does not append starts afresh. A file channel always inherits the old entry's tickets.
 Keeping every version would have saved the valid part of a shared entry, at a cost in memory that grows with the square

@@ -11,7 +11,8 @@ The pool gets the library's future, which the guard cannot tell from a worker th
 
 ## Fix
 The task is now carried before it is wrapped: in Guava's future, and in `AbstractExecutorService.submit`, which most
-libraries' executors extend. A refusal then fails the future.
+libraries' executors extend. A refusal then fails the future. `submit` leaves a task with an interface of the
+application's as it is, since the pool may cast it.
 
 A task in a library's own queue, and an asynchronous client, stay refused, and that is still a known issue. The only
 object that reaches the JDK there is a worker that drains everyone's work, and to follow it would put one patient's

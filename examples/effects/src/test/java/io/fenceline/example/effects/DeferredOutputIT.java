@@ -378,6 +378,21 @@ class DeferredOutputIT extends OnCluster {
     assertThat(contents("shared.zip")).isEqualTo(Map.of("stream", "valid", "channel", "valid"));
   }
 
+  @Test
+  void newEntryThatMustGiveWayToAStoredOneIsCounted() throws Exception {
+    try (FileSystem earlier = zip("shared.zip")) {
+      guard.run(othersTicket, permit -> Files.writeString(earlier.getPath("log"), "stored"));
+    }
+    FileSystem zip = zip("shared.zip");
+    guard.run(ticket, permit -> Files.move(zip.getPath("log"), zip.getPath("ann")));
+    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("log"), "new"));
+
+    revoke();
+
+    assertThatThrownBy(zip::close).hasMessageContaining("without 2 of");
+    assertThat(contents("shared.zip")).isEqualTo(Map.of("log", "stored"));
+  }
+
   private Map<String, String> contents(String name) throws IOException {
     Map<String, String> contents = new HashMap<>();
     try (ZipFile file = new ZipFile(directory.resolve(name).toFile())) {

@@ -47,6 +47,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.RecursiveTask;
+import java.util.concurrent.RunnableFuture;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -444,6 +445,22 @@ class HandOffsIT extends OnCluster {
         all,
         EffectOptions.DEFAULT,
         permit -> assertThat(pool.submit(() -> true).get(10, TimeUnit.SECONDS)).isTrue());
+    pool.shutdown();
+  }
+
+  @Test
+  void poolMayCastASubmittedTaskToTheApplicationsOwnInterface() throws Exception {
+    interface Urgent<T> extends Callable<T> {}
+    ExecutorService pool =
+        new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>()) {
+          @Override
+          protected <T> RunnableFuture<T> newTaskFor(Callable<T> task) {
+            return super.newTaskFor((Urgent<T>) task);
+          }
+        };
+    Urgent<List<Ticket>> task = () -> Permit.current().tickets();
+    guard.<Exception>run(
+        ticket, permit -> assertThat(pool.submit(task).get()).containsExactly(ticket));
     pool.shutdown();
   }
 }

@@ -14,6 +14,8 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
 import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
+import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -356,6 +358,49 @@ class SharedBuffersIT extends OnCluster {
       revoke();
       peer.assertNothingMoreArrives();
       assertThatIOException().as("the other job's byte was dropped too").isThrownBy(socket::close);
+    }
+  }
+
+  @Test
+  void applicationsStreamThatFillsMemoryNeedsNoPermit() throws Exception {
+    Path path = directory.resolve("later");
+    try (OutputStream file = new FileOutputStream(path.toFile())) {
+      var gathering =
+          new ByteArrayOutputStream() {
+            void send() throws IOException {
+              writeTo(file);
+            }
+          };
+      new OutputStreamWriter(gathering, UTF_8).append("valid").flush();
+      guard.run(ticket, permit -> gathering.send());
+    }
+    assertThat(path).hasContent("valid");
+  }
+
+  @Test
+  void applicationsStreamThatAlsoPrintsIsNotTakenForALog() throws Exception {
+    try (Disk disk = new Disk(directory.resolve("records"))) {
+      class Tee extends OutputStream {
+        final OutputStream first = new FileOutputStream(FileDescriptor.err);
+        final OutputStream second = disk;
+
+        @Override
+        public void write(int b) throws IOException {
+          first.write(b);
+          second.write(new byte[] {(byte) b});
+        }
+      }
+      Writer out = new OutputStreamWriter(new Tee(), UTF_8);
+      Callable<Throwable> other =
+          () -> catchThrowable(() -> guard.run(othersTicket, next -> out.write("b")));
+      Guard.Effect<Exception> job =
+          permit -> {
+            out.write("a");
+            disk.full = true;
+            assertRepeatable(inBackground(other).get());
+            disk.full = false;
+          };
+      assertRepeatable(catchThrowable(() -> guard.run(ticket, job)));
     }
   }
 }

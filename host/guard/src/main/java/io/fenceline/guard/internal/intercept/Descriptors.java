@@ -16,6 +16,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,15 +41,12 @@ final class Descriptors {
         protected Field[] computeValue(Class<?> type) {
           Class<?> parent = type.getSuperclass();
           List<Field> links = new ArrayList<>(parent == null ? List.of() : List.of(get(parent)));
-          boolean known =
-              Callers.isJdk(type)
-                  || type.getName().startsWith("io.fenceline.guard.")
-                  || ApplicationCode.contains(type);
-          for (Field field : known ? type.getDeclaredFields() : new Field[0]) {
-            if (!Modifier.isStatic(field.getModifiers())
-                && LINK_TYPES.stream().anyMatch(link -> link.isAssignableFrom(field.getType()))) {
-              links.add(Interception.field(type, field.getName()));
-            }
+          if (Callers.isJdk(type) || type.getName().startsWith("io.fenceline.guard.")) {
+            links.addAll(declaredLinks(type));
+          } else if (links.isEmpty() && ApplicationCode.contains(type) && isBare(type)) {
+            // With several, nothing says where its bytes go.
+            List<Field> own = declaredLinks(type);
+            links.addAll(own.size() == 1 ? own : List.of());
           }
           return links.toArray(Field[]::new);
         }
@@ -70,6 +68,22 @@ final class Descriptors {
   }
 
   private Descriptors() {}
+
+  private static List<Field> declaredLinks(Class<?> type) {
+    return Stream.of(type.getDeclaredFields())
+        .filter(field -> !Modifier.isStatic(field.getModifiers()))
+        .filter(
+            field -> LINK_TYPES.stream().anyMatch(link -> link.isAssignableFrom(field.getType())))
+        .map(field -> Interception.field(type, field.getName()))
+        .toList();
+  }
+
+  /** False for a subclass of a stream that has a destination of its own, such as memory. */
+  private static boolean isBare(Class<?> type) {
+    return Callers.isJdk(type)
+        ? type == OutputStream.class || type == Writer.class
+        : isBare(requireNonNull(type.getSuperclass()));
+  }
 
   /**
    * Null if the stream fills memory, leads into a library's own, or is closed. A closed socket

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinTask;
 import java.util.stream.BaseStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +62,10 @@ final class TaskHooks {
 
   /** A library's executor may put the task in a future of its own, and may cast it too. */
   static @Nullable Object submitting(@Nullable Object pool, @Nullable Object task) {
-    return task != null && Permit.current() != null && isNameless(task.getClass())
+    return task != null
+            && Permit.current() != null
+            && isNameless(task.getClass())
+            && Stream.of(task.getClass().getInterfaces()).allMatch(Callers::isJdk)
         ? handingOff(pool, task)
         : task;
   }

@@ -112,10 +112,13 @@ final class ZipEntries {
       inodes.remove(entry);
       putBack(inodes, name(nameOf(entry)));
     }
-    names.values().stream()
-        .filter(name -> hasAny(name.movedTo, revoked))
-        .forEach(name -> putBack(inodes, name));
     leftOut += stale.size();
+    for (Name name : names.values()) {
+      Object stored = hasAny(name.movedTo, revoked) ? name.stored : null;
+      // A new entry that has taken the name can be written again, and the stored one cannot.
+      Object displaced = stored == null ? null : inodes.put(stored, stored);
+      leftOut += displaced == null || isStored(displaced) ? 0 : 1;
+    }
     whyLeftOut = why;
   }
 
@@ -150,11 +153,15 @@ final class ZipEntries {
     Name name = name(nameOf(entry));
     Map<Object, Object> inodes = inodes(zip);
     Object present = inodes == null ? null : inodes.get(entry);
-    // An entry that has been changed is of a subclass.
-    if (present != null && present.getClass() == inodeClass(present)) {
+    if (present != null && isStored(present)) {
       name.stored = present;
     }
     return name;
+  }
+
+  /** An entry that has been changed is of a subclass. */
+  private static boolean isStored(Object entry) {
+    return entry.getClass() == inodeClass(entry);
   }
 
   private Name name(ByteBuffer bytes) {

@@ -13,4 +13,5 @@ The hooks hold such bytes, and the stream asked only its own, empty, sink.
 After the socket's `close` has waited, the stream asks the kernel whether the peer acknowledged everything.
 
 ## Test
-`SocketQueuesIT.bufferedStreamWhoseConnectionIsResetWhileItClosesFails`. Without the fix, that failed.
+`SocketQueuesIT.bufferedStreamWhoseConnectionIsResetWhileItClosesFails`. Without the fix, that failed. The tester's
+script then exited with 0.

@@ -15,4 +15,5 @@ While it closes, the guard still gives permits for the bytes of effects that are
 half the abort lead still has its connection reset, which is printed and counted.
 
 ## Test
-`SocketQueuesIT.closingTheGuardDuringAJobKeepsTheBytesOfThoseThatReturned`. Without the fix, that failed.
+`SocketQueuesIT.closingTheGuardDuringAJobKeepsTheBytesOfThoseThatReturned`. Without the fix, that failed. The tester's
+script then exited with 0.

@@ -14,4 +14,5 @@ It runs after the program's hooks. A write that ends later still, or during any 
 for its own bytes.
 
 ## Test
-`SocketQueuesIT.exitingWaitsForTheJobsThatAShutdownHookLetsFinish`. Without the fix, that failed.
+`SocketQueuesIT.exitingWaitsForTheJobsThatAShutdownHookLetsFinish`. Without the fix, that failed. The tester's script
+then exited with 0.

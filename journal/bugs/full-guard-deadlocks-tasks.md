@@ -15,5 +15,5 @@ has it ends. The tickets are then shown before they are checked, as ever. Failin
 nobody joins.
 
 ## Test
-`HandOffsIT.effectThatFillsTheGuardCanStillJoinItsTask`. Without the fix, that failed.
-`GuardCoreTest.taskInAFullGuardSharesItsOriginsEntriesUntilBothHaveClosed` checks that the entry stays shown.
+`HandOffsIT.effectThatFillsTheGuardCanStillJoinItsTask`. Without the fix, that failed. The tester's script then exited
+with 0. `GuardCoreTest.taskInAFullGuardSharesItsOriginsEntriesUntilBothHaveClosed` checks that the entry stays shown.

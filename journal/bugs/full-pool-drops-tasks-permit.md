@@ -14,4 +14,5 @@ That is done only for the JDK's own handlers. After any other, a task that is in
 is not was either dropped or is about to run, and keeps them until it is next given to a pool under other tickets.
 
 ## Test
-`HandOffsIT.taskKeepsItsTicketsIfAHandlerQueuesItAndNotIfThatDropsIt`. Without the fix, that failed.
+`HandOffsIT.taskKeepsItsTicketsIfAHandlerQueuesItAndNotIfThatDropsIt`. Without the fix, that failed. The tester's script
+then exited with 0.

@@ -17,7 +17,7 @@ while other open effects write.
 
 ## Test
 `GuardedFileIT.writerKeepsTheOrderOfAJobAndTheTaskThatItWaitsFor` and `halfOfASurrogatePairStaysWithItsOwnJob`. Without
-the fix, that failed.
+the fix, that failed. The tester's script then exited with 0.
 
 ## Cost
 An effect's own task can now end its piece early, if both write through a buffer.

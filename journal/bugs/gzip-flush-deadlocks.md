@@ -17,3 +17,4 @@ compressed bytes was ruled out: the next job must wait for the write that is und
 
 ## Test
 `ChainedStreamsIT.jobsMayTakeTurnsByLockingAStreamBeneathTheirs`, which forces the order. Without the fix, that failed.
+The tester's script then exited with 0.

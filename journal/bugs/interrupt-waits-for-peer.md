@@ -15,4 +15,5 @@ wait.
 A close that an interrupt makes does not wait. The bytes stay held, and the program's own `close` still waits for them.
 
 ## Test
-`SocketQueuesIT.interruptThatClosesAChannelDoesNotWaitForThePeer`. Without the fix, that failed.
+`SocketQueuesIT.interruptThatClosesAChannelDoesNotWaitForThePeer`. Without the fix, that failed. The tester's script
+then exited with 0.

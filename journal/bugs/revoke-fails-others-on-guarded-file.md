@@ -4,7 +4,9 @@
 An independent tester, a model, during work on release 0.4.0.
 
 ## How it showed
-A revoked job wrote to a writer over a `GuardedFile`, and every other open job that had used the writer failed.
+A revoked job wrote to a writer over a `GuardedFile`, and every other open job that had used the writer failed. The
+script of printed-record-lost-in-outage once lost a job to an exception that was no refusal, probably for the same
+reason, and held after this fix.
 
 ## Cause
 A failure beneath a buffer fails all who share it, but over a guarded file the buffers hold nobody's bytes.
@@ -13,4 +15,5 @@ A failure beneath a buffer fails all who share it, but over a guarded file the b
 Such a failure is only its own job's, unless a compressor, a cipher or an object stream is in between.
 
 ## Test
-`GuardedFileIT.revokedJobsWriteFailsNoOtherJobThatSharesItsWriter`. Without the fix, that failed.
+`GuardedFileIT.revokedJobsWriteFailsNoOtherJobThatSharesItsWriter`. Without the fix, that failed. The tester's script
+then exited with 0.

@@ -18,7 +18,8 @@ write to it. Gaps are counted by their height in the stack, so that a failure ab
 
 ## Test
 `ChainedStreamsIT.effectThatWritesAfterItsAbortDamagesNothing`, `effectThatIgnoresItsAbortIsRefusedAboveTheStream` and
-`streamWithAGapTakesNoMoreJobs`. Without the fix, that failed.
+`streamWithAGapTakesNoMoreJobs`. The tester's script showed the bug, and exited with 0 after the fix. These tests were
+not seen to fail without it, since that run hung in the deadlock of gzip-flush-deadlocks.
 
 ## Cost
 An aborted effect can write to such a stream for half the abort lead, where a file channel stopped it after 20 ms. Its

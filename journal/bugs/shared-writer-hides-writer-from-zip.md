@@ -17,4 +17,5 @@ permit, entered such a buffer unchecked, and now meet the gate.
 
 ## Test
 `DeferredOutputIT.bytesThatAnotherJobFlushesStayUnderTheirOwnTicket` and
-`bufferOverAZipEntryTakesAUnitsBytesUnderItsTickets`. Without the fix, that failed.
+`bufferOverAZipEntryTakesAUnitsBytesUnderItsTickets`. Without the fix, that failed. The tester's script then exited with
+0.

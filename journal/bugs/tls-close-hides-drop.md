@@ -13,4 +13,5 @@ The JDK ignores any exception from the plain socket beneath.
 The guard keeps its exception, and throws it as the TLS socket's or its stream's `close` ends.
 
 ## Test
-`SocketQueuesIT.tlsSocketThatGivesUpWaitingSaysSoAsItCloses`. Without the fix, that failed.
+`SocketQueuesIT.tlsSocketThatGivesUpWaitingSaysSoAsItCloses`. Without the fix, that failed. The tester's script then
+exited with 0.

@@ -14,5 +14,6 @@ The gate had admitted the write at the top and held a permit for it. The sink as
 Both sinks pass a write that the gate is already holding (`Layers.isHeld`).
 
 ## Test
-`ChainedStreamsIT.unitThatIsRevokedDuringItsWriteDamagesNothing`, which forces the revoke between the two. Without the
-fix, that failed.
+`ChainedStreamsIT.unitThatIsRevokedDuringItsWriteDamagesNothing`, which forces the revoke between the two. The tester's
+script showed the bug, and exited with 0 after the fix. These tests were not seen to fail without it, since that run
+hung in the deadlock of gzip-flush-deadlocks.

@@ -20,4 +20,4 @@ The fix of P24 took any put by Spring after a miss for the fill of that miss.
 ## Test
 
 `JobsIT.aPutThatFollowsAnUnfilledMissPassesOnItsJobsTicket`. It was written with the fix, and the tester's script showed
-the bug before it.
+the bug before it. That script now exits with 0.

@@ -20,7 +20,7 @@ All that can be reached from the entities which the method read counts as a poss
 ## Test
 
 `ChartsIT.aCachedResultMayHoldARelationThatItsWorkHadLoaded`. It was written with the fix, and the tester's script
-showed the bug before it.
+showed the bug before it. That script now exits with 0.
 
 ## Cost
 

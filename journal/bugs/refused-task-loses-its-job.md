@@ -31,7 +31,9 @@ fetched again. Kafka lets only a partition's owner take its offset back. That is
 ## Test
 
 `JobsIT.anAsyncMethodThatAListenerCallsOutlivesAnOutage`, which was an expected failure, and
-`anothersRevokeThatStopsATaskLosesNoValidJob`, whose cases the tester's script showed before the fix.
+`anothersRevokeThatStopsATaskLosesNoValidJob`, whose cases the tester's script showed before the fix. A tester who read
+the fix saw that a second refusal, during the fetch for the first, could lose its way back. That was mended, and has no
+test.
 
 ## Cost
 

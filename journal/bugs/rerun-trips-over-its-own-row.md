@@ -20,4 +20,4 @@ Sources that differ only in the job's own tickets count as one.
 ## Test
 
 `JobsIT.aJobThatRunsAgainTakesItsOwnRowForNoSecondSource`. It was written with the fix, and the tester's script showed
-the bug before it.
+the bug before it. That script now exits with 0.

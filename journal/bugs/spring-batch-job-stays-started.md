@@ -20,4 +20,4 @@ The repository runs outside the work.
 
 `WiringIT`, in its case `batch`, with a stand-in for Spring Batch's interface. That case was not run on 0.3.0. It passes
 now under both versions of Boot. The tester's script stopped early, since Spring Batch's tables must now be declared.
-Its job was then recorded as FAILED. It was not run again with the declarations.
+Its job was then recorded as FAILED. It was not run again with the declarations. A copy that declares them exits with 0.

@@ -15,4 +15,4 @@ The trigger does nothing on a protected table.
 
 ## Test
 `ValidWorkIT.aParentThatIsProtectedAfterItsChildLosesItsRevokedRows`. It passes, and was not run without the fix. The
-finder's script showed the bug on a real database.
+finder's script showed the bug, and now holds.

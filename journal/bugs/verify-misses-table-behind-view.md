@@ -13,5 +13,5 @@ Only tables that the role had rights on were listed.
 The list follows views, and knows `varchar[]` tickets too.
 
 ## Test
-`SetUpIT.aRunningServiceReadsNoRowThroughWhatWasJustMade`. It failed on 0.3.0, and passes now. The finder's script was
-not run again.
+`SetUpIT.aRunningServiceReadsNoRowThroughWhatWasJustMade`. It failed on 0.3.0, and passes now. The finder's script now
+holds.

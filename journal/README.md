@@ -87,6 +87,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [host-memory](host-memory.md): The table and the slots are anonymous memory, handed out over a socket.
 - [agent-restart](agent-restart.md): A standby starts first, and waits for the lock.
 - [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
+- [recalled-hosts](recalled-hosts.md): Its components stay in the registry for the next agent, and no receipt waits for them.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
 - [guard-lanes](guard-lanes.md): A busy guard gave its threads their own locks, timers and slot entries. That was removed.
 - [rolled-back-slots](rolled-back-slots.md): Every effect is counted in the kernel, which closed an early receipt at a measured price.
@@ -103,12 +104,14 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 
 - [pipeline](pipeline.md): Data carries its tickets, and each destination checks them.
 - [postgres-commit](postgres-commit.md): PostgreSQL's own time limits refuse a late commit.
+- [durable-reads](durable-reads.md): A reader waits for the commits that it may have seen to be durable.
 - [protected-tables](protected-tables.md): A view reports the tickets that a statement meets, and the statement runs again until none is revoked.
 - [text-free-checks](text-free-checks.md): The planner refuses an owner's definer function, and a rerun leaves no advisory lock; what still reads text.
 - [updated-rows](updated-rows.md): An updated row stays under the tickets of all the data in it.
 - [kafka-deadline](kafka-deadline.md): The broker's timestamp check refuses a late send.
 - [export-sockets](export-sockets.md): A permit stays open until the send queue is empty, and an abort resets the connection.
 - [file-exports](file-exports.md): An exported file gets its name only under a permit.
+- [held-offsets](held-offsets.md): A job's offset waits for the tasks that its listener has handed off.
 - [spring-starter](spring-starter.md): A request collects the tickets of all that it touches, and the sinks check them.
 - [readers-tickets](readers-tickets.md): A reader's ticket stays off the rows that its request changes.
 - [oauth-tickets](oauth-tickets.md): The issuer signs tickets into access tokens.
@@ -120,6 +123,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [declared-tables](declared-tables.md): A commit's locks show which tables it wrote, and each must be protected or declared.
 - [jobs-and-refusals](jobs-and-refusals.md): One piece of code decides whether a refused job is skipped, waits or fails.
 - [exact-sources](exact-sources.md): A row's tickets change only by the application's word, or by sources that are known exactly.
+- [hapi-outbox](hapi-outbox.md): A revoke comes before HAPI's commit, and a table in its database settles what comes after.
 - [timing-a-withdrawal](timing-a-withdrawal.md): A Consent's `lastUpdated` dates what that version changes, and nothing that it repeats.
 - [late-revokes](late-revokes.md): A revoke that rests on something old names the one ticket that it may end.
 - [who-may-grant-in-keycloak](who-may-grant-in-keycloak.md): A Yes grants only the scopes that the user was shown, in the epochs that stood then.

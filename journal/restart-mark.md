@@ -46,7 +46,7 @@ a lineage as it was at another time.
 | `mark.pml`, 5 nodes, one of them restarts 3 times | 9.1 million | with 2 |
 | 3 nodes, two of them restart, 2 starts in all | 0.4 million | yes |
 | 5 nodes, two of them move between machines, 4 starts in all | 4.8 million | yes |
-| one of three is replaced, 2 starts | 7.0 million | yes |
+| one of three is replaced, 2 starts ([now larger](bugs/member-change-voids-restart-mark.md)) | 7.0 million | yes |
 | the same, 3 starts | 174 million | no |
 
 Six nodes with a change did not finish in four minutes. The gate's model has one entry a term, so each step of a change needs an election there.

@@ -32,6 +32,36 @@ two that the second did not: `RESET search_path`, and the look-up of the name in
 So no code of ours runs, and whatever failed the one dump would fail whole dumps too. The look-up itself fails only if
 nothing has the name in the table's schema, and then every qualified query fails with it.
 
+## A second trial: the planner refuses the owner
+The first trial's leak can be closed without forcing row security. The planner already runs a function of ours for each
+scan, and `pg_dump` reads by `COPY`, which plans nothing. So that function refused every unchecked scan. This ran on
+200,000 rows of different grants on PostgreSQL 15, from `psql`, once each.
+
+| | renamed | own name, with the planner's check |
+| --- | --- | --- |
+| rows in the owner's `pg_dump -t t`, with `--inserts` too | **0** | 200,000 |
+| the owner's unchecked `SELECT` from `t` | refused | refused |
+| the owner's `COPY t TO` | refused | **gives every row** |
+| `id = 7` on `public.t` | 5 ms, 1 ticket | 6 ms, 1 ticket |
+| an indexed `lower(email) =` there | 5 ms, 1 ticket | **1,018 ms, 200,000 tickets** |
+| an indexed `=` on an enum | 5 ms, 1 ticket | **1,186 ms, 200,000 tickets** |
+| an indexed `=` on a `numeric` | 7 ms, 1 ticket | **742 ms, 200,000 tickets** |
+| an indexed `LIKE` of a prefix | 7 ms, 1 ticket | **1,229 ms, 200,000 tickets** |
+| `pg_dump -t t_stored`, which 0.3.0's warning advises | works | **fails** |
+| the same, with a view of that name for 0.3.0's SQL | | **succeeds with no rows** |
+
+So the leak by `SELECT` goes, but a qualified name still meets the policy before any condition that is not leakproof,
+and even a status column is such a one. Those queries would come under every patient's ticket. Only one relation can
+hold the rows, and 0.3.0's programs use both names: a view called `t_stored` moves the empty dump there, and takes no
+index and no publication.
+
+## A third trial: hiding the name from the dump
+`pg_dump -t t` takes the first `t` on its role's search path. With a composite type of that name ahead of the view, it
+failed with "no matching tables were found". But `-t public.t` still succeeded with no rows, and every role that makes
+dumps would need a search path on which its own `t` is no table. In `pg_dump`'s source, `-t` selects exactly the
+relations that match, and a view's data is always skipped, even as an extension's table. Only an owned sequence is drawn
+in with it, and a whole dump has that too.
+
 ## The choice
-The table stays renamed, since the trial traded one silent fault for a silent leak and broke working programs. The view
+The table stays renamed, since each trial left a silent fault and broke working programs. The view
 has a comment that says where its rows are, which a dump with the schema includes. The bug stays open.

@@ -15,5 +15,7 @@ A request by CIBA leaves a mark for its user and app until it expires. A withdra
 ## Test
 `KeycloakGrantsIT.aWithdrawalUndoesAnApprovalThatIsTheAppsFirst`.
 
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it: `aWithdrawalUndoesAnApprovalThatIsTheAppsFirst`.
+
 ## Cost
 While the mark lasts, each repeat of a withdrawal gets a receipt of its own.

@@ -17,3 +17,6 @@ Such a withdrawal counts from the permit's end. A grant that was made later stay
 ## Test
 `HapiJpaIT.closingAConsentThatHasRunOutEndsNoNewerGrant` and
 `WithdrawnAccessIT.closingAConsentThatHadRunOutIsNamedBesideALaterGrantAndEndsNothing`.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`closingAConsentThatHadRunOutIsNamedBesideALaterGrantAndEndsNothing`, `closingAConsentThatHasRunOutEndsNoNewerGrant`.

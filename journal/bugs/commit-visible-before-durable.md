@@ -1,4 +1,4 @@
-# M15, open: a row is seen before it is durable
+# M15: a row is seen before it is durable
 
 ## Who found it
 An independent tester, a model, on release 0.3.0.
@@ -7,16 +7,32 @@ An independent tester, a model, on release 0.3.0.
 The primary showed 416 rows while its synchronous standby had 412.
 
 ## Cause
-The commit waits for no disk or standby, and a second transaction makes it durable before the writer is answered.
+The commit waits for no disk or standby, and a second transaction makes it durable before the writer is answered. A
+synchronous commit would hide its rows, but [could show them long after a
+receipt](../postgres-commit.md#do-the-tests-see-it).
 
 ## Fix
-None. PostgreSQL hides a synchronous commit's rows until its standby answers, and no limit ends that wait, so the rows
-and their notifications could appear long after a receipt. [That was tried](../postgres-commit.md#do-the-tests-see-it),
-and failed the test of a silent standby.
+The reader waits instead. The writer holds an advisory lock until its second transaction ends, and each checked
+statement that may have seen its rows waits for that lock before it answers. See [the design](../durable-reads.md).
 
-The other ways were weighed and not built. `COMMIT PREPARED` has the same wait, and prepared transactions are off by
-default. A reader could flush what it saw, but then each read is a write that waits for the standby, and a replica
-cannot do it. So the choice is between this and a missed deadline.
+A reader that is not checked still does not wait. It can read only declared tables, unless it is a superuser. To hide
+the rows from it until they are durable is a synchronous commit, whose wait has no limit and cannot be taken back, so
+they could appear after the receipt.
+
+Two ways to reach that reader were tried on PostgreSQL 15, and neither was kept.
+
+- A policy on a declared table that calls `await_durable` made an ordinary role wait, but the owner and a superuser
+  still got the row at once. It also made `COPY FROM` and that role's `pg_dump` fail, and a lookup by `lower(...)` in
+  200,000 rows lost its index, and took 125 ms in place of 0.1 ms.
+- A prepared transaction is durable while its rows are hidden. But `COMMIT PREPARED` may share its message with no other
+  statement, so nothing can refuse it if it comes late. One that was sent 1 s late stored its row.
 
 ## Test
-`OpenBugsIT.aRowIsNotReadBeforeItIsDurable` is expected to fail.
+`DurableReadsIT`. It replaces an expected failure which asked that the reader get no row at once. That cannot be had for
+an update or a deletion, so the new test asks that it get no answer until the commit is durable.
+`OpenBugsIT.anUncheckedReaderSeesNoRowThatAFailoverCouldTakeAway` is expected to fail.
+
+## Cost
+Reads of protected and declared tables stop while a synchronous standby is down, and under load each can wait for one
+flush. With nothing to wait for, the look takes 0.06 ms for each statement, and the locks 0.07 ms for each commit. Each
+is the mean of 2,000 calls from `pgbench` on a busy machine, less an empty query.

@@ -28,3 +28,6 @@ one more batch of lookups for each batch of patients whose records change.
 `HapiJpaIT.anotherWriteDuringTheCommitOfAReplacementEndsNothing` forces the first order.
 `WithdrawnAccessIT.aPermitThatRacesAnothersWithdrawalEndsUpWithItsGrant` sweeps the second, and failed in its 36th
 round. Both failed before the fix. `aReplacementThatWasRolledBackKeepsNoGrantFromItsWithdrawal` checks the other side.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `aPermitThatRacesAnothersWithdrawalEndsUpWithItsGrant`,
+`anotherWriteDuringTheCommitOfAReplacementEndsNothing`. These passed on it: `aReplacementThatWasRolledBackKeepsNoGrantFromItsWithdrawal`.

@@ -18,5 +18,7 @@ Each of `WithdrawnAccessIT.aWithdrawalNamesItsGrantUnderThePatientsOtherSpelling
 `HapiServerIT.aWriteThatLeavesAGrantUnderTheOtherSpellingWarnsOfIt` failed on release 0.3.0, and passes now. The script that first showed the bug now
 exits with 0.
 
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `aWithdrawalNamesItsGrantUnderThePatientsOtherSpelling`.
+
 ## Cost
 Each withdrawn grant adds one item to a batch of lookups.

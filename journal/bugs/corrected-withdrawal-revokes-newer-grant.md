@@ -16,3 +16,6 @@ named.
 
 ## Test
 `WithdrawnAccessIT.correctingAWithdrawalsDateEndsNoGrantThatWasMadeAfterThatDate` checks both sides.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`correctingAWithdrawalsDateEndsNoGrantThatWasMadeAfterThatDate`.

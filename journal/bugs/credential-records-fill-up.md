@@ -16,7 +16,7 @@ Nothing removed a record, since only its record keeps an expired copy of a repla
 
 From 49,000 on, `RecordPruner` drops the records of hosts and tokens that ended over 31 days ago. It first notes in the
 log that it does so, and from then on a certificate that is over 30 days past its end and has no record is refused. No
-withdrawal is dropped, so 50,000 of those still fill the room.
+withdrawal is dropped, and [those no longer take room](withdrawals-fill-up.md).
 
 The list of withdrawn nodes was cached by the number of settings, which a removal and a withdrawal together would have
 left the same. It is now made again after any change.

@@ -10,10 +10,13 @@ On a loaded host with thousands of processes, a component that was ending a chil
 A descendant can leave its session and close its descriptors, so the guard must look at every process before it closes
 the permit.
 
-## Why it is open
-No fix was built. A cgroup or a PID namespace for each child would make the search needless, but a component usually may
-create neither. To close the permit before the search has ended would let a descendant write after the receipt.
+## Fix
+The component's death bought only two things: the kernel killed the child's known groups, and the watchdog looked for
+the rest. When three quarters of an abort's time have gone, `GuardedProcess.handOver` now does both without dying. It
+also resets the sockets of the child's tree, and closes the permit with an unknown outcome, so that receipts wait for
+the deadline as they would after the kill. A cgroup or a PID namespace for each child would make the search needless,
+but a component usually may create neither.
 
 ## Test
-None. Nothing can hold up a read of `/proc`, so the order cannot be forced, and a crowd that is large enough would cause
-the same kill in the tests that run beside it.
+`SocketQueuesIT.searchForDescendantsThatOutlastsTheAbortEndsThemAndNotTheComponent`, whose child's descendants take for
+ever to list. Without the fix, the component was killed. No real crowd of processes was run.

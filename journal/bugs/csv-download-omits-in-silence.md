@@ -11,8 +11,22 @@ that did not ask for trailers gets none.
 The headers have gone before the last record is checked.
 
 ## Fix
-Not tried. A header could count the records that are revoked when the response starts. For a later revoke, the only
-other signal is to break off the download, which a second promise forbids.
+The header `Fenceline-Left-Out` now counts the records that were left out before the first bytes, if the reader will get
+no count at the end.
+
+For a later one, HTTP leaves a trailer or a broken download. Sending the trailer unasked was tried. Java 17's client
+then fails with `CR expected`, and those of Java 21 and 25 drop it, so none of the three is told.
+
+Breaking off was tried too, at the very end, after every valid record had been sent. The source was 300 records in three
+calls of `writeAll`, with one revoked record in the third. Java's client, curl and Python's `http.client` each finished
+10 of 10 downloads without the change, and 0 of 10 with it. A retry meets the same revoked record, so one revoke took
+the other 299 patients' data from those readers for as long as the source kept it. That is worse than the missing count,
+and was dropped.
+
+Nothing else is left. Such a reader sees the headers, the body and whether the download succeeded. The headers have gone
+before a revoke that comes during the download, and the body may hold only the valid records. So either the download
+fails, or it looks like one from which nothing was left out. That half stays a known issue.
 
 ## Test
-`BulkExportIT.aReaderThatTakesNoTrailersIsToldThatAPatientWasLeftOut` is an expected failure.
+`BulkExportIT.aReaderThatTakesNoTrailersIsToldThatAPatientWasLeftOut` was an expected failure, and passes.
+`aReaderThatTakesNoTrailersIsToldOfAPatientWhoIsLeftOutLater` is an expected failure.

@@ -15,3 +15,6 @@ They are mapped both ways, and the record keeps them.
 ## Test
 `WithdrawnAccessIT.aDenialCoversBothNamesOfAnAppEvenAfterThePermitThatGaveThemIsGone` failed on release 0.3.0, and passes now. The script that first
 showed the bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`aDenialCoversBothNamesOfAnAppEvenAfterThePermitThatGaveThemIsGone`.

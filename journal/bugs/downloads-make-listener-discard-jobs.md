@@ -19,5 +19,5 @@ The job waits for room, and large responses can no longer take all of it ([S8](p
 ## Test
 
 `JobsIT.aFullGuardMakesAJobWait`. It failed on 0.3.0 under both versions of Boot, and passes now. The tester's script
-waits for a fourth download to begin, which now gets 503, so it cannot run as it is written. It was not rerun. A copy
+waits for a fourth download to begin, which now gets 503, so it cannot run as it is written, and exits with 2. A copy
 that accepts the 503 exits with 0.

@@ -10,8 +10,8 @@ An independent tester, a model, on release 0.3.0.
 The name is a view's, and the rows are in `t_stored`.
 
 ## Fix
-None was kept. [The trial](../tables-own-name.md) mended the dump and opened a leak, and shows why the dump cannot be
-made to fail. The view now has a comment, so a dump that holds the schema says that it has no rows and where they are.
+None was kept. [Three trials](../tables-own-name.md) each mended a part and broke something else, and show why the dump
+cannot be made to fail. The view now has a comment, so a dump that holds the schema says that it has no rows and where they are.
 It still exits with 0. The SQL that needs a table and not a view stays refused for the same reason.
 
 ## Test

@@ -11,9 +11,19 @@ The guard can reset only a socket of which it has a descriptor, and it copies th
 
 ## Why it is open
 Once the child has gone, its socket belongs to no process, and resetting it needs `CAP_NET_ADMIN`. Copying while the
-child lives is a race that a short child always wins, and a copy keeps the connection open after the child has closed
-it. Only stopping the child at each `connect` or `close`, by `ptrace` or by a seccomp listener, would be exact. Both
-need native code between fork and exec, and take `setuid` programs or debuggers from the child. Neither was built.
+child lives is a race that a short child always wins. Only stopping the child at each `connect` is exact.
+
+A prototype in C did that with a seccomp listener, as an ordinary user on Linux 7.3. It stopped the leak: after the
+child had exited, the peer got the 4,096 bytes that it already had and a reset, against 30,000 without it. But it harmed
+children that work today, with nothing revoked:
+
+- The kernel refuses the filter without `no_new_privs`, which takes `sudo` and every other `setuid` program away.
+- A process can be under only one listener. A second failed with `EBUSY`, so no child could start under a container
+  runtime that uses one.
+- The copy keeps the connection open. A child that closed its socket and ran on for 2 s kept its peer waiting for the
+  end for 2.01 s, against 0.00 s. Curing that needs a stop at every `close` too.
+
+The copy would also go with the component, and needs the right to trace. So it was not built into the guard.
 
 ## Test
 `OpenBugsIT.socketOfAChildThatHasExitedSendsNothingAfterTheReceipt` is an expected failure.

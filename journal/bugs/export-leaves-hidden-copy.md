@@ -10,11 +10,18 @@ export there.
 ## Cause
 A file that has lost its name cannot be linked again, so the contents are copied to a hidden name first.
 
+## Fix
+Before the copy gets any data, the exporter starts a shell that waits on a pipe and then removes it. That covers the
+exporter's death, by the guard's own kill timer for one.
+
 ## Why it is open
-There, a file can appear whole only if it first has all its contents under another name, and a crash can come in
-between. A helper process could remove it after the JVM's death, but not after that of the container or the machine,
-which is where such file systems are usual, and exports would then need a shell. It was not built. The copy is written
-under a permit, and only its owner can read it.
+No fix is possible for a crash that leaves no process running, as of the container or the machine. Without `O_TMPFILE`,
+a name can be given whole contents only by `link` or `rename` from another name that has them, and the crash can come
+just before that call. Writing under the final name would show a part as if it were whole. The copy is written under a
+permit, and only its owner can read it. An image without `/bin/sh` gets a warning and no helper.
 
 ## Test
-`PendingFileTest.aCrashLeavesNoCopy` is an expected failure.
+`PendingFileTest.aKilledExporterLeavesNoCopy`. `aCrashLeavesNoCopy` kills the helper too, and is an expected failure.
+
+## Cost
+One short-lived process for each such file.

@@ -13,7 +13,7 @@ Each run had a random id in its batches' keys, and only the progress file kept i
 ## Fix
 The keys now follow from the rows, the case and the cluster, unless `--again` is given. A repeat gets the first receipts, and names each row that is
 live again with status 4. See [the design](../bulk-files.md). A token of another name has other keys, and the log forgets a key after 20 million later
-ones. Those two cases stay open as `forgotten-file-revokes-again`; closing them needs a lasting record of files in the log, which was not built.
+ones. Those two cases were [fixed later](forgotten-file-revokes-again.md).
 
 ## Test
 `BulkResultsIT.aFileWhoseProgressIsGoneEndsNoLaterConsent`. Two tests in `BulkIT` and one in `ProgressFileTest` required the old behaviour. They now

@@ -15,3 +15,5 @@ The withdrawal's time counts too, and the dispute is named on it. A dispute that
 ## Test
 `WithdrawnAccessIT.aSharedGrantTakesTheEndOfTheConsentThatRemainsOrIsNamed` failed on release 0.3.0, and passes now. The script that first showed the
 bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `aSharedGrantTakesTheEndOfTheConsentThatRemainsOrIsNamed`.

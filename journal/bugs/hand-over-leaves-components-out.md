@@ -1,4 +1,4 @@
-# K10, open: a hand-over of agents leaves components out of receipts
+# K10: a hand-over of agents left components out of receipts
 
 ## Who found it
 A reader of the journal and the manual of release 0.3.0, a model.
@@ -12,9 +12,17 @@ is not shown.
 An agent gives its lease back by leaving the registry, with its members ([leaving-hosts](../leaving-hosts.md)).
 
 ## Fix
-Not tried yet. The members would have to stay in the registry as recalled, under their numbers, until the next agent
-takes them over or their guards are known to have gone. That needs a new kind of log entry, and a rule for a host that
-never returns.
+The agent still gives its lease back, but its living members stay in the registry, and the table's row is marked as
+recalled. The log then knows that the host has no lease, so receipts and roll calls list its components as lease expired
+without waiting. The next agent finds them in its roster, which also tells it that no earlier lease is in use. A host
+that gets no agent leaves after a minute. [The design](../recalled-hosts.md) has the options.
 
 ## Test
-`ReceiptGapsTest.aComponentIsListedWhileItsHostIsBetweenTwoAgents` is an expected failure.
+`ReceiptGapsTest.aComponentIsListedWhileItsHostIsBetweenTwoAgents` was an expected failure. In `LeavingTest`, the tests
+of a whole hand-over, of its roll call and of a restarted log failed on d8fc752b. `RestartIT` had been weakened for this
+bug, and demands both components in every receipt again. Five tests in `LeavingTest` demanded that the components leave
+at once, which was the bug. They now demand a receipt within 50 ms, and the departure after 62 s.
+
+## Cost
+A table's row, a roster and an `Amend` have new fields, in the formats of 0.4.0. Each seal lists a recalled host's
+components one by one, for up to a minute.

@@ -14,3 +14,5 @@ A deletion whose hook is being held back is not waited for. Any other that commi
 
 ## Test
 `HapiJpaIT.aCascadeWithinATransactionEndsTheGrant` failed on release 0.3.0, and passes now. The script that first showed the bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `aCascadeWithinATransactionEndsTheGrant`.

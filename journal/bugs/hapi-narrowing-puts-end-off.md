@@ -14,3 +14,5 @@ That is now decided for each grant.
 
 ## Test
 `HapiJpaIT.takingAnotherTypeOutPutsOffNoEnd` failed on release 0.3.0, and passes now. The script that first showed the bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `takingAnotherTypeOutPutsOffNoEnd`.

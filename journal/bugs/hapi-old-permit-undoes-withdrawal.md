@@ -15,3 +15,6 @@ It is compared with every Consent of the patient that withdrew that grant. An ol
 ## Test
 `HapiJpaIT.anOldPermitUnderANewIdUndoesNoWithdrawalButAnImportInAnyOrderWorks` failed on release 0.3.0, and passes now. The script that first showed
 the bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`anOldPermitUnderANewIdUndoesNoWithdrawalButAnImportInAnyOrderWorks`.

@@ -15,3 +15,6 @@ The order is a million, and a write that changes only tags is passed over.
 ## Test
 Each of `HapiJpaIT.anInterceptorOfNegativeOrderRefusesADeletionBeforeItRevokes` and `aTagOnAnOldVersionChangesNothing` failed on release 0.3.0, and
 passes now.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `aTagOnAnOldVersionChangesNothing`,
+`anInterceptorOfNegativeOrderRefusesADeletionBeforeItRevokes`.

@@ -17,3 +17,7 @@ time. See [the design](../timing-a-withdrawal.md).
 Each of `WithdrawnAccessIT.aConsentThatHasRunOutEndsNoNewerGrantHoweverOftenItIsStoredAgain`,
 `aDenialWithoutADateIsNotDecidedAgainWhenItIsStoredAgain`, `aDisputedEndIsNotDecidedByStoringItAgain` and the two `saving` tests of `HapiJpaIT` failed
 on release 0.3.0, and passes now. Both scripts that first showed the bug now exit with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`aConsentThatHasRunOutEndsNoNewerGrantHoweverOftenItIsStoredAgain`, `aDisputedEndIsNotDecidedByStoringItAgain`,
+`aDenialWithoutADateIsNotDecidedAgainWhenItIsStoredAgain`.

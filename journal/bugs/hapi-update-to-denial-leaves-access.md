@@ -17,3 +17,6 @@ named. See [the design](../timing-a-withdrawal.md).
 Each of `HapiJpaIT.anUpdateIntoADenialOutlastsEveryEarlierPermit` and
 `WithdrawnAccessIT.aVersionThatTurnsIntoADenialUnderItsOldDateIsNamedBesideALaterPermit` failed on release 0.3.0, and passes now. The script that
 first showed the bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`aVersionThatTurnsIntoADenialUnderItsOldDateIsNamedBesideALaterPermit`, `anUpdateIntoADenialOutlastsEveryEarlierPermit`.

@@ -16,3 +16,6 @@ Only matches count, and each page once. If any of a server's links matches a pag
 ## Test
 `WithdrawnAccessIT.neitherIncludedResourcesNorARepeatedPageMakeUpForAMissingPage` and a new case of
 `anExportThatLacksAPageEndsNothing` failed before the fix.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`neitherIncludedResourcesNorARepeatedPageMakeUpForAMissingPage`, `anExportThatLacksAPageEndsNothing`.

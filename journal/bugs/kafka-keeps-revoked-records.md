@@ -14,10 +14,20 @@ Kafka cannot hide one record.
 
 ## Fix
 
-None is possible while topics hold plain values. `deleteRecords` removes every earlier record too, valid ones included.
-Compaction works only on keyed, compacted topics, and never on the segment that is being written, so it cannot meet a
-deadline of seconds. Encrypting under a key for each grant would work, but it needs a key service and a new format for
-every topic.
+None is possible while topics hold plain values. Kafka has two ways to remove a record, and both were tried on a real
+broker.
+
+`deleteRecords` removes every earlier record too. Removing the 51st of 100 records took 50 of the 99 valid ones with it.
+
+Compaction needs a keyed, compacted topic, and takes all of a key's records, whatever their grants. With the topic's
+segment time and compaction lag at 100 ms, and a filler record every 200 ms, a value stayed readable for 11.1, 15.4 and
+14.5 s after its deletion marker. The broker's cleaner sleeps for 15 s by default, and has no deadline at any setting.
+Someone would also have to find the record first, since no index leads from a grant to its records.
+
+Encrypting under a key for each grant was not built, because it cannot hold a deadline against a consumer without a guard.
+If that consumer may fetch keys, it can keep one from before the revoke. If it may not, it reads no record at all, valid
+or revoked, which the topic's access list achieves already. Destroying a key would only keep out those who get access
+later, as retention does in the end.
 
 ## Test
 

@@ -18,3 +18,7 @@ is refused.
 ## Test
 Each of `KeycloakGrantsIT.anAppCannotUseThePatientsRolesToGiveItselfConsent`, `anAttributeThatUsersCanEditGrantsAndRevokesNothing` and
 `aCodeFromBeforeAWithdrawalGetsNoTicketOfTheNextConsent` failed on release 0.3.0, and passes now.
+
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it:
+`anAppCannotUseThePatientsRolesToGiveItselfConsent`, `anAttributeThatUsersCanEditGrantsAndRevokesNothing`,
+`aCodeFromBeforeAWithdrawalGetsNoTicketOfTheNextConsent`.

@@ -16,5 +16,8 @@ approval, so the comparison that serves for authorization codes could not be use
 ## Test
 `KeycloakGrantsIT.aDeviceThatWasApprovedBeforeAWithdrawalGetsNoTicketOfTheNextConsent`, which also has two later devices succeed.
 
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it:
+`aDeviceThatWasApprovedBeforeAWithdrawalGetsNoTicketOfTheNextConsent`.
+
 ## Cost
 A device that was approved just before Keycloak's upgrade, and polls after it, must start again.

@@ -15,8 +15,11 @@ The removal names only its own scope, and every change reads the consent again u
 design](../who-may-grant-in-keycloak.md).
 
 ## Test
-Each of the four tests in `KeycloakGrantsIT.OnTwoNodes` passes. No run of it without the fix was finished, so only the tester's script has shown the
-bug on release 0.3.0. The two scripts now give 0 of 100 and 0 of 200 patients.
+Each of the four tests in `KeycloakGrantsIT.OnTwoNodes` passes. The two scripts now give 0 of 100 and 0 of 200 patients.
+
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it:
+`aRefreshThatReadTheConsentBeforeAnotherChangedItGrantsNothing`, `aRefreshPutsBackNoScopeThatThePatientTookOut`,
+`aYesTakesOutNoScopeThatWasAgreedOnAnotherNode`.
 
 ## Cost
 A change of a consent locks all of that user's consents.

@@ -14,11 +14,14 @@ Every scope that was new in a call to the account API counted as the user's word
 If the body's `lastUpdatedDate` is older than the stored consent's, or that consent is gone, a scope that has ever been revoked stays out. The rest of
 the write applies, since it may hold a withdrawal. A portal that sends no date cannot be told from a user who agrees anew. Noting the reads was not
 possible, as Keycloak's cache answers them.
-The write without a date stays open as `undated-write-grants-again`: it is the same bytes as a new consent.
+The write without a date was [fixed later](undated-write-grants-again.md).
 A late write still takes out a scope that was added after its read, since that cannot be told from the user's No.
 
 ## Test
 `KeycloakGrantsIT.aConsentThatIsWrittenBackLateGrantsNoRevokedScopeAgain`.
+
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it:
+`aConsentThatIsWrittenBackLateGrantsNoRevokedScopeAgain`.
 
 ## Cost
 Keycloak passes on only the scopes, so the provider reads the body from Keycloak's REST library. That is one more internal interface.

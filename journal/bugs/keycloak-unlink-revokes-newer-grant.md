@@ -12,13 +12,14 @@ The outbox revoked by name, although the row's ticket had died epochs ago.
 
 ## Fix
 A revoke that is not the user's own No keeps its row's ticket, and the log refuses it if another is live. See [the design](../late-revokes.md).
-An imported consent that no token has used stays open as `unused-consent-ends-newer-grant`. Nothing records whether the live grant was loaded for that
-consent or came later, and sparing it would leave a migrated grant live after its user was unlinked.
+An imported consent that no token has used was [fixed later](unused-consent-ends-newer-grant.md).
 
 ## Test
 `KeycloakGrantsIT.aConsentWhoseGrantHadEndedTakesNoNewerOneWithIt` takes all five ways. `aScopeThatIsTakenOutEndsItsGrantWhoeverGaveThat` checks the
 other side.
 
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it: `aConsentWhoseGrantHadEndedTakesNoNewerOneWithIt`.
+These passed on it: `aScopeThatIsTakenOutEndsItsGrantWhoeverGaveThat`.
+
 ## Cost
-These revokes wait until every log node that Keycloak may ask is upgraded. A consent that no token has used has no ticket, so it still revokes by
-name.
+These revokes wait until every log node that Keycloak may ask is upgraded.

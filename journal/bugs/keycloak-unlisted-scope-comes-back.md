@@ -17,6 +17,9 @@ consent. See [the design](../who-may-grant-in-keycloak.md).
 Each of `KeycloakGrantsIT.aScopeThatTheScreenDidNotListDoesNotComeBack` and `anApprovalFromBeforeAWithdrawalGivesNothingAndALaterOneDoes` failed on
 release 0.3.0, and passes now. Both scripts that first showed the bug now exit with 0.
 
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it:
+`anApprovalFromBeforeAWithdrawalGivesNothingAndALaterOneDoes`, `aScopeThatTheScreenDidNotListDoesNotComeBack`.
+
 ## Cost
 A consent screen makes one lookup for each new scope, and waits up to 6 s for them with the log away. The provider replaces two more of Keycloak's
 parts.

@@ -16,3 +16,6 @@ grant.
 ## Test
 `KeycloakGrantsIT.aConsentWithoutAGuardedScopeStillEndsTheAppsOtherGrants` failed on release 0.3.0, and passes now. The script that first showed the
 bug now exits with 0.
+
+Checked again with the Keycloak provider of release 0.3.0 in place of today's. These failed on it:
+`aConsentWithoutAGuardedScopeStillEndsTheAppsOtherGrants`.

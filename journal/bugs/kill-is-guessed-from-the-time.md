@@ -1,4 +1,4 @@
-# R7 and K23, open: a kill at the deadline is guessed from the time of exit
+# R7 and K23: a kill at the deadline was guessed from the time of exit
 
 ## Who found it
 An independent tester, a model, on release 0.3.0, who knew no steps that repeat it. The lead engineer, a model, found
@@ -15,9 +15,20 @@ as after an election or on a busy machine, the kill comes too early to count. Th
 to be what the tester saw.
 
 ## Fix
-Not tried yet. Counting from the lease before would name more kills and call more crashes kills. The guard should
-instead show its timer's deadline in its slot, which settles both to within a poll.
+The guard shows its timer's deadline in its slot, and the agent looks for an exit at each turn of the last 0.3 s before
+it. An exit is a kill only if the timer was armed and due. Counting from the lease before was not built, since it would
+name more kills only by calling more crashes kills.
+
+The two may be in different time namespaces, so the guard also shows when it made each request. The request that the
+agent saw soonest gives the difference between the clocks. That estimate errs late, and 50 ms are allowed for it.
+
+What remains is what nobody can see: a crash between the agent's last look and the deadline. An agent that has just
+started also places a frozen guard's deadline too late, by the age of its last request, and may then name no kill.
 
 ## Test
 `aKillIsNamedThoughTheGuardFrozeBeforeItTookItsLastLease` and `aCrashShortlyBeforeTheDeadlineIsNotCalledAKill` in
-`ReportsTest` are expected failures.
+`ReportsTest` were expected failures. `killsAreToldFromCrashesWithoutTheLogAndInAnyTimeNamespace` came with the fix.
+`norIsOneInTheLastMoments` is the expected failure of what remains.
+
+## Cost
+The guard makes two more stores whenever it sets its timer, which is a system call anyway. The slot has revision 1.

@@ -13,16 +13,18 @@ Only the first page had a count.
 ## Fix
 Each later page counts its effects in an entry that stays free, and the first page keeps 16 bits of each count
 (`PageCounts`). An agent of 0.3.0 reads such an entry as free, and a guard of 0.3.0 does not set the word that turns the
-check on, so the format is the same. A sum of each page's contents was ruled out, since the agent cannot read a busy
+check on, so the two work together. A sum of each page's contents was ruled out, since the agent cannot read a busy
 page at one moment.
 
-It is still open for a guard that has had over 16,288 tickets open, which needs those entries. To close that needs a
-larger slot, which an agent of 0.3.0 could not read, or a lower limit than programs rely on. A copy that is exactly a
-multiple of 65,536 effects old also passes.
+At first a guard with over 16,288 tickets open needed those entries, and stopped counting. The slot now has 96 more, in
+revision 1 of its format. They fit in its last page, and the guard's count starts at 1,152 so that the file's length
+covers them. An agent says in the slot that it reads them, and only under an agent of 0.3.0 does a full guard still stop
+counting. A copy that is exactly a multiple of 65,536 effects old passes, as the first page has no room for more bits.
 
 ## Test
-`GuardCoreTest.laterPageOfTheSlotThatGoesBackHidesNoEffect` was an expected failure, and `norInAGuardThatIsNearlyFull`
-still is. `busyGuardsPagesAreNeverTakenForDamaged` checks the other side.
+`GuardCoreTest.laterPageOfTheSlotThatGoesBackHidesNoEffect` was an expected failure, first with 128 other tickets open
+and then with 16,288. `busyGuardsPagesAreNeverTakenForDamaged` checks the other side, and
+`fullGuardUsesNoEntryThatAnAgentOfRevision0CannotRead` the upgrade.
 
 ## Cost
 Each poll of a guard with over 128 tickets open reads five words for each page in use. That was not measured.

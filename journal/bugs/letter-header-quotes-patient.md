@@ -11,13 +11,12 @@ that had only the job's ticket.
 
 ## Cause
 
-Spring's own recoverer gets the exception itself, and only Spring's own headers are cleaned.
+Spring's own recoverer got the exception itself, and only Spring's own headers were cleaned.
 
 ## Fix
 
-None, and no code was tried. Retry topics choose their destination by the exception's class, which a copy may lose. It
-is part of the known issue `own-error-handler-quotes-another-grant`.
+As for [an error handler of the application's own](own-error-handler-quotes-another-grant.md).
 
 ## Test
 
-That issue's expected failure shows an error handler of the application's own, and not this case.
+`JobsIT.aDeadLettersOwnHeaderQuotesNoRowOfAnotherGrant`. It failed before the fix under both versions of Boot.

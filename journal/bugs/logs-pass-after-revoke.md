@@ -16,6 +16,10 @@ was dropped. To refuse the one loses the other, and the manual promises that nei
 `LogsIT.abortedEffectAndRevokedUnitStillReachEveryLog` makes the same writes and requires the opposite. An asynchronous
 appender also writes on a thread that has no tickets, so a refusal would not stop the text.
 
+A patched gate refused every such write by a thread with a revoked ticket. Both tests below then passed, and that test
+of `LogsIT` failed: Log4j threw `AppenderLoggingException` at the line that reported the job's abort. The two kinds of
+text reach the gate by the same calls, so no gate can pass the one and stop the other.
+
 ## Test
 `OpenBugsIT.logTakesNoTextFromWorkThatIsRevoked` and `declaredFileTakesNothingFromWorkThatIsRevoked` are expected
 failures.

@@ -7,11 +7,15 @@ An independent tester, a model, on release 0.3.0.
 Under Boot 4, `findById` with no lease gave an empty result.
 
 ## Cause
-By a reader's account, Hibernate 7 takes an error of no known kind for no row.
+In Hibernate 7.4, a failed statement marks its transaction for rollback, and `find` then returns null for an error of no
+known kind, or one of the connection.
 
 ## Fix
-`FL002` is an `SQLTransientConnectionException`.
+A query's refusal is an `SQLTransactionRollbackException`, whichever of the three states it has.
+
+The first fix made `FL002` an `SQLTransientConnectionException`, on a reader's account of Hibernate, and tested only the
+type. That is the other kind that `find` swallows, as the finder's script showed once it was run again.
 
 ## Test
-`DriverIT.aLostLeaseIsAnErrorThatFrameworksKnowAsPassing` checks the type alone, and does not run Hibernate. It failed
-on 0.3.0, and passes now. The finder's script was not run again.
+`DataIT.aHostThatIsCutOffReadsNothingAndSaysSo` runs Hibernate under both versions of Boot, and counts the rows that
+were taken for missing. `DriverIT` checks the type for each state.

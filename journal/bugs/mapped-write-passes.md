@@ -10,10 +10,15 @@ A file was mapped in an effect, and written through the mapping after the receip
 Such a write is a store to memory, and native code does not call the JDK at all.
 
 ## Why it is open
-The kernel can only take the mapping away for everyone. `mprotect` would crash the JVM at the next store, a private
-mapping in its place would lose other patients' writes in silence, and a mapping of an empty file would fail their reads
-too. It also cannot know whose bytes a later store carries. Hooks on `ByteBuffer.put` would slow every direct buffer,
-and miss views, `VarHandle`s, memory segments and `Unsafe`. None was built.
+The kernel can only take the mapping away for everyone, and cannot know whose bytes a later store carries. `mprotect`
+would crash the JVM at the next store, and a private mapping in its place would lose other patients' writes in silence.
+
+A prototype left the mapping with no file behind it, so that a store would throw `InternalError`. On Java 21 and 25, all
+100 compiled stores threw. On Java 17, all 100 returned normally and stored nothing, as the error comes later. So a
+valid job could count as done with its bytes lost, and reads of the mapping would fail too.
+
+Hooks on `ByteBuffer.put` would miss views, `VarHandle`s, memory segments and `Unsafe`. Refusing every writable mapping
+would stop the programs that finish their writes inside the effect, which is safe. Native code passes in each case.
 
 ## Test
 `OpenBugsIT.mappingTakesNothingAfterTheReceipt` is an expected failure.

@@ -19,10 +19,16 @@ announcement that has not been made good.
 A lookup of such a grant gives no ticket, and a list that has one gets 429. The lookup keeps the old epoch: with the
 next one, a grant request could outlive a revoke that came in between.
 
-The pauses are not fixed, and no change was tried. Hosts that knew each end beforehand would avoid both, but that is a
-new format of their table.
+The leader now keeps a whole app's revoke out of the log until the announced ends are revoked, batch by batch, so
+renewals and other revokes pass it. It waited for those revokes before, too. One that is ordered in the moment before an
+announcement commits still makes them in its own entry, but only those that were in flight.
+
+The pause of a very large mass is left. One entry tells hosts of 65,000 ends, which is what one message of a feed holds,
+and a lease must not be given before hosts know of every overdue end. So some size always outlasts a lease, unless
+hosts know each end beforehand and trust their own wall clocks. Valid work is refused as lease expired, and none is lost.
 
 ## Test
 
-`EndDatesTest.noLookupGivesATicketThatHostsHaveBeenToldHasEnded` failed before the fix.
-`theRevokeOfAnotherAppDoesNotMakeAllTheRevokesOfAMass` is an expected failure.
+In `EndDatesTest`, `noLookupGivesATicketThatHostsHaveBeenToldHasEnded` failed before the fix, and so did
+`theRevokeOfAnAppDoesNotPutAllTheRevokesOfAMassInOneEntry`, with 15,002 revokes in one entry against 5,000.
+`oneEntryTellsTheHostsOfAWholeMass` is an expected failure.

@@ -20,6 +20,10 @@ of id is checked against its own issuer.
 Other slips, and those in ids that exist already, still pass by chance. Longer ids would help only the former, and nodes
 of 0.3.0 could not withdraw them during an upgrade. The commands also compare the id with `issued/`.
 
+For the ids that exist, no fix is possible in the log. They are issued offline, so a slip that passes the check is an id
+that the cluster's directory could have issued, and the log is in the same state whether it did or not. To answer 404
+would say of every token that leaked before its first use that it was not withdrawn.
+
 ## Test
 
 `CheckedIdsTest`, which cannot be compiled without the fix. `EdgesTest.anIdThatWasNeverIssuedIsNotCalledWithdrawn`

@@ -14,12 +14,16 @@ A hit runs no statement.
 
 ## Fix
 
-The starter refuses such a mapper at start-up. Without the starter nothing of ours is on the path of a hit, so the
-manual forbids the cache, as it does any other that it cannot see.
+The starter refuses such a mapper at start-up. Without the starter, the guard hooks `MappedStatement.isUseCache`, which
+MyBatis asks before it reads or fills the cache, and answers no. The program then gives the same rows as one without a
+cache. Refusing the query would have stopped programs that work.
 
 ## Test
 
-`WiringIT`, in its case `mybatis`. The service started on 0.3.0, and is refused now under both versions of Boot. The
-tester's script does not use the starter. When it was rerun it still got the row, and it can exit with 0 only because
-the manual names MyBatis. That half is the known issue `mapper-cache-serves-revoked`, and
-`ChartsIT.myBatisWithoutTheStarterServesNoRevokedRow` is its expected failure.
+`WiringIT`, in its case `mybatis`, and `ChartsIT.myBatisWithoutTheStarterServesNoRevokedRow`, which was the expected
+failure of `mapper-cache-serves-revoked`.
+
+## Cost
+
+Without the starter, a mapper's cache is off even if it holds no patient's data. A guard that is opened
+`withoutInterception()` has no hook.

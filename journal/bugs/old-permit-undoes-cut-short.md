@@ -18,3 +18,6 @@ grant.
 ## Test
 `HapiJpaIT.anOldPermitUndoesNoWithdrawalByAnEndInThePast` and both cases of
 `anOldPermitUndoesNoWithdrawalWhileAShorterOneIsLive` failed before the fix.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `anOldPermitUndoesNoWithdrawalWhileAShorterOneIsLive`,
+`anOldPermitUndoesNoWithdrawalByAnEndInThePast`.

@@ -14,3 +14,5 @@ A scope is kept only if it reads or searches.
 
 ## Test
 `WithdrawnAccessIT.anOptOutKeepsOnlyTheGrantsThatRead` failed on release 0.3.0, and passes now. The script that first showed the bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `anOptOutKeepsOnlyTheGrantsThatRead`.

@@ -14,7 +14,7 @@ The guard followed only the JDK's and its own streams down to their descriptor.
 It follows a stream of the application's too, if that extends only `OutputStream` or `Writer` and refers to exactly one
 other. A second tester, a model, read that a first version took a tee for its first branch, and a stream that gathers in
 memory for its target. A library's are still not followed unless they extend `FilterOutputStream`, since they may keep
-bytes or have threads of their own. That is part of refused-bytes-leave-with-next-patient.
+bytes or have threads of their own. They are [side ways](tee-to-stdout-hides-file.md).
 
 ## Test
 `SharedBuffersIT.bufferAboveTheApplicationsOwnStreamTakesNothingFromARevokedUnit` and

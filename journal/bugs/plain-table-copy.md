@@ -16,7 +16,7 @@ design](../declared-tables.md).
 
 ## Test
 `CopiesIT.aSecondStatementCannotCopyARowToAnUndeclaredTable` and `norCanATriggerEvenADeferredOne`, and a test in
-Python's `tables.py`. It failed on 0.3.0, and passes now. The finder's script was not run again.
+Python's `tables.py`. It failed on 0.3.0, and passes now. The finder's script, rerun, exits with 0.
 
 ## Cost
 Each commit reads `pg_locks` once, which was not timed. Every database needs `protect.sql` and its declarations.

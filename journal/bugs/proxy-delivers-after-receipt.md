@@ -19,6 +19,10 @@ one that has taken everything, so no pacing and no wait can tell them apart. A r
 reader's connection in order, which sends the queue. Only the proxy's own settings discard it, and docs/exports.md gives
 those.
 
+A prototype sent 512 KiB through a default nginx, as 8 KiB every 50 ms. The sender's queue was empty before each next
+write, whether the reader took everything or nothing, so it had nothing to wait for. It then ended the response with a
+reset, or with a broken chunk and a reset. Either way, the stalled reader got 402,407 more bytes afterwards.
+
 ## Test
 
 `ProxyIT.aDefaultNginxDeliversNothingAfterTheReceipt` is an expected failure.

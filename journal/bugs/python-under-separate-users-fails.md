@@ -11,14 +11,21 @@ used `setuid` could not call `write`.
 Both rest on `/proc/PID/fd`.
 
 ## Fix
-The client reminds the sidecar of an open export once a minute. `write` is not fixed: it needs the worker to make itself
-dumpable, which the package must not decide for it.
+The client reminds the sidecar of an open export once a minute.
+
+For `write` (setuid-worker-cannot-write), the package must not make the worker dumpable. So the direction is turned
+round: a sidecar that cannot see the worker's pipe lends it one, which the worker opens through the sidecar's
+`/proc/PID/fd`. The worker arms the signal itself, so the sidecar needs no proof of who it is. A lent pipe with no
+reader may not have been opened yet, so after 5 s it is closed, with an unknown outcome.
 
 ## Test
 The second export in `slow.py`, under `PythonIT.anExportIsKeptWhileItsWorkerRestsAndNotOnceNobodyHoldsIt`. It failed
 with the export of 0.3.0. The tester's script was not run again.
 
-`PythonIT.aWorkerThatIsNotDumpableCanWrite` is an expected failure, for setuid-worker-cannot-write.
+`PythonIT.aWorkerThatIsNotDumpableCanWrite` was an expected failure.
+`aFrozenWorkerThatIsNotDumpableWritesNothingLate` stops such a worker at each line, with and without the sidecar's
+death.
 
 ## Cost
-Each open export has a thread.
+Each open export has a thread. A hidden worker that is interrupted in a `write` leaves its permit open for 5 s, and a
+receipt then waits for its deadline.

@@ -27,4 +27,4 @@ survive one loss during a reboot.
 ## Test
 
 `aNodeThatDiesDuringAnothersRebootDoesNotStopTheLog` and `aPowerCutBesideADeadNodeDoesNotStopTheLog` in
-`RestartMarkTest` are expected failures.
+`RestartMarkTest` are expected failures. The second is the known issue `power-cut-beside-a-dead-node`.

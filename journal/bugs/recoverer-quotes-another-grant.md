@@ -14,11 +14,8 @@ Only the headers of Spring's own recoverer were cleaned.
 
 ## Fix
 
-`Recoverers` gives the recoverer of a `DefaultErrorHandler` a copy without messages, if the failed call had tickets
-beyond the job's. Withholding the whole letter would have lost the job's data. An error handler of another class still
-gets the exception itself, since Spring's handlers choose their retries by it. A copy would also lose the job that a
-`BatchListenerFailedException` names, and with it the rest of the batch. That half is the known issue
-`own-error-handler-quotes-another-grant`.
+At first only the recoverer of a `DefaultErrorHandler` got a copy without messages. Withholding the whole letter would
+have lost the job's data. Now [every error handler gets such a copy](own-error-handler-quotes-another-grant.md).
 
 ## Test
 

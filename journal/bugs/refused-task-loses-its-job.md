@@ -24,16 +24,15 @@ Running the task again in place was designed first and dropped. The task may hol
 Spring's invocation skips its inner advice the second time. Making the listener wait for its tasks would end the pattern
 in which a worker acknowledges.
 
-With automatic acknowledgement, a job is still lost if its partition moves or the service stops before the job is
-fetched again. Kafka lets only a partition's owner take its offset back. That is the known issue
-`moved-partition-loses-refused-task`.
+A job was then still lost [if its partition moved or the service stopped](moved-partition-loses-refused-task.md). Its
+offset is now held until its tasks have ended, in place of being taken back.
 
 ## Test
 
 `JobsIT.anAsyncMethodThatAListenerCallsOutlivesAnOutage`, which was an expected failure, and
 `anothersRevokeThatStopsATaskLosesNoValidJob`, whose cases the tester's script showed before the fix. A tester who read
-the fix saw that a second refusal, during the fetch for the first, could lose its way back. That was mended, and has no
-test.
+the fix saw that a second refusal, during the fetch for the first, could lose its way back. That has
+[a test of its own](later-seek-overtakes-earlier.md).
 
 ## Cost
 

@@ -16,5 +16,7 @@ The record marks the Consent until the run has ended, and a marked one is doubte
 `WithdrawnAccessIT.aRunThatFailsLeavesItsDoubtsToTheNext` failed on release 0.3.0, and passes now. The script that first showed the bug now exits with
 0.
 
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `aRunThatFailsLeavesItsDoubtsToTheNext`.
+
 ## Cost
 A patient with such a doubt costs one more write.

@@ -15,8 +15,8 @@ of the epoch, which has no test. A read's error names the restore, and Spring's 
 `DataIT.healthSaysThatRowsAreFromBeforeARestore` shows.
 
 ## Test
-`BackfillIT.rowsOfAnotherClusterAreCountedAndKept`. It failed on 0.3.0, and passes now. The finder's script was not run
-again.
+`BackfillIT.rowsOfAnotherClusterAreCountedAndKept`. It failed on 0.3.0, and passes now. The finder's script exits with
+0.
 
 ## Cost
 Each run reads every row's tickets.

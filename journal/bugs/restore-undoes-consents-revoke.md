@@ -24,3 +24,6 @@ old date, is named. It does not revoke, since that would be a revoke on a doubt.
 ## Test
 `RestoredConsentsIT.aConsentsRevokeOrAnEndInTheGapStillBarsOnlyTheOlderPermits` and
 `WithdrawnAccessIT.aDenialThatIsFirstSeenInALaterVersionIsNamedIfItLosesByItsDate`.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it:
+`aDenialThatIsFirstSeenInALaterVersionIsNamedIfItLosesByItsDate`.

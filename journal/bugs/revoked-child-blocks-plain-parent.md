@@ -11,9 +11,7 @@ Only a protected table had the trigger that clears revoked rows out of the way o
 
 ## Fix
 `protect`, a migration and `declare_no_patient_data` give the parent that trigger too, if their caller may. A change of
-the parent's key is still held back, as it is for a protected parent.
-
-That rest is open, and no fix of it was tried. `OpenBugsIT` shows it.
+the parent's key [has its own fix](revoked-child-blocks-key-change.md).
 
 ## Test
 `ValidWorkIT.aRevokedRowHoldsBackNoParentWithoutTickets`. It was an expected failure before the fix, and passes now.

@@ -1,4 +1,4 @@
-# Open: revoked rows stay in dumps and replicas unless a purger runs
+# Revoked rows stayed in dumps and replicas unless a purger was started, in part
 
 ## Who found it
 A reader of the manual of release 0.3.0, a model.
@@ -10,11 +10,30 @@ A revoked row stays in the stored table, where a superuser, a dump or a replica 
 PostgreSQL puts those readers above row security, and only a purger deletes rows.
 
 ## Fix
-None, and none was built. No purge can keep the deadline: a dump reads the snapshot in which it began, a delayed replica
-keeps the row, and nothing deletes while no component runs or while its host is cut off.
+A guarded data source now purges each protected table that its role may delete from. That needed four other changes.
 
-Purging by default would narrow the gap. It was left out since a purge cannot be undone, takes a table's lock if it has
-delete triggers, and would start at an upgrade in every component that may delete.
+- A purge used two connections at once, which would have starved a small pool. It now finds 100,000 rows at most, gives
+  its connection back, and then deletes them.
+- A purger whose sweeps failed went on for ever after its guard was closed. It now ends, and backs off until then.
+- A data source that lends one connection to all is left alone, since a purge would commit the application's work.
+- An upgrade deletes nothing. Release 0.3.0 could give a valid row another patient's ticket, and the owner can bring
+  such a row back only while it is stored. So older tables are marked, and the script says how to take the mark off.
+
+The rest stays open, and no purge can keep the deadline. A dump reads the snapshot in which it began, and a delayed
+replica keeps the row. Nothing can delete while no component runs, or where no role may. Python has no purge. A
+table without a primary key [is now purged too](table-without-key-is-not-purged.md). A tester, also a model, found that
+a purge misses the rows that a table's own policy hides from its role. That cannot be mended in that role. The server
+does not know which tickets are revoked, so a role that was shown those rows' tickets could have any of them deleted,
+and the policy would no longer protect them.
 
 ## Test
-`OpenBugsIT.aRevokedRowLeavesTheTableByDefault` is expected to fail.
+`PurgeIT.revokedRowsGoWithoutBeingAskedForUnlessTheOwnerSaysOtherwise`, `moreRowsThanOneScanKeepsGoOverOneConnection`
+and `aPurgerThatKeepsFailingEndsWithItsGuard` failed before. `OwnersIT.aTableOfVersion3IsBroughtUpToDate` covers the
+upgrade. `OpenBugsIT.aRevokedRowLeavesATableThatNoComponentMayDeleteFrom` is expected to fail.
+
+The tests' servers set `fenceline.purge` to off, since most tests need their revoked rows to stay, and a purge would
+hide a row that landed late.
+
+## Cost
+After revokes, each component that may delete scans the tickets of its tables, for a tenth of the time at most. A revoke
+by mistake now deletes rows that an owner could have brought back.

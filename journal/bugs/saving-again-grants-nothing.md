@@ -17,4 +17,6 @@ The source is left out of the comparison. A write counts as a change of tags onl
 came with the stored version's own `lastUpdated`.
 
 ## Test
-`HapiJpaIT.savingAConsentAgainGivesTheGrantThatFailedAfterItsCommit` failed before the fix.
+`HapiCommitsIT.savingAConsentAgainGivesAGrantThatItNeverGot`, whose earlier form failed before the fix.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. That earlier form passed on it.

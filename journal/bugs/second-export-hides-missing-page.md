@@ -16,3 +16,6 @@ or middle page, which is part of M17.
 ## Test
 Each of `WithdrawnAccessIT.anExportThatLacksAPageEndsNothing` and `anExportWithFewerEntriesThanItsTotalEndsNothing` failed on release 0.3.0, and
 passes now. The script that first showed the bug now exits with 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `anExportThatLacksAPageEndsNothing`,
+`anExportWithFewerEntriesThanItsTotalEndsNothing`.

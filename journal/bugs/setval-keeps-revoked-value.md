@@ -18,7 +18,7 @@ Refusing every role that may update a sequence would have closed every `GRANT AL
 would have sent a wrong total first.
 
 The search cannot follow a name that is put together at run time, an operator, SQL's own `PREPARE`, or a trigger that
-only a foreign key's action fires. The README lists that rest.
+only a foreign key's action fires. [A later fix](hidden-call-keeps-revoked-value.md) follows most of those.
 
 The first version printed each view's SQL, which locks its tables. A view of the same name in another schema then passed
 for one that was read, as Python's tests showed. It now reads the parsed form.

@@ -15,8 +15,9 @@ Its agent hangs up as soon as a node names its cluster, and trouble was sent onl
 ## Fix
 
 The agent's first message names its table's cluster. The node passes that to the leader, which shows it as the host's
-trouble. A table that the backup did not know is in no registry, and so is still not shown.
+trouble. A table that the backup did not know is in no registry, so the leader keeps such hosts apart, by name. It lists
+one until it joins, or has been silent for a minute.
 
 ## Test
 
-`HostTroubleTest.theStatusNamesATableOfAnotherCluster`, which failed before the fix.
+Three tests in `HostTroubleTest`, which failed before the fix.

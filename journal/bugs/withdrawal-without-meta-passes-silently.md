@@ -17,3 +17,6 @@ design](../timing-a-withdrawal.md).
 Each of `WithdrawnAccessIT.aChangeWithoutMetaIsNamedBesideAGrantThatWasMadeAgainUntilItOverrules`, `aNewerDraftEndsAGrantThatWasMadeAgain` and
 `aWithdrawalIsNewIfAVersionInTheSameRunGaveTheGrantAgain` failed on release 0.3.0, and passes now. The script that first showed the bug now exits with
 0.
+
+Checked again with the FHIR jar of release 0.3.0 in place of today's. These failed on it: `aNewerDraftEndsAGrantThatWasMadeAgain`,
+`aChangeWithoutMetaIsNamedBesideAGrantThatWasMadeAgainUntilItOverrules`, `aWithdrawalIsNewIfAVersionInTheSameRunGaveTheGrantAgain`.

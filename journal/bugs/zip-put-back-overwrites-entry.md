@@ -10,10 +10,11 @@ count in the exception left it out.
 ## Cause
 The fix of revoke-empties-shared-zip undoes a revoked job's move.
 
-## Why it is open
-Both entries want one name, and the name that Ann's job chose may not be saved. The stored one stays, since Bob's job
-can be repeated, and his entry is now counted. Saving one under a made-up name was not tried. It is part of the known
-issue revoke-empties-shared-zip.
+## Fix
+Both entries want one name, and the name that Ann's job chose may not be saved. Bob's keeps the name, as it would have
+if her job had never run. The stored one is saved with `.displaced` added, and the exception says so. A first fix only
+counted Bob's entry as lost.
 
 ## Test
-`DeferredOutputIT.newEntryThatMustGiveWayToAStoredOneIsCounted` checks the count and the stored entry.
+`DeferredOutputIT.newEntryAndTheStoredOneWhoseNameItTookAreBothSaved`, which failed without the fix. It replaces a test
+that accepted the loss.

@@ -84,12 +84,14 @@ function verifyRollCall(bytes, r, trust) {
 /** @param {string} file */
 export const rollCallOf = (file) => `${file.replace(/\.json$/, '')}.roll-call`;
 
-/** @param {any} r @param {any[]} declared @returns {number} how many components are lacking */
+/** @param {any} r @param {any[]} declared @returns {string} how many components are lacking, if any */
 function checkAbsent(r, declared) {
   const unmet = shortfalls(declared, r.components);
   const components = unmet.reduce((sum, each) => sum + each.declared.count - each.registered, 0);
   same(r.absent, components ? { components, declarations: unmet.slice(0, ABSENT_LIMIT) } : undefined, 'absent');
-  return components;
+  // One that is declared by name and by kind is counted twice.
+  const mayRepeat = unmet.some((each) => each.declared.name) && unmet.some((each) => each.declared.kind);
+  return components ? `${mayRepeat ? 'up to ' : ''}${components}` : '';
 }
 
 /** @param {string} file its name @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */

@@ -1,12 +1,12 @@
 /*
  * An agent that stops in order, a guard that may pause anywhere, and the agent that comes next.
  *
- * The agent recalls the lease, looks at the slot, and either takes the guard out of the registry or
+ * The agent recalls the lease, looks at the slot, and either gives its own lease back or
  * leases again and tries once more. Its request to leave may reach the log at any later time. An
  * effect may be closed with its outcome unknown, and land afterwards. Leases never run out here:
  * lease.pml covers that.
  *
- * The claim: no effect lands while its guard is out of the registry, where no receipt waits for it.
+ * The claim: no effect lands while the log counts its guard as stopped, so no receipt waits for it.
  * verification/models/check runs each line below. Each switch takes one rule out.
  *
  * holds:

@@ -6,11 +6,13 @@
  * The first SUBJECTS nodes crash, stop in order, lose their memory, move between two machines and
  * have a copy of their disk put back, in any mix. The other nodes keep running, and any of them may
  * go unheard for any length of time, as a pair in a lost zone does. A survey reaches one node at a
- * time. OLD and NEW are sets of nodes as bits: the members before and after a change.
+ * time. OLD, NEW and LAST are sets of nodes as bits: the members before, between and after changes.
  *
  * holds: -DN=5
  * holds: -DN=3 -DSUBJECTS=2
  * holds: -DN=4 -DOLD=7 -DNEW=11
+ * holds: -DN=5 -DOLD=31 -DNEW=15 -DONLY_MOVES
+ * holds: -DN=4 -DOLD=7 -DNEW=13 -DLAST=7 -DONLY_MOVES
  * holds: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES
  * fails: -DN=5 -DNO_COMPARISON
  * fails: -DN=5 -DNO_PEERS
@@ -18,6 +20,8 @@
  * fails: -DN=5 -DNO_HOLDERS
  * fails: -DN=5 -DHALF_ON_DISK
  * fails: -DN=4 -DOLD=7 -DNEW=11 -DNO_MEMBERS
+ * fails: -DN=4 -DOLD=7 -DNEW=13 -DLAST=7 -DONLY_MOVES -DNO_PASSED
+ * fails: -DN=5 -DOLD=31 -DNEW=15 -DSTARTS=1 -DNEVER_ACROSS
  * fails: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES -DNO_MUTUAL
  * fails: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES -DSAME_LINEAGE
  *
@@ -27,6 +31,8 @@
  * NO_HOLDERS     any quorum may confirm a stop mark: the lost pair, beside a rolled-back disk
  * HALF_ON_DISK   half of the holders are enough for the mark on the disk too
  * NO_MEMBERS     a quorum of the old members will do, whatever the mark says
+ * NO_PASSED      a node forgets the members that it has had since it last saw a lineage
+ * NEVER_ACROSS   no rule is taken out: it fails once a node that missed a change passes on its mark
  * NO_MUTUAL      a node that is itself starting counts, though nobody has confirmed it
  * SAME_LINEAGE   a node that passes another way keeps a lineage that may have been superseded
  */
@@ -45,19 +51,26 @@
 #define SIZE(set) (HAS(set, 0) + HAS(set, 1) + HAS(set, 2) + HAS(set, 3) + HAS(set, 4) + HAS(set, 5))
 #define MOST(set, of) (SIZE((set) & (of)) > SIZE(of) / 2)
 
-#define BEFORE 0
-#define JOINT 1
-#define AFTER 2
-#define QUORUM(set, stage) ((stage == AFTER || MOST(set, OLD)) && (stage == BEFORE || MOST(set, NEW)))
-#define EITHER(set, stage) ((stage != AFTER && MOST(set, OLD)) || (stage != BEFORE && MOST(set, NEW)))
-#define MEMBERS(stage) ((stage == AFTER -> 0 : OLD) | (stage == BEFORE -> 0 : NEW))
+/* The stages are OLD, its joint with NEW, NEW, and so on. Sets of those three sets are bits too. */
+#ifdef LAST
+#define FINAL 4
+#else
+#define FINAL (OLD == NEW -> 0 : 2)
+#define LAST NEW
+#endif
+#define SETS(stage) (BIT((stage) / 2) | BIT(((stage) + 1) / 2))
+#define MAJORITIES(set) (MOST(set, OLD) | MOST(set, NEW) << 1 | MOST(set, LAST) << 2)
+#define QUORUM(set, sets) ((MAJORITIES(set) & (sets)) == (sets))
+#define EITHER(set, stage) (MAJORITIES(set) & SETS(stage))
+#define MEMBERS(stage) \
+  (HAS(SETS(stage), 0) * OLD | HAS(SETS(stage), 1) * NEW | HAS(SETS(stage), 2) * LAST)
 
 #define OPEN 0
 #define DOWN 1
 #define SHUT 2
 
 /* A lineage of 0 is no mark. Promises are counted, and 0 is a mark that has not passed the gate. */
-typedef Mark { byte lineage, predecessor, holders, needed, promises, stage, held[SUBJECTS] }
+typedef Mark { byte lineage, predecessor, holders, needed, promises, stage, held[SUBJECTS], passed[SUBJECTS] }
 typedef Disk { byte promises; Mark stop }
 typedef Subject {
   byte state, promises;
@@ -67,13 +80,15 @@ typedef Subject {
   byte heard, backers;  /* those that answered, and those that confirmed its lineage */
   byte starting;        /* the lineage of the other subject, if that answered from behind its gate */
   byte holders, needed; /* from the same answer */
+  byte sets, others;    /* the sets that its open backers have had, and that a starting one has */
   byte told[N]          /* the other subject's lineage, according to each backer */
 }
 
 Mark mark[N]; /* in the memory of the machine that each node is on */
 Subject subject[SUBJECTS];
 byte lineages[SUBJECTS], starts;
-byte changed; /* the nodes that have acknowledged the joint members */
+byte committed; /* the stage */
+byte changed;   /* the nodes that have acknowledged the next stage */
 Mark none;
 hidden Mark spare;
 hidden byte j, seen;
@@ -82,38 +97,54 @@ hidden byte j, seen;
 #define OTHER (SUBJECTS - 1 - s)
 #define RUN(i) ((i) < SUBJECTS -> subject[(i) % SUBJECTS].state : OPEN)
 #define CURRENT(s) (mark[s].promises > 0 && subject[s].disk.promises >= mark[s].promises)
-#define LATEST (QUORUM(changed, JOINT) -> JOINT : BEFORE)
 
 inline assign(to, from) {
   to.lineage = from.lineage; to.predecessor = from.predecessor; to.holders = from.holders;
   to.needed = from.needed; to.promises = from.promises; to.stage = from.stage;
-  to.held[0] = from.held[0]; to.held[SUBJECTS - 1] = from.held[SUBJECTS - 1]
+  to.held[0] = from.held[0]; to.held[SUBJECTS - 1] = from.held[SUBJECTS - 1];
+  to.passed[0] = from.passed[0]; to.passed[SUBJECTS - 1] = from.passed[SUBJECTS - 1]
 }
 
-inline forgetPeers(m) { m.held[0] = 0; m.held[SUBJECTS - 1] = 0 }
+inline forgetPeers(m) {
+  m.held[0] = 0; m.held[SUBJECTS - 1] = 0; m.passed[0] = 0; m.passed[SUBJECTS - 1] = 0
+}
 
 inline promise(s) { ME.promises++; ME.disk.promises = ME.promises; mark[s].promises = ME.promises }
 
 inline endSurvey(s) {
   for (j : 0 .. N - 1) { ME.told[j] = 0 }
-  ME.witnesses = 0; ME.heard = 0; ME.backers = 0; ME.starting = 0; ME.holders = 0; ME.needed = 0
+  ME.witnesses = 0; ME.heard = 0; ME.backers = 0; ME.starting = 0; ME.holders = 0; ME.needed = 0;
+  ME.sets = 0; ME.others = 0
 }
 
 /* ---- While a node runs ---- */
 
 #define PULSE(i, s) :: d_step { \
-  i != s && RUN(i) != DOWN && subject[s].state == OPEN && mark[i].held[s] != mark[s].lineage -> \
-  mark[i].held[s] = mark[s].lineage }
+  i != s && RUN(i) != DOWN && subject[s].state == OPEN \
+  && (mark[i].held[s] != mark[s].lineage || mark[i].passed[s]) -> \
+  mark[i].held[s] = mark[s].lineage; mark[i].passed[s] = 0 }
 
+/* That the final stage commits would only take choices away. */
+#define COUNTS(next) (next > committed && next < FINAL)
 inline change(i, next) {
-  mark[i].stage = next; forgetPeers(mark[i]); changed = changed | BIT(i);
+#ifndef NO_PASSED
+  for (j : 0 .. SUBJECTS - 1) {
+    mark[i].passed[j] = (mark[i].held[j] -> mark[i].passed[j] | SETS(mark[i].stage) : 0)
+  };
+#endif
+  mark[i].stage = next; changed = changed | (COUNTS(next) -> BIT(i) : 0);
+  if
+  :: QUORUM(changed, SETS(committed + 1)) -> committed++; changed = 0
+  :: else
+  fi;
   if
   :: i < SUBJECTS -> seen = i % SUBJECTS; promise(seen)
   :: else
   fi
 }
 #define CHANGE(i, next) :: d_step { \
-  RUN(i) == OPEN && mark[i].stage < next && (next == JOINT || LATEST == JOINT) -> change(i, next) }
+  RUN(i) == OPEN && next <= committed + 1 \
+  && (mark[i].stage < next || (COUNTS(next) && !HAS(changed, i))) -> change(i, next) }
 
 /* ---- While it is down ---- */
 
@@ -149,27 +180,22 @@ inline start(s) {
 
 /* ---- The gate ---- */
 
-#ifdef NO_MEMBERS
-#define AGREE(a, b) true
-#define STAGE(s) BEFORE
-#else
-#define AGREE(a, b) (mark[a].stage == mark[b].stage)
-#define STAGE(s) mark[s].stage
-#endif
-
 inline answer(i, s) {
   ME.heard = ME.heard | BIT(i);
   ME.witnesses = ME.witnesses | (RUN(i) == OPEN -> BIT(i) : 0);
   seen = mark[i].held[s] && (mark[i].held[s] == mark[s].lineage || mark[i].held[s] == mark[s].predecessor);
 #ifndef NO_SPENDING
   mark[i].held[s] = (seen -> mark[s].lineage : 0);
+  mark[i].passed[s] = (seen -> mark[i].passed[s] : 0);
 #endif
   if
-  :: seen && AGREE(i, s) && (RUN(i) == OPEN || CURRENT(i % SUBJECTS)) ->
+  :: seen && (RUN(i) == OPEN || CURRENT(i % SUBJECTS)) ->
      ME.backers = ME.backers | BIT(i);
      if
-     :: RUN(i) == SHUT -> ME.starting = mark[i].lineage; ME.holders = mark[i].holders; ME.needed = mark[i].needed
-     :: else
+     :: RUN(i) == SHUT -> ME.starting = mark[i].lineage; ME.holders = mark[i].holders; ME.needed = mark[i].needed;
+        ME.others = ME.others | SETS(mark[i].stage) | mark[i].passed[s] | mark[s].passed[OTHER]
+     :: else -> ME.sets = ME.sets | SETS(mark[i].stage) | mark[i].passed[s];
+        ME.others = ME.others | (SUBJECTS > 1 -> mark[i].passed[OTHER] : 0)
      fi;
      ME.told[i] = (SUBJECTS > 1 -> mark[i].held[OTHER] : 0)
   :: else
@@ -188,7 +214,7 @@ inline pass(s) {
  * entry whose acknowledgement can still count, so under the old members its own no longer does.
  */
 inline passOtherwise(s, next) {
-  changed = changed & ~(next == BEFORE -> BIT(s) : 0);
+  changed = changed & ~(next == committed -> BIT(s) : 0);
 #ifndef SAME_LINEAGE
   lineages[s]++; mark[s].lineage = lineages[s];
 #endif
@@ -197,7 +223,7 @@ inline passOtherwise(s, next) {
 #define SURVEYED(s, stage) \
   (!EITHER(~subject[s].witnesses, stage) || (MEMBERS(stage) & ~subject[s].heard) == BIT(s))
 #define MAY_LEAD(stage) \
-  (stage == BEFORE -> LATEST == BEFORE : (stage == JOINT -> changed != 0 : LATEST == JOINT))
+  (stage <= FINAL && (stage == committed || (stage == committed + 1 && (changed || stage == FINAL))))
 #define OTHERWISE(s, stage) :: d_step { \
   subject[s].state == SHUT && MAY_LEAD(stage) && SURVEYED(s, stage) -> passOtherwise(s, stage) }
 
@@ -216,6 +242,12 @@ inline passOtherwise(s, next) {
 #else
 #define BACKERS(s) (subject[s].backers & ~(subject[s].starting && !MUTUAL(s) -> BIT(1 - s) : 0))
 #endif
+#ifdef NO_MEMBERS
+#define NEEDED_SETS(s) SETS(0)
+#else
+#define NEEDED_SETS(s) (SETS(mark[s].stage) | subject[s].sets \
+  | (subject[s].starting && BACKERS(s) == subject[s].backers -> subject[s].others : 0))
+#endif
 #ifdef NO_HOLDERS
 #define HELD(s) true
 #else
@@ -224,9 +256,9 @@ inline passOtherwise(s, next) {
 #if defined(NO_PEERS)
 #define PROVEN(s) (CURRENT(s) && !mark[s].predecessor)
 #elif defined(NO_COMPARISON)
-#define PROVEN(s) (mark[s].promises && HELD(s) && QUORUM(BACKERS(s) | BIT(s), STAGE(s)))
+#define PROVEN(s) (mark[s].promises && HELD(s) && QUORUM(BACKERS(s) | BIT(s), NEEDED_SETS(s)))
 #else
-#define PROVEN(s) (CURRENT(s) && HELD(s) && QUORUM(BACKERS(s) | BIT(s), STAGE(s)))
+#define PROVEN(s) (CURRENT(s) && HELD(s) && QUORUM(BACKERS(s) | BIT(s), NEEDED_SETS(s)))
 #endif
 
 #define IS_DOWN(s) (subject[s].state == DOWN)
@@ -263,10 +295,16 @@ inline passOtherwise(s, next) {
 #define STEP5(STEP, k)
 #endif
 
+#ifdef NEVER_ACROSS
+#define MAY_PASS(s) (NEEDED_SETS(s) == SETS(mark[s].stage))
+#else
+#define MAY_PASS(s) true
+#endif
+
 #define LIFE(s) \
   :: d_step { subject[s].state == SHUT && PROVEN(s) -> \
-       assert(subject[s].disk.promises == subject[s].promises); pass(s) } \
-  OTHERWISE(s, BEFORE) OTHERWISE(s, JOINT) OTHERWISE(s, AFTER) \
+       assert(subject[s].disk.promises == subject[s].promises); assert(MAY_PASS(s)); pass(s) } \
+  OTHERWISE(s, 0) OTHERWISE(s, 1) OTHERWISE(s, 2) OTHERWISE(s, 3) OTHERWISE(s, 4) \
   EACH(ANSWER, s) EACH(PULSE, s) RESTARTS(s)
 
 active proctype cluster() {
@@ -284,7 +322,10 @@ active proctype cluster() {
   LIFE(1)
 #endif
 #if OLD != NEW
-  EACH(CHANGE, JOINT) EACH(CHANGE, AFTER)
+  EACH(CHANGE, 1) EACH(CHANGE, 2)
+#endif
+#if NEW != LAST
+  EACH(CHANGE, 3) EACH(CHANGE, 4)
 #endif
   od
 }

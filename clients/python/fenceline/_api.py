@@ -24,6 +24,8 @@ _SILENCE_SECONDS = 5.0
 # An event loop starts a timer from when it last read the clock.
 _TIMER_SLACK_SECONDS = 0.05
 
+_ENDED_EARLY = "the permit ended before the write began"
+
 
 class Error(Exception):
     """The sidecar or the database could not do what was asked."""
@@ -78,13 +80,30 @@ class Marker:
     """
 
     def __init__(self, tie: bool = False) -> None:
-        reading, writing = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
-        os.close(writing)
-        self.file = open(reading, "rb", buffering=0)
-        # A child that was forked just now has the write end, and would hold the signal back.
-        tie = tie and self.file.read(1) is not None
+        while True:
+            reading, writing = os.pipe2(os.O_CLOEXEC | os.O_NONBLOCK)
+            os.close(writing)
+            self.file = open(reading, "rb", buffering=0)
+            # A child that was forked just now has the write end, and would hold the signal back.
+            if not tie or self.file.read(1) is not None:
+                break
+            self.file.close()
         marker = {"fd": reading, "inode": os.fstat(reading).st_ino, "tie": tie}
         self.fields: dict[str, Any] = {"pid": os.getpid(), "marker": marker}
+
+    def borrow(self, path: str, inode: int) -> None:
+        """Becomes the pipe that a sidecar lends if it may not see this process's descriptors."""
+        try:
+            # Opening has effects, so it waits until the descriptor is known to be that pipe.
+            found = os.open(path, os.O_PATH)
+        except FileNotFoundError:
+            raise LeaseExpired(_ENDED_EARLY) from None
+        with open(found, "rb", buffering=0):
+            if os.fstat(found).st_ino != inode:
+                raise LeaseExpired(_ENDED_EARLY)
+            lent = os.open(f"/proc/self/fd/{found}", os.O_RDONLY | os.O_NONBLOCK)
+            with open(lent, "rb", buffering=0):
+                os.dup2(lent, self.file.fileno(), inheritable=False)
 
     def arm(self) -> None:
         """Has the kernel kill this process if the sidecar lets go of the pipe while it is open."""
@@ -93,7 +112,7 @@ class Marker:
         fcntl.fcntl(self.file, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
         # An empty pipe gives None, and one that has no writer its end.
         if self.file.read(1) is not None:
-            raise LeaseExpired("the permit ended before the write began")
+            raise LeaseExpired(_ENDED_EARLY)
 
     def disarm(self) -> None:
         """Closing does that too, unless a forked child has the descriptor."""

@@ -78,6 +78,8 @@ class Sidecar:
     def _permit(self, tickets: list[str], marker: Marker, written: int) -> str:
         try:
             answer = self._api.call("POST", "/v1/permits", {"tickets": tickets, **marker.fields})
+            if "pipe" in answer:
+                marker.borrow(answer["pipe"]["path"], answer["pipe"]["inode"])
             # A sidecar that does not tie the marker sends the signal itself.
             if answer.get("tied"):
                 marker.arm()

@@ -3,9 +3,11 @@
     frozen.py file|export|commit API_PORT PLACE WARM_UP_TICKET TICKET
 
 PLACE is a directory or a connection string. It prints "frozen" once every worker has stopped or
-finished, and wakes them when its input ends. The last worker is never stopped.
+finished, and wakes them when its input ends. The last worker is never stopped. If UNDUMPABLE is
+set, the workers hide their descriptors.
 """
 
+import ctypes
 import os
 import signal
 import sys
@@ -18,6 +20,11 @@ import psycopg
 
 import fenceline
 from fenceline.postgres import Database
+
+PR_SET_DUMPABLE = 4
+
+if "UNDUMPABLE" in os.environ:
+    ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, 0, 0, 0, 0)
 
 kind, port, place, warm_up_ticket, ticket = sys.argv[1:]
 sidecar = fenceline.Sidecar(int(port))

@@ -1,7 +1,6 @@
-"""Exports two records with a rest between them: slow.py API_PORT TICKET SECONDS"""
+"""Exports two records and rests between them until a line of input: slow.py API_PORT TICKET"""
 
 import sys
-import time
 from unittest import mock
 
 import fenceline
@@ -10,7 +9,8 @@ import fenceline
 def export_slowly(name: str) -> None:
     with fenceline.Sidecar(int(sys.argv[1])).export(name) as export:
         export.write(b"first ", [sys.argv[2]])
-        time.sleep(float(sys.argv[3]))
+        print(name, "rests", flush=True)
+        input()
         export.write(b"last", [sys.argv[2]])
 
 

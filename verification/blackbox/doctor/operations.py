@@ -89,11 +89,16 @@ def member_that_cannot_be_added(record: Record) -> None:
 
 @breaks("upgrade", needs="upgraded")
 def old_receipt_in_a_new_format(record: Record) -> None:
-    record.receipts[1]["format"] = 3
+    record.receipts[1] |= {"format": 3, "open_work": []}
 
 
 @breaks("upgrade", needs="upgraded")
-def log_that_never_moves(record: Record) -> None:
+def node_that_stays_old(record: Record) -> None:
+    record.events["copy"][-1]["lists_restores"] = False
+
+
+@breaks("upgrade", needs="upgraded")
+def log_that_names_no_more_work(record: Record) -> None:
     for receipt in record.receipts.values():
         receipt["format"] = 2
 

@@ -19,12 +19,14 @@ def done(record: Record) -> Iterator[Violation]:
 
 
 def upgraded(record: Record) -> Iterator[Violation]:
-    """Only this release writes format 3, for a receipt that names open work."""
+    """Format 3 is for a receipt that names open work. Only this release lists the restores."""
     for step in record.events["upgraded"]:
-        if record.receipts[1]["format"] != 2:
+        if record.receipts[1]["format"] != (3 if record.receipts[1].get("open_work") else 2):
             yield Violation("upgrade", "the first receipt is not in the format that it was signed in")
+        if not all(copy["lists_restores"] for copy in record.events["copy"]):
+            yield Violation("upgrade", "a node is not of the new release")
         if not any(each["format"] == 3 and record.sent.get(i, 0) > step["at"] for i, each in record.receipts.items()):
-            yield Violation("upgrade", "no receipt is of the new release")
+            yield Violation("upgrade", "no receipt names open work after the upgrade")
 
 
 def coverage(record: Record) -> Json:

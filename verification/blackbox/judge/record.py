@@ -42,8 +42,8 @@ class Record:
             if not self.events[kind]:
                 raise ValueError(f"the record is incomplete: it has no '{kind}' line")
         self.start = self.events["start"][0]
-        if self.start["format"] != 6:
-            raise ValueError(f"the record has format {self.start['format']}, and not 6")
+        if self.start["format"] != 7:
+            raise ValueError(f"the record has format {self.start['format']}, and not 7")
         self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
         self._ids: dict[Key, list[int]] = defaultdict(list)

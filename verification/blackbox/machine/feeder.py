@@ -15,7 +15,7 @@ LOOK_S = 0.01
 
 
 class Feeder(Machine):
-    """Its metrics are on the port after its own. The previous release has none, so it starts at 'upgrade'."""
+    """Its metrics are on the port after its own."""
 
     def __init__(self, setting: Setting) -> None:
         super().__init__(setting)
@@ -23,10 +23,7 @@ class Feeder(Machine):
         host, port = json.loads(config.read_text())["listen"].rsplit(":", 1)
         self._metrics = f"{host}:{int(port) + 1}"
         self._ambush: Callable[[], None] | None = None
-        launcher = setting.checkout / "bin/fenceline"
-        self.supervise("feeder", launcher, "feeder", "--config", config, "--metrics", self._metrics)
-        if self.release() != setting.checkout:
-            self.do_kill("inf")
+        self.supervise_fenceline("feeder", "feeder", "--config", config, "--metrics", self._metrics)
 
     def tend(self) -> None:
         if self._ambush:
@@ -34,10 +31,6 @@ class Feeder(Machine):
             self._ambush = None
             self.setting.clock.say(self.setting.name, "was struck in the middle of a burst")
         super().tend()
-
-    def do_upgrade(self) -> None:
-        self._upgraded.touch()
-        self.do_start()
 
     def do_kill_after(self, kilobytes: str, down_s: str) -> None:
         self._lie_in_wait(int(kilobytes), lambda: self.do_kill(down_s))

@@ -45,7 +45,7 @@ class Host(Machine):
 
     def _configure(self) -> Path:
         home = self.setting.cluster.resolve() / "hosts" / self.setting.name
-        if not self._feeders or self.release() != self.setting.checkout:
+        if not self._feeders:
             return home / "agent.json"
         keys = json.loads((home / "agent.json").read_text())
         config = self.setting.out / f"{self.setting.name}.agent.json"
@@ -64,7 +64,6 @@ class Host(Machine):
     def do_upgrade(self) -> None:
         """Starts a standby of this release. The plan goes on with 'hand-over' and 'upgrade-components'."""
         self._upgraded.touch()
-        self._agent_words[-1] = self._configure()
         self._agent.command = [self.release() / "bin/fenceline", *self._agent_words]
         self.do_add_standby()
 

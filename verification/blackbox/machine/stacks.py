@@ -69,7 +69,7 @@ class StackHost(Host):
             self._stacks[label].stop(0)
 
     def do_use_new_routes(self) -> None:
-        """Those that the previous release's components lack."""
+        """An upgrade's plan says when these start."""
         name, spring = self.setting.name, self._ports["spring"]
         self._observer.add({f"{name}.spring/{way}": spring for way in routes.FORWARDED})
         self._watch(ResultsClient(f"{name}.spring/results", spring).run)

@@ -64,7 +64,8 @@ def collect(profile: Path, launcher: Path, out: Path) -> None:
         for call in all_roll_calls(api, node, last):
             tape.write("roll-call", **call)
         for other, value in zip(api.nodes, digests):
-            tape.write("copy", node=other, digest=value)
+            restores = insist(api, other, "/v1/restores", also=404)
+            tape.write("copy", node=other, digest=value, lists_restores="restores" in restores)
     _prove_checkpoints(api, out, tape)
     rng = random.Random(last)
     sample = rng.choices(range(1, last + 1), k=SAMPLE) + rng.choices(fenced or [last], k=SAMPLE)

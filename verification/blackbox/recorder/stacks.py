@@ -128,8 +128,10 @@ class Recording:
                 match step.action, *step.words:
                     case "delay", seconds:
                         self._stores.delay(float(seconds))
-                    case "protect", "rolling" | "finally" as how:
-                        await asyncio.to_thread(self._stores.protect, how == "rolling")
+                    case "protect", "rolling":
+                        await asyncio.to_thread(self._stores.upgrade)
+                    case "protect", "finally":
+                        await asyncio.to_thread(self._stores.protect)
                     case _:
                         raise SystemExit(f"the stores cannot do {step}")
 

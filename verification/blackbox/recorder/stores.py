@@ -78,15 +78,15 @@ class Stores:
             landings[Landing(route, ticket, int(float(wall)) - now["wall"] + now["at"])] = int(rows)
         return landings
 
-    def protect(self, rolling: bool) -> None:
-        """The changelog's first or last step for tables of the previous release."""
-        if rolling:
-            self._install(self._jars)
+    def upgrade(self) -> None:
+        """The changelog's step for tables of the previous release."""
+        self._install(self._jars)
+        self._declare()
+
+    def protect(self) -> None:
+        """An operator may repeat this at any time."""
         for table in TABLES:
-            self._psql(f"SELECT fenceline_guard.protect('{table}'{', rolling => true' * rolling})")
-        # Its rows show when a commit lands. Earlier releases have no declarations.
-        if self._psql("SELECT 'fenceline_guard.declare_no_patient_data'::regproc", check=False).returncode == 0:
-            self._psql("SELECT fenceline_guard.declare_no_patient_data('reminders')")
+            self._psql(f"SELECT fenceline_guard.protect('{table}')")
 
     def delay(self, seconds: float) -> None:
         """Commits and records that are sent from now on arrive together, even if their sender dies."""
@@ -147,14 +147,22 @@ class Stores:
             raise SystemExit(f"initdb failed: see {self._log.name}")
         (self._home / "postgres/pg_hba.conf").write_text("host all all all trust\n")
         address = ["-h", self._host, "-p", str(self._sink_port + routes.DATABASE + BEHIND), "-k", ""]
-        server = self._as_postgres("postgres", *address, "-N", "300", "--track_commit_timestamp=on")
+        # A purge would delete the late rows that the check looks for.
+        settings = ["-N", "300", "--track_commit_timestamp=on", "--fenceline.purge=off"]
+        server = self._as_postgres("postgres", *address, *settings)
         self._servers.append((server, signal.SIGQUIT))
         deadline = time.monotonic() + START_S
         while self._psql("SELECT 1", check=time.monotonic() > deadline).returncode:
             time.sleep(0.1)
         self._install(self._first_jars)
         self._psql((Path(routes.__file__).parent / "schema.sql").read_text())
-        self.protect(rolling=False)
+        self.protect()
+        if self._first_jars.samefile(self._jars):
+            self._declare()
+
+    def _declare(self) -> None:
+        """Its rows only show when a commit lands. The previous release has no declarations."""
+        self._psql("SELECT fenceline_guard.declare_no_patient_data('reminders')")
 
     def _install(self, jars: Path) -> None:
         with zipfile.ZipFile(next(jars.glob("fenceline-jdbc-*.jar"))) as jar:

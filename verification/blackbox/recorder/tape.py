@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-FORMAT = 6
+FORMAT = 7
 
 
 def now_us() -> int:

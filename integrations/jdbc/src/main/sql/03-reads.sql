@@ -66,10 +66,90 @@ LANGUAGE sql STABLE STRICT AS $$
   SELECT concat(CASE WHEN tree ~ ':commandType [2-5] ' THEN 'insert update delete ' END, string_agg(DISTINCT CASE used[1]
     WHEN 'relid' THEN (SELECT quote_ident(relname) FROM pg_class WHERE oid = used[2]::oid)
     ELSE (SELECT quote_ident(proname) || '()' FROM pg_proc WHERE oid = used[2]::oid) END, ' '))
-  FROM regexp_matches(tree, '(relid|funcid) (\d+) ', 'g') AS used $$;
+  FROM regexp_matches(tree, '(relid|funcid|fnoid) (\d+) ', 'g') AS used $$;
+
+-- What SQL with these words may run without naming it: the functions behind operators, aggregates and
+-- casts, what it has prepared, the expressions of its tables and domains, and the writes that its own lead to.
+CREATE OR REPLACE FUNCTION fenceline_guard.unnamed_in(source text, words name[]) RETURNS text[]
+LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
+DECLARE
+  parts oid[] := ARRAY(SELECT oid FROM pg_class WHERE relname = ANY (words || ARRAY(SELECT (left(unnest(words), 56) || '_stored')::name))
+    AND oid >= 16384 AND relkind IN ('r', 'p', 'v'));
+  verbs text := array_to_string(ARRAY(SELECT verb FROM unnest('{insert,update,delete}'::name[]) AS verb WHERE verb = ANY (words)), ' ');
+  found text[] := ARRAY(
+    SELECT quote_ident(proname) || '()' FROM pg_proc WHERE provolatile = 'v' AND oid = ANY (ARRAY(
+      SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(source, oprname) > 0
+      UNION ALL SELECT unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[])
+        FROM pg_proc p JOIN pg_aggregate ON aggfnoid = p.oid WHERE proname = ANY (words) AND p.oid >= 16384
+      UNION ALL SELECT castfunc FROM pg_cast WHERE oid >= 16384))
+    UNION ALL SELECT statement FROM pg_prepared_statements WHERE 'execute' = ANY (words) AND from_sql AND name = ANY (words)
+    UNION ALL SELECT fenceline_guard.names_in(concat(polqual, polwithcheck)) FROM pg_policy WHERE polrelid = ANY (parts) AND polname !~ '^fenceline'
+    UNION ALL SELECT fenceline_guard.names_in(conbin::text) FROM pg_type t JOIN pg_constraint ON contypid = t.oid WHERE typname = ANY (words));
+BEGIN
+  IF verbs = '' THEN
+    RETURN found;
+  END IF;
+  RETURN found || ARRAY(
+    SELECT fenceline_guard.names_in(adbin::text) FROM pg_attrdef WHERE adrelid = ANY (parts) AND words && '{insert,default}'
+    UNION ALL SELECT fenceline_guard.names_in(conbin::text) FROM pg_constraint WHERE conrelid = ANY (parts) AND contype = 'c' AND verbs <> 'delete'
+    UNION ALL SELECT quote_ident(typname) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = ANY (parts) AND typtype = 'd' AND verbs <> 'delete'
+    UNION ALL SELECT fenceline_guard.names_in(ev_action::text) FROM pg_rewrite WHERE ev_class = ANY (parts) AND ev_type <> '1'
+    UNION ALL SELECT verbs || ' ' || quote_ident(relname) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE inhparent = ANY (parts)
+    UNION ALL SELECT concat(CASE WHEN tgtype & 8 <> 0 AND confdeltype = 'c' THEN 'delete ' ELSE 'update ' END, quote_ident(relname))
+      FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint AND confrelid = tgrelid JOIN pg_class c ON c.oid = conrelid
+      WHERE tgrelid = ANY (parts) AND (tgtype & 8 <> 0 AND 'delete' = ANY (words) AND confdeltype IN ('c', 'n', 'd')
+        OR tgtype & 16 <> 0 AND 'update' = ANY (words) AND confupdtype IN ('c', 'n', 'd')));
+END $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.is_lasting(p pg_proc, l pg_language) RETURNS boolean
+LANGUAGE sql IMMUTABLE AS $$
+  SELECT p.provolatile = 'v' AND (p.proname = 'setval' OR l.lanispl AND NOT l.lanpltrusted OR p.probin ~ '\m(dblink|http|pg_net|pg_background)\M') $$;
+
+-- The source without its constants and comments. No pattern can match a tag with its twin or count
+-- nested comments, so this one is made for the source's first 20 tags, and for comments four deep.
+CREATE OR REPLACE FUNCTION fenceline_guard.without_constants(source text) RETURNS text
+LANGUAGE plpgsql IMMUTABLE AS $f$
+DECLARE
+  comment text := $p$/\*(?:[^*/]|\*(?!/)|/(?!\*)%s)*\*/$p$;
+  quoted text := (SELECT string_agg(format($p$|\$%1$s\$(?:[^$]|\$(?!%1$s\$))*\$%1$s\$$p$, tag), '') FROM (
+    SELECT DISTINCT token[1] FROM regexp_matches(source COLLATE "C", $p$\$(|[^\x01-@[-^`{-~][^\x01-/:-@[-^`{-~]*)(?=\$)$p$, 'g') AS token LIMIT 20) AS tags(tag));
+BEGIN
+  comment := format(comment, '|' || format(comment, '|' || format(comment, '|' || format(comment, ''))));
+  -- A name stays, and may hold a dollar sign or, within quotes, anything.
+  RETURN regexp_replace(source COLLATE "C", concat($p$("[^"]*"|[^\x01-@[-^`{-~][^\x01-/:-@[-^`{-~]*\$[^\x01-#%-/:-@[-^`{-~]*)$p$,
+    $p$|--[^\n\r]*|\m[eE]'(?:[^'\\]|\\.|''|'[ \t]*[\n\r]\s*')*'|'[^']*'|$p$, comment, quoted), '\1 ', 'g');
+END $f$;
+
+-- Whether this source runs SQL that is more than one constant, or could not be read to its end.
+CREATE OR REPLACE FUNCTION fenceline_guard.computes_sql(source text, is_plpgsql boolean) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE AS $f$
+BEGIN
+  IF source COLLATE "C" !~* '\m(execute\M|query_to_xml|ts_stat\M|ts_rewrite\M|crosstab)' THEN
+    RETURN false;
+  END IF;
+  source := fenceline_guard.without_constants(source);
+  IF source COLLATE "C" ~ '/\*|(?<![\w$])\$(?!\d)[^\x01-/:-@[-^`{-~]*\$' THEN
+    RETURN true;
+  END IF;
+  -- The body of a DO has been blanked too.
+  RETURN source ~* '(?<![."])\mdo\M(?!\s*(update|nothing|instead|also)\M)' OR is_plpgsql AND source ~* '(?<![."])\mexecute\M(?!\s*(;|(into|using|loop|on|function|procedure)\M))'
+    OR source ~* '\m(query_to_xml\w*|ts_stat|ts_rewrite|crosstab\d?)"?\s*\((?!\s*[,)])';
+END $f$;
+
+-- What these roles could call, if SQL that is computed named it, or null.
+CREATE OR REPLACE FUNCTION fenceline_guard.lasting_within_reach(roles name[]) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('setval by SQL that is computed (unless the role %I has only USAGE and SELECT on %s)', role, c.oid::regclass)
+  FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid, unnest(roles) AS role WHERE relpersistence <> 't' AND has_sequence_privilege(role, seqrelid, 'UPDATE')
+  UNION ALL SELECT format('%s by SQL that is computed (unless the role %I may not execute it)', proname, role)
+  FROM pg_proc p JOIN pg_language l ON l.oid = prolang, unnest(roles) AS role
+  WHERE p.oid >= 16384 AND prorettype <> 'trigger'::regtype AND fenceline_guard.is_lasting(p, l) AND has_function_privilege(role, p.oid, 'EXECUTE')
+  LIMIT 1 $$;
 
 -- A function whose effect no rollback undoes, and that this SQL may call, or null. It follows names
--- through functions, views and the triggers of what is written, in any schema.
+-- through functions, views and the triggers of what is written, in any schema. Once a function runs
+-- SQL from a string, any word on the way may be a function's name. If it computes that string, it may
+-- call whatever its role may, by itself or through any definer function.
 CREATE OR REPLACE FUNCTION fenceline_guard.lasting_call(statement text) RETURNS text
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -77,33 +157,64 @@ DECLARE
   followed text[] := '{}';
   words name[];
   calls name[];
+  unnamed text[];
+  met name[] := '{}';
   lasting text;
+  roles name[] := ARRAY[current_user, coalesce(nullif(current_setting('role'), 'none')::name, session_user)];
+  computes boolean := fenceline_guard.computes_sql(statement, false);
+  has_definers boolean := false;
+  owners name[];
+  any_computes boolean;
+  -- A simple insert writes one table, whichever others its columns and constants name.
+  only_target name := CASE WHEN regexp_count(statement COLLATE "C", '\m(insert|(?<!\mdo )update|delete|merge)\M', 1, 'i') = 1
+    THEN substring(lower(statement COLLATE "C") FROM '^\s*insert\s+into\s+(?:\w+\.)?(\w+)(?=\s*\(|\s+[a-z])') END;
+  written name[];
 BEGIN
   WHILE sources <> '{}' LOOP
     followed := followed || sources;
-    SELECT array_agg(word), array_agg(word) FILTER (WHERE token[3] IS NOT NULL) INTO words, calls
-    FROM unnest(sources) AS source, regexp_matches(source COLLATE "C", '(?:"([^"\n]+)"|([^\x01-@[-^`{-~][^\x01-#%-/:-@[-^`{-~]*))(\s*\()?', 'g') AS token,
-      CAST(coalesce(token[1], lower(token[2])) AS name) AS word;
-    SELECT min(proname) FILTER (WHERE provolatile = 'v' AND (proname = 'setval' OR lanispl AND NOT lanpltrusted OR probin ~ '\m(dblink|http|pg_net|pg_background)\M')),
-        array_agg(coalesce(fenceline_guard.names_in(prosqlbody::text), prosrc))
-          FILTER (WHERE p.oid >= 16384 AND pronamespace <> 'fenceline_guard'::regnamespace) INTO lasting, sources
-    FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE proname = ANY (calls);
+    -- A quote within a constant must hide nothing, so each one may open a name. A comment may precede the arguments.
+    SELECT array_agg(DISTINCT word), array_agg(word) FILTER (WHERE is_called) INTO words, calls
+    FROM unnest(sources) AS source, LATERAL (
+      SELECT lower(token[1])::name, token[2] IS NOT NULL
+      FROM regexp_matches(source COLLATE "C", '([^\x01-@[-^`{-~][^\x01-#%-/:-@[-^`{-~]*)(\s*(?:\(|--|/\*))?', 'g') AS token
+      UNION ALL SELECT token[1]::name, false FROM regexp_matches(source COLLATE "C", '"([^"\n]+)(?=")', 'g') AS token
+      UNION ALL SELECT token[1]::name, true FROM regexp_matches(source COLLATE "C", '"([^"\n]+)(?="\s*(?:\(|--|/\*))', 'g') AS token) AS tokens(word, is_called);
+    met := met || words;
+    written := CASE WHEN only_target IS NULL THEN words ELSE ARRAY[only_target] END;
+    only_target := NULL;
+    calls := CASE WHEN met && '{execute,query_to_xml,query_to_xml_and_xmlschema,ts_stat,ts_rewrite}' THEN met ELSE calls END;
+    unnamed := fenceline_guard.unnamed_in(array_to_string(sources, ' '), words);
+    SELECT min(proname) FILTER (WHERE fenceline_guard.is_lasting(p, l)), array_agg(source) FILTER (WHERE source IS NOT NULL), bool_or(is_computing),
+        array_agg(pg_get_userbyid(proowner)) FILTER (WHERE prosecdef AND (is_computing OR NOT has_definers)) INTO lasting, sources, any_computes, owners
+    FROM pg_proc p JOIN pg_language l ON l.oid = prolang,
+      LATERAL (SELECT CASE WHEN p.oid >= 16384 AND pronamespace <> 'fenceline_guard'::regnamespace THEN coalesce(fenceline_guard.names_in(prosqlbody::text), prosrc) END) AS body(source),
+      LATERAL (SELECT source IS NOT NULL AND (lanpltrusted AND lanispl AND lanname <> 'plpgsql' OR fenceline_guard.computes_sql(source, lanname = 'plpgsql'))) AS kind(is_computing)
+    -- A function of a row can be called as if it were a column.
+    WHERE proname = ANY (calls || words) AND (proname = ANY (calls) OR p.oid >= 16384 AND (SELECT typtype = 'c' FROM pg_type t WHERE t.oid = proargtypes[0]));
+    computes := computes OR any_computes IS TRUE;
+    roles := roles || owners;
     IF lasting IS NOT NULL THEN
       RETURN lasting;
     END IF;
-    sources := ARRAY(SELECT unnest(sources)
+    sources := ARRAY(SELECT unnest(sources || unnamed)
       UNION SELECT fenceline_guard.names_in(ev_action::text) FROM pg_class v JOIN pg_rewrite ON ev_class = v.oid WHERE relname = ANY (words) AND relkind = 'v' AND v.oid >= 16384
         AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = ((left(v.relname, 56) || '_stored')::name, v.relnamespace) AND relrowsecurity)
       UNION SELECT (SELECT quote_ident(proname) FROM pg_proc p WHERE p.oid = tgfoid) || '()' FROM pg_class c JOIN pg_trigger ON tgrelid = c.oid
-      WHERE words && '{insert,update,delete,merge}' AND relname = ANY (words || ARRAY(SELECT (left(unnest(words), 56) || '_stored')::name))
+      WHERE words && '{insert,update,delete,merge}' AND relname = ANY (written || ARRAY(SELECT (left(unnest(written), 56) || '_stored')::name))
         AND NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, '~fenceline_')
         AND (tgtype & 4 <> 0 AND 'insert' = ANY (words) OR tgtype & 8 <> 0 AND 'delete' = ANY (words) OR tgtype & 16 <> 0 AND 'update' = ANY (words))
-      EXCEPT SELECT unnest(followed));
+      EXCEPT SELECT unnest(followed || ''::text));
+    IF sources = '{}' AND computes AND NOT has_definers THEN
+      has_definers := true;
+      sources := ARRAY(SELECT DISTINCT quote_ident(proname) || '()' FROM pg_proc p, unnest(roles) AS role
+        WHERE p.oid >= 16384 AND prosecdef AND prorettype <> 'trigger'::regtype AND has_function_privilege(role, p.oid, 'EXECUTE'));
+    END IF;
   END LOOP;
-  RETURN NULL;
+  RETURN CASE WHEN computes THEN fenceline_guard.lasting_within_reach(roles) END;
 END $$;
 
--- A first run meets revoked rows, so it must be refused before it can pass one to such a function.
+-- A first run meets revoked rows, and a new row may be revoked before its commit or after it. So the
+-- statement must be refused before it can pass either to such a function.
 CREATE OR REPLACE FUNCTION fenceline_guard.require_undoable() RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 DECLARE

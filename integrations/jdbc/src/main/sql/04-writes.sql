@@ -11,7 +11,7 @@ LANGUAGE sql STABLE AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.owners_triggers(part regclass, event int) RETURNS SETOF pg_trigger
 LANGUAGE sql STABLE AS $$
   SELECT * FROM pg_trigger WHERE tgrelid IN (part, pg_partition_root(part)) AND (tgrelid = part OR tgoldtable IS NOT NULL)
-    AND NOT tgisinternal AND tgtype & event <> 0 AND tgenabled IN ('O', 'A') AND tgname !~ '^~fenceline_' $$;
+    AND NOT tgisinternal AND tgtype & event <> 0 AND tgenabled IN ('O', 'A') AND tgname !~ '^(~fenceline_|fenceline_purged_on_request$)' $$;
 
 -- Whether the owner's code would be handed a row that is deleted.
 CREATE OR REPLACE FUNCTION fenceline_guard.watches_deletes(part regclass) RETURNS boolean
@@ -40,6 +40,11 @@ DECLARE
   done boolean;
 BEGIN
   IF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
+    -- The table may have been given one since the client looked.
+    IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgconstrrelid <> 0 AND tgtype & 4 <> 0) THEN
+      RAISE 'this table has a foreign key, so the write must be checked' USING ERRCODE = 'FL003';
+    END IF;
+    done := fenceline_guard.require_undoable();
     RETURN NULL;
   END IF;
   GET DIAGNOSTICS stack = PG_CONTEXT;
@@ -62,8 +67,8 @@ BEGIN
   IF TG_OP <> 'DELETE' THEN
     done := set_config(fenceline_guard.slot('proposed', TG_RELID), '', true) || set_config('fenceline.updated_' || pg_trigger_depth(), '', true) IS NULL;
   END IF;
-  -- An upsert or a foreign key's action reaches stored rows with no scan of the view.
-  done := TG_OP = 'INSERT' OR fenceline_guard.require_undoable();
+  -- An insert, an upsert or a foreign key's action has its rows with no scan of the view.
+  done := fenceline_guard.require_undoable();
   IF TG_OP = 'UPDATE' THEN
     done := set_config('fenceline.sets_tickets_' || pg_trigger_depth(), TG_NARGS::text, true) IS NULL;
   END IF;

@@ -141,10 +141,30 @@ BEGIN
     ELSIF has_table_privilege(link.other, 'SELECT') AND NOT row_security_active(link.other) THEN
       EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', link.other, link.condition) INTO needed USING deleted;
     ELSE
-      needed := true;
+      -- A key that only refuses, and does so at once, answers for itself.
+      needed := EXISTS (SELECT FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint
+        WHERE (tgrelid, tgconstrrelid) = (part, link.other) AND tgtype & 8 <> 0 AND (condeferrable OR confdeltype NOT IN ('a', 'r') OR tgenabled = 'D'));
     END IF;
     IF needed AND fenceline_guard.is_hidden(tickets) THEN
       RAISE foreign_key_violation USING MESSAGE = 'live rows refer to a revoked row';
     END IF;
   END LOOP;
+END $$;
+
+-- Before a row is updated: no revoked row may hold back a change of the key that it refers to.
+CREATE OR REPLACE FUNCTION fenceline_guard.release_keys(part regclass, earlier anyelement, updated anyelement) RETURNS void
+LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+  link record;
+  children jsonb;
+BEGIN
+  IF EXISTS (SELECT FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint AND confupdtype IN ('a', 'r')
+        JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
+      WHERE tgrelid = part AND tgtype & 8 <> 0 AND to_jsonb(earlier) -> attname::text <> to_jsonb(updated) -> attname::text) THEN
+    FOR link IN SELECT * FROM fenceline_guard.links(part, false) WHERE is_protected LOOP
+      EXECUTE fenceline_guard.places_query(link.other, format('%s AND (%s) IS NOT TRUE', link.condition, replace(link.condition, '($1)', '($2)')))
+        INTO children USING earlier, updated;
+      PERFORM fenceline_guard.clear(children, 'P');
+    END LOOP;
+  END IF;
 END $$;

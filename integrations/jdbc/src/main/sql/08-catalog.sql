@@ -71,7 +71,14 @@ BEGIN
   RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid = part AND tgname = '~fenceline_tickets');
 END $$;
 
--- A declaration is a trigger that never fires, so that it is renamed, dumped and dropped with its table.
+-- A mark is a trigger that never fires, so that it is renamed, dumped and dropped with its table.
+CREATE OR REPLACE FUNCTION fenceline_guard.add_mark(part regclass, mark name) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('CREATE OR REPLACE TRIGGER %2$I AFTER DELETE ON %1$s FOR EACH STATEMENT WHEN (false)'
+    ' EXECUTE FUNCTION pg_catalog.suppress_redundant_updates_trigger(); ALTER TABLE ONLY %1$s DISABLE TRIGGER %2$I', part, mark);
+END $$;
+
 CREATE OR REPLACE FUNCTION fenceline_guard.declare_no_patient_data(VARIADIC targets regclass[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -81,8 +88,7 @@ BEGIN
     IF fenceline_guard.is_protected(part) OR (SELECT relkind NOT IN ('r', 'p', 'f') FROM pg_class WHERE oid = part) THEN
       RAISE '% is protected, or is not a table', part;
     END IF;
-    EXECUTE format('CREATE OR REPLACE TRIGGER fenceline_no_patient_data AFTER DELETE ON %1$s FOR EACH STATEMENT WHEN (false)'
-      ' EXECUTE FUNCTION pg_catalog.suppress_redundant_updates_trigger(); ALTER TABLE ONLY %1$s DISABLE TRIGGER fenceline_no_patient_data', part);
+    PERFORM fenceline_guard.add_mark(part, 'fenceline_no_patient_data');
     PERFORM fenceline_guard.add_parents_triggers(conrelid) FROM pg_constraint WHERE confrelid = part AND contype = 'f';
   END LOOP;
 END $$;
@@ -92,6 +98,10 @@ LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (part, pg_partition_root(part)) AND tgname = 'fenceline_no_patient_data');
 END $$;
+
+-- Whether a table is purged only on request.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_spared(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$ SELECT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (part, 'fenceline_purged_on_request')) $$;
 
 -- The tables that can take no write under a ticket, and the components' roles that may write them.
 CREATE OR REPLACE VIEW fenceline_guard.undeclared AS

@@ -130,29 +130,35 @@ BEGIN
   EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER'
     ' SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS %L', handler, format($b$
     #variable_conflict use_column
+    -- version 4
     DECLARE
       holders jsonb;
       before text := coalesce(current_setting('fenceline.making_room', true), '');
       done text;
     BEGIN
-      -- A foreign key's action can reach a revoked row, which needs no room.
-      IF TG_OP = 'UPDATE' THEN
+      -- A foreign key's action can reach a revoked row, which needs no room. A protected parent's own
+      -- trigger sees to its revoked rows.
+      IF TG_OP = 'UPDATE' AND TG_NARGS = 0 OR TG_NARGS > 0 AND fenceline_guard.is_protected(TG_RELID) THEN
         IF fenceline_guard.is_hidden(OLD.tickets) THEN
-          RETURN NEW;
+          RETURN coalesce(NEW, OLD);
         END IF;
       END IF;
       done := set_config('fenceline.making_room', 'on', true);
-      IF TG_NARGS > 0 THEN
-        -- A parent that has been protected since has a trigger of its own, which knows its tickets.
-        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, '{}') WHERE NOT fenceline_guard.is_protected(TG_RELID);
+      IF TG_OP = 'UPDATE' THEN
+        PERFORM fenceline_guard.release_keys(TG_RELID, OLD, NEW);
+      END IF;
+      IF TG_OP = 'DELETE' AND TG_NARGS > 0 AND NOT fenceline_guard.is_protected(TG_RELID) THEN
+        PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, '{}');
       ELSIF TG_OP = 'DELETE' THEN
         PERFORM fenceline_guard.release(TG_RELID, OLD, OLD.ctid, OLD.tickets);
+      ELSIF TG_NARGS > 0 THEN
+        NULL;
       ELSIF current_setting('fenceline.keys') = TG_RELID::text OR fenceline_guard.look_up_keys(TG_RELID, %L) THEN
         holders := (%s);
       ELSE
         EXECUTE fenceline_guard.holders_query(TG_RELID, '$1') INTO holders USING NEW;
       END IF;
-      IF TG_OP <> 'DELETE' AND (holders IS NOT NULL OR current_setting('fenceline.parents') <> '{}') THEN
+      IF TG_OP <> 'DELETE' AND TG_NARGS = 0 AND (holders IS NOT NULL OR current_setting('fenceline.parents') <> '{}') THEN
         PERFORM fenceline_guard.make_room(holders, NEW, TG_OP = 'INSERT');
       END IF;
       done := set_config('fenceline.making_room', before, true);
@@ -182,22 +188,44 @@ BEGIN
   PERFORM fenceline_guard.add_parents_triggers(part);
 END $$;
 
--- The tables without tickets whose rows this table's can hold back, if the caller may give them triggers.
+-- The tables whose rows this table's can hold back, and that have no trigger of their own with its
+-- owner's rights, if the caller may give them triggers.
 CREATE OR REPLACE FUNCTION fenceline_guard.plain_parents(part regclass) RETURNS SETOF regclass
 LANGUAGE sql STABLE AS $$
-  SELECT DISTINCT confrelid::regclass FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND conparentid = 0 AND confdeltype IN ('a', 'r')
-    AND NOT fenceline_guard.is_protected(confrelid) AND has_table_privilege(confrelid, 'TRIGGER') $$;
+  SELECT DISTINCT confrelid::regclass FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND conparentid = 0
+    AND (confdeltype IN ('a', 'r') OR confupdtype IN ('a', 'r')) AND has_table_privilege(confrelid, 'TRIGGER')
+    AND (NOT fenceline_guard.is_protected(confrelid) OR (SELECT count(DISTINCT relowner) > 1 FROM pg_class WHERE oid IN (conrelid, confrelid))) $$;
 
--- Has each delete from those tables first clear this one's revoked rows out of its way. The triggers
+-- Has each change of those tables first clear this one's revoked rows out of its way. The triggers
 -- go with this table's function, when a migration drops that.
 CREATE OR REPLACE FUNCTION fenceline_guard.add_parents_triggers(part regclass) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  EXECUTE coalesce((SELECT string_agg(format($t$CREATE OR REPLACE TRIGGER %I BEFORE DELETE ON %s FOR EACH ROW
+  EXECUTE coalesce((SELECT string_agg(format($t$CREATE OR REPLACE TRIGGER %I BEFORE %s ON %s FOR EACH ROW
       WHEN (current_setting('fenceline.mode', true) IN ('early', 'late')) EXECUTE FUNCTION %s('parent')$t$,
-      '~fenceline_for_' || left(md5(format('%s.%s', relnamespace::regnamespace, relname)), 8), parent, tgfoid::regproc), ';')
+      '~fenceline_for_' || left(md5(format('%s.%s', relnamespace::regnamespace, relname)), 8),
+      (SELECT concat_ws(' OR ', max('DELETE'::text) FILTER (WHERE confdeltype IN ('a', 'r')), max('UPDATE'::text) FILTER (WHERE confupdtype IN ('a', 'r')))
+        FROM pg_constraint WHERE (conrelid, confrelid) = (part, parent)), parent, tgfoid::regproc), ';')
     FROM pg_trigger JOIN pg_class c ON c.oid = tgrelid, fenceline_guard.plain_parents(part) AS parent
     WHERE (tgrelid, tgname) = (part, '~fenceline_insert') AND has_function_privilege(tgfoid, 'EXECUTE')), '');
+END $$;
+
+-- After a foreign key has held a change back: raises the remedy if a revoked row may be the cause,
+-- since the parent has no trigger that clears this table's out of its way.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_cleared(schema text, child text, key text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  link record;
+BEGIN
+  FOR link IN SELECT conrelid::regclass AS child, confrelid::regclass AS parent, c.relowner::regrole AS owner
+    FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_class p ON p.oid = confrelid
+      JOIN pg_trigger own ON (own.tgrelid, own.tgname) = (conrelid, '~fenceline_insert')
+    WHERE (nspname, c.relname, conname, contype) = (schema, child, key, 'f') AND (p.relowner <> c.relowner OR NOT fenceline_guard.is_protected(confrelid))
+      AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgfoid) = (confrelid, own.tgfoid))
+  LOOP
+    RAISE 'the row of % that refers to it may be revoked; purge that table, or grant % TRIGGER on % and have it call fenceline_guard.protect again',
+      link.child, link.owner, link.parent USING ERRCODE = 'FL003';
+  END LOOP;
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
@@ -283,6 +311,32 @@ BEGIN
   RETURN (stored::oid = ANY (nullif(current_setting('fenceline.admitted', true), '')::oid[]) AND stack NOT LIKE E'%\n%SQL%') IS TRUE;
 END $$;
 
+-- The other transactions that hold a lock on one of these relations.
+CREATE OR REPLACE FUNCTION fenceline_guard.holders_of(relations oid[]) RETURNS TABLE (id text, pid int)
+LANGUAGE sql AS $$
+  SELECT DISTINCT virtualtransaction, pid FROM pg_locks WHERE relation = ANY (relations) AND granted AND mode <> 'SIReadLock'
+    AND pid IS DISTINCT FROM pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) $$;
+
+-- Waits until these have let go. A request for their lock would hold up every later statement meanwhile.
+CREATE OR REPLACE FUNCTION fenceline_guard.await_holders(relations oid[], holders text[], give_up timestamptz) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  pids int[];
+  is_told boolean := false;
+BEGIN
+  LOOP
+    pids := ARRAY(SELECT pid FROM fenceline_guard.holders_of(relations) WHERE id = ANY (holders));
+    EXIT WHEN pids = '{}' OR clock_timestamp() > give_up;
+    IF EXISTS (SELECT FROM unnest(pids) AS pid WHERE pg_backend_pid() = ANY (pg_blocking_pids(pid))) THEN
+      RAISE deadlock_detected USING MESSAGE = format('one of the processes %s holds a table, and waits for this transaction; run it again', pids);
+    ELSIF NOT is_told THEN
+      RAISE WARNING 'waiting for the transactions of the processes % to end, since they use these tables', pids;
+      is_told := true;
+    END IF;
+    PERFORM pg_sleep(0.1);
+  END LOOP;
+END $$;
+
 -- Locks these tables, their plain parents and the caller's views, outermost first. A component that waited for
 -- one while it held another would fail as a deadlock, so this lets go in time, and starts again.
 CREATE OR REPLACE FUNCTION fenceline_guard.lock_all(parts regclass[]) RETURNS void
@@ -292,17 +346,25 @@ DECLARE
   give_up timestamptz := clock_timestamp() + nullif(callers::interval, '0');
   let_go timestamptz;
   command text;
+  relations oid[];
+  holders text[];
+  pause float8 := 0.1;
 BEGIN
+  -- The server cancels an autovacuum only for a wait of a whole deadlock_timeout. This one holds up no statement.
+  EXECUTE coalesce((SELECT string_agg(format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass), ';' ORDER BY oid) FROM pg_class
+    WHERE oid = ANY (parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts)))) AND relkind = 'r' AND pg_has_role(relowner, 'USAGE')), '');
   LOOP
+    relations := ARRAY(WITH RECURSIVE above(id, depth) AS (
+        SELECT unnest(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))))::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
+          JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
+          JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth < 2)
+      SELECT id FROM above JOIN pg_class c ON c.oid = id WHERE pg_has_role(relowner, 'USAGE') ORDER BY depth DESC, relispartition);
+    holders := ARRAY(SELECT id FROM fenceline_guard.holders_of(relations));
     BEGIN
       let_go := clock_timestamp() + current_setting('deadlock_timeout')::interval / 2;
       -- LOCK would go on to every table that a view reads. This takes the same lock, and changes nothing.
-      FOR command IN WITH RECURSIVE above(id, depth) AS (
-          SELECT unnest(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))))::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
-            JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
-            JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth < 2)
-        SELECT format('ALTER TABLE %s OWNER TO %s', id::regclass, relowner::regrole) FROM above JOIN pg_class c ON c.oid = id
-        WHERE pg_has_role(relowner, 'USAGE') ORDER BY depth DESC, relispartition
+      FOR command IN SELECT format('ALTER TABLE %s OWNER TO %s', id::regclass, relowner::regrole)
+        FROM unnest(relations) WITH ORDINALITY AS listed(id, place) JOIN pg_class c ON c.oid = id ORDER BY place
       LOOP
         PERFORM set_config('lock_timeout', greatest(1, extract(epoch FROM let_go - clock_timestamp()) * 1000)::int::text, true);
         EXECUTE command;
@@ -312,8 +374,9 @@ BEGIN
       IF clock_timestamp() > give_up THEN
         RAISE;
       END IF;
-      PERFORM pg_sleep(0.1);
     END;
+    PERFORM pg_sleep(least(pause, extract(epoch FROM give_up - clock_timestamp()))), fenceline_guard.await_holders(relations, holders, give_up);
+    pause := least(2 * pause, 2);
   END LOOP;
 END $$;
 
@@ -339,7 +402,7 @@ BEGIN
     INSERT INTO fenceline_guard.migrating VALUES (target);
     RETURN;
   END IF;
-  PERFORM fenceline_guard.lock_all(ARRAY(SELECT fenceline_guard.with_children(target)));
+  PERFORM fenceline_guard.lock_all(ARRAY(SELECT fenceline_guard.with_children(target))), fenceline_guard.spare_outdated(ARRAY[target]);
   IF rolling THEN
     EXECUTE format($t$CREATE OR REPLACE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
       WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row' AND coalesce(current_setting('fenceline.mode', true), '') = '')
@@ -349,6 +412,9 @@ BEGIN
   END IF;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
     EXECUTE format('DROP TRIGGER IF EXISTS fenceline_no_patient_data ON %s', part);
+    -- A new partition keeps its table's choice if it is ever detached.
+    PERFORM fenceline_guard.add_mark(part, 'fenceline_purged_on_request') FROM pg_inherits
+    WHERE inhrelid = part AND fenceline_guard.is_spared(inhparent) AND NOT fenceline_guard.is_spared(part);
     PERFORM fenceline_guard.add_policy(part, format(exempt, part));
     IF NOT rolling THEN
       PERFORM fenceline_guard.add_view(part);

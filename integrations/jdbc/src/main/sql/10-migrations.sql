@@ -20,6 +20,9 @@ LANGUAGE sql AS $$
     'published', (SELECT coalesce(jsonb_object_agg(part::oid, fenceline_guard.change_mark(part)), '{}') FROM unnest(parts) AS part
       WHERE EXISTS (SELECT FROM pg_publication_tables WHERE to_regclass(format('%I.%I', schemaname, tablename)) IN (part, pg_partition_root(part)))),
     'names', ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown WHERE stored = ANY (parts)),
+    'spared', ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown
+      WHERE stored = ANY (parts) AND fenceline_guard.is_spared(stored)),
+    'opened', parts::oid[]::text[],
     'grants', ARRAY(SELECT jsonb_build_object('part', c.oid, 'grantee', grantee, 'privilege', privilege_type, 'was_shown', has_table_privilege(grantee, shown, privilege_type))
       FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored, aclexplode(relacl) WHERE stored = ANY (parts) AND grantee NOT IN (0, relowner))) $$;
 
@@ -35,7 +38,7 @@ DECLARE
     WHERE shown IS NOT NULL AND CASE WHEN targets = '{}' THEN pg_has_role(relowner, 'USAGE') ELSE stored IN (
       SELECT fenceline_guard.with_children(stored) FROM fenceline_guard.tables WHERE shown = ANY (targets)) END);
 BEGIN
-  PERFORM fenceline_guard.lock_all(parts), set_config('fenceline.migrating', 'on', true), fenceline_guard.end_at_commit();
+  PERFORM fenceline_guard.lock_all(parts), fenceline_guard.spare_outdated(parts), set_config('fenceline.migrating', 'on', true), fenceline_guard.end_at_commit();
   INSERT INTO fenceline_guard.migrating VALUES (2, fenceline_guard.before_migration(parts));
   FOR each IN
     SELECT t.*, v.relname, ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = stored) AS policies, fenceline_guard.purger_of(stored) AS purger,
@@ -62,7 +65,7 @@ BEGIN
     END IF;
     FOR command IN SELECT CASE tgname WHEN '~fenceline_insert' THEN format('DROP FUNCTION %s CASCADE', tgfoid::regprocedure)
         ELSE format('DROP TRIGGER IF EXISTS %I ON %s', tgname, each.stored) END
-      FROM pg_trigger WHERE tgrelid = each.stored AND tgname ~ '^~fenceline_' AND tgparentid = 0
+      FROM pg_trigger WHERE tgrelid = each.stored AND tgname ~ '^~fenceline_(?!for_)' AND tgparentid = 0
     LOOP
       EXECUTE command;
     END LOOP;
@@ -82,6 +85,7 @@ LANGUAGE sql AS $$
         AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND before -> 'writes' ? inhparent::text AND NOT fenceline_guard.is_protected(inhparent))) $$;
 
 -- Refuses a migration that may have copied protected rows, and gives back the grants on stored tables.
+-- A new table that has taken the name of one that was purged only on request is so too.
 CREATE OR REPLACE FUNCTION fenceline_guard.after_migration(before jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -107,6 +111,8 @@ BEGIN
     FROM jsonb_to_recordset(before -> 'grants') AS g(part oid, grantee oid, privilege text, was_shown boolean)
       JOIN fenceline_guard.tables ON stored = part JOIN pg_roles r ON r.oid = grantee
     WHERE NOT was_shown OR has_table_privilege(grantee, shown, privilege)), '');
+  PERFORM fenceline_guard.add_mark(fenceline_guard.with_children(stored), 'fenceline_purged_on_request') FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown
+  WHERE before -> 'spared' ? format('%s.%I', relnamespace::regnamespace, relname) AND NOT before -> 'opened' ? stored::oid::text;
 END $$;
 
 -- A table cannot be altered while its deferred triggers wait, so step 0 only queues step 1 behind them.

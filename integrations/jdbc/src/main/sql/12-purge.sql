@@ -1,6 +1,57 @@
 ----------------------------------------------------------------------------------------------------
 -- Purging.
 
+-- Says whether components purge a table, with its partitions and children, without being asked.
+CREATE OR REPLACE FUNCTION fenceline_guard.purge_by_default(target regclass, purges boolean) RETURNS void
+LANGUAGE plpgsql SET client_min_messages = warning AS $$
+DECLARE
+  part regclass;
+BEGIN
+  target := coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = target), target);
+  IF purges IS NULL OR NOT EXISTS (SELECT FROM pg_class WHERE oid = target AND relkind IN ('r', 'p')) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = target) THEN
+    RAISE 'give a table that is no partition or child, and true or false';
+  END IF;
+  FOR part IN SELECT fenceline_guard.with_children(target) LOOP
+    IF purges THEN
+      EXECUTE format('DROP TRIGGER IF EXISTS fenceline_purged_on_request ON %s', part);
+    ELSE
+      PERFORM fenceline_guard.add_mark(part, 'fenceline_purged_on_request');
+    END IF;
+  END LOOP;
+END $$;
+
+-- Whether a protected table has yet to be brought up to this version.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_outdated(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (part, 'fenceline')) AND NOT EXISTS (
+    SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE (tgrelid, tgname) = (part, '~fenceline_insert') AND strpos(prosrc, '-- version 4') > 0) $$;
+
+-- An upgrade must delete nothing. Earlier versions could give a valid row another patient's ticket,
+-- and its owner can bring such a row back only while it is stored.
+CREATE OR REPLACE FUNCTION fenceline_guard.spare_outdated(parts regclass[]) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  part regclass;
+BEGIN
+  FOREACH part IN ARRAY parts LOOP
+    CONTINUE WHEN NOT fenceline_guard.is_outdated(part) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = part);
+    PERFORM fenceline_guard.purge_by_default(part, false);
+    RAISE WARNING 'the revoked rows of % stay unless a purger is started; to have components delete them, run SELECT fenceline_guard.purge_by_default(%, true)',
+      part, quote_literal(part);
+  END LOOP;
+END $$;
+
+-- Whether this session's role is to purge a protected table without being asked.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_purged_by_default(stored regclass, shown regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT coalesce(nullif(current_setting('fenceline.purge', true), '')::boolean, true)
+    AND NOT pg_is_in_recovery() AND NOT current_setting('default_transaction_read_only')::boolean
+    AND has_table_privilege(shown, 'DELETE') AND has_table_privilege(shown, 'SELECT')
+    AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = shown), 'USAGE')
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = stored)
+    AND NOT fenceline_guard.is_outdated(stored)
+    AND NOT EXISTS (SELECT FROM fenceline_guard.with_children(stored) AS part WHERE fenceline_guard.is_spared(part)) $$;
+
 -- Deletes a hidden row and all that refer to it, in one statement, since rows that refer to each other
 -- can go only together. It deletes none, and gives false, if one of them must stay.
 CREATE OR REPLACE FUNCTION fenceline_guard.purge_with_referrers(first jsonb) RETURNS boolean
@@ -41,6 +92,7 @@ END $$;
 
 -- Deletes the hidden rows that have these keys, and gives how many it deleted and how many it had to
 -- leave. It passes over locked rows. The owner's triggers are off meanwhile, as they could copy a row.
+-- A table without a primary key is scanned for the hidden tickets, up to 100,000 rows.
 CREATE OR REPLACE FUNCTION fenceline_guard.purge_as_owner(target regclass, keys jsonb) RETURNS int[]
 LANGUAGE plpgsql SET lock_timeout = '500ms' AS $$
 DECLARE
@@ -60,12 +112,18 @@ BEGIN
     SET CONSTRAINTS ALL IMMEDIATE;
     EXECUTE (SELECT string_agg(format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', tgrelid::regclass, tgname), ';') FROM unnest(watchers));
   END IF;
+  -- The owner may have said no since the sweep began. This lock keeps that from changing now.
+  EXECUTE format('LOCK ONLY %s IN ROW EXCLUSIVE MODE', target);
+  IF fenceline_guard.option('unasked')::boolean AND EXISTS (SELECT FROM fenceline_guard.with_children(target) AS part WHERE fenceline_guard.is_spared(part)) THEN
+    keys := '[]';
+  END IF;
   SELECT format($q$WITH locked AS MATERIALIZED (
-        SELECT t.tableoid AS part, t.ctid AS place, t.tickets FROM %s t JOIN jsonb_to_recordset($1) AS k(%s) ON %s
-        WHERE t.tickets && $2 FOR UPDATE OF t SKIP LOCKED)
-      SELECT part::regclass, array_agg(place) AS places, array_agg(to_jsonb(locked.*)) AS found FROM locked GROUP BY 1$q$,
-    target, string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', '),
-    string_agg(format('t.%1$I OPERATOR(%2$s.%3$s) k.%1$I', attname, oprnamespace::regnamespace, oprname), ' AND ')) INTO query
+        SELECT t.tableoid AS part, t.ctid AS place, t.tickets FROM %s t %s FOR UPDATE OF t SKIP LOCKED)
+      SELECT part::regclass, array_agg(place) AS places, array_agg(to_jsonb(numbered.*) - 'n') AS found
+      FROM (SELECT *, row_number() OVER () - 1 AS n FROM locked) AS numbered GROUP BY 1, n / 1000$q$,
+    target, CASE WHEN count(*) = 0 THEN $q$WHERE $1 <> '[]' AND (SELECT jsonb_object($2, $2)) ?| t.tickets LIMIT 100000$q$
+      ELSE format('JOIN jsonb_to_recordset($1) AS k(%s) ON %s WHERE t.tickets && $2', string_agg(format('%I %s', attname, format_type(atttypid, atttypmod)), ', '),
+        string_agg(format('t.%1$I OPERATOR(%2$s.%3$s) k.%1$I', attname, oprnamespace::regnamespace, oprname), ' AND ')) END) INTO query
   FROM pg_index CROSS JOIN generate_series(0, indnkeyatts - 1) AS n JOIN pg_attribute ON (attrelid, attnum) = (indrelid, indkey[n])
     JOIN pg_opclass class ON class.oid = indclass[n]
     JOIN pg_amop ON (amopfamily, amoplefttype, amoprighttype, amopstrategy) = (opcfamily, opcintype, opcintype, 3)

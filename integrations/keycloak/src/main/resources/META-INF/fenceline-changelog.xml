@@ -24,4 +24,10 @@
       <column name="PATIENT"/>
     </createIndex>
   </changeSet>
+  <changeSet author="fenceline" id="2">
+    <createTable tableName="FENCELINE_IMPORT">
+      <column name="ID" type="VARCHAR(36)"><constraints primaryKey="true" primaryKeyName="PK_FENCELINE_IMPORT" nullable="false"/></column>
+      <column name="TICKET" type="VARCHAR(255)"><constraints nullable="false"/></column>
+    </createTable>
+  </changeSet>
 </databaseChangeLog>

@@ -7,7 +7,8 @@ import java.util.List;
 /**
  * The declared components that are not registered. No receipt can speak for them.
  *
- * @param components how many are lacking in all
+ * @param components the sum of what the declarations lack. Nobody knows the kind of a component
+ *     that is absent, so one that is declared by name and by kind counts twice.
  * @param declarations those that are not met, in their own order. A receipt has up to {@link
  *     #LIMIT}.
  */
@@ -29,6 +30,13 @@ public record Absent(int components, List<Shortfall> declarations) {
 
   public Absent {
     declarations = List.copyOf(requireNonNull(declarations, "declarations is missing"));
+  }
+
+  /** The number for a reader, which says so if some may have been counted twice. */
+  public String inWords() {
+    long byName = declarations.stream().filter(each -> each.declared().kind().isEmpty()).count();
+    boolean exact = !isAbridged() && (byName == 0 || byName == declarations.size());
+    return (exact ? "" : "up to ") + Wording.number(components);
   }
 
   /** Whether the limit cut the list short. */

@@ -200,7 +200,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     return r.absent() == null
         ? ""
         : " Declared components that were not registered, and that this receipt cannot speak for: %s."
-            .formatted(number(r.absent().components()));
+            .formatted(r.absent().inWords());
   }
 
   /** The full form has every declaration, so there the list is whole. */

@@ -115,7 +115,9 @@ public final class FencelineClient implements AutoCloseable {
       transport.revokes.submit(new SingleRevoke(target, only, revocation));
       return revocation;
     }
-    Revocation<Accepted> batch = revokeBatch(List.of(target), only, idempotencyKey, caseReference);
+    Revocation<Accepted> batch =
+        revokeBatch(
+            List.of(target), Exchange.parameter("only", only), idempotencyKey, caseReference);
     return new Revocation<>(
         idempotencyKey,
         batch.accepted(),
@@ -139,13 +141,29 @@ public final class FencelineClient implements AutoCloseable {
     return revokeBatch(targets, "", idempotencyKey, caseReference);
   }
 
+  /**
+   * The same under the key of a token of another name, so that only one of the two requests acts.
+   * The key must begin with {@link ApiProtocol#KEY_OF_FILES}, and this token needs the role audit.
+   */
+  public Revocation<Accepted> revokeBatchFor(
+      String keyOwner,
+      List<Target> targets,
+      String idempotencyKey,
+      @Nullable String caseReference) {
+    String owner = Exchange.parameter("key_owner", keyOwner);
+    return revokeBatch(targets, owner, idempotencyKey, caseReference);
+  }
+
   private Revocation<Accepted> revokeBatch(
-      List<Target> targets, String only, String idempotencyKey, @Nullable String caseReference) {
+      List<Target> targets,
+      String parameters,
+      String idempotencyKey,
+      @Nullable String caseReference) {
     String filed = caseReference == null ? "" : "&case=" + segment(caseReference);
     RevokeCall<Accepted> call =
         new RevokeCall<>(
             Exchange.revoke(
-                "/v1/revokes/batch?" + WAIT + filed + Exchange.parameter("only", only),
+                "/v1/revokes/batch?" + WAIT + filed + parameters,
                 Bodies.targets("targets", targets),
                 idempotencyKey),
             Revocation.open(idempotencyKey),
@@ -432,8 +450,22 @@ public final class FencelineClient implements AutoCloseable {
 
   /** The same as {@link #backUp}, and also says what the backup needs of the archive. */
   public CompletableFuture<Backup> takeBackup(String node) {
-    Query<Backup> query = query(Exchange.of(HttpMethod.POST, "/v1/backups"), Backup.class);
+    return takeBackup(node, "/v1/backups");
+  }
+
+  /** The same without copies of the archived files, for an archive that is backed up apart. */
+  public CompletableFuture<Backup> takeBackupWithoutArchive(String node) {
+    return takeBackup(node, "/v1/backups?archive=false");
+  }
+
+  private CompletableFuture<Backup> takeBackup(String node, String uri) {
+    Query<Backup> query = query(Exchange.of(HttpMethod.POST, uri), Backup.class);
     return send(transport.quick, query, new Route.Only(node));
+  }
+
+  /** Whether every call fails from now on, so that none is worth repeating. */
+  public boolean isClosed() {
+    return transport.bulk.isClosed();
   }
 
   /** Fails the calls that are still open. */

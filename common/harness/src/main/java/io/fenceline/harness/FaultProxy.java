@@ -11,6 +11,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class FaultProxy implements AutoCloseable {
   private static final int READ_BYTES = 65_536;
 
   private final TcpProxy proxy;
+  private final AtomicInteger endsToAdmit = new AtomicInteger(Integer.MAX_VALUE);
   private volatile boolean holding;
   private volatile boolean dropping;
   private volatile @Nullable Pattern trigger;
@@ -94,6 +96,11 @@ public final class FaultProxy implements AutoCloseable {
     nanosPerByte = TimeUnit.SECONDS.toNanos(1) / bytesPerSecond;
   }
 
+  /** Closes every new connection after this many more. Healing does not end it. */
+  public void admitOnly(int connections) {
+    endsToAdmit.set(2 * connections);
+  }
+
   /** Delivers what was held, and passes traffic again. */
   public void heal() {
     trigger = null;
@@ -115,6 +122,9 @@ public final class FaultProxy implements AutoCloseable {
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
       context.channel().config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES));
+      if (endsToAdmit.getAndDecrement() <= 0) {
+        var unused = context.close();
+      }
     }
 
     @Override

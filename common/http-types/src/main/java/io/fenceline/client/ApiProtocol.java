@@ -18,6 +18,9 @@ public final class ApiProtocol {
   public static final String JSON_LINES = "application/jsonl";
   public static final String IDEMPOTENCY_KEY = "idempotency-key";
 
+  /** Begins the idempotency keys of a file's batches, which one token may use for another. */
+  public static final String KEY_OF_FILES = "file-";
+
   /** As a revoke's {@code only}: it must end no grant. */
   public static final String NO_TICKET = "nothing";
 

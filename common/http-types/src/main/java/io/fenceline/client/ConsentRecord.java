@@ -1,7 +1,8 @@
 package io.fenceline.client;
 
 /**
- * What the log keeps for {@code fenceline-fhir} under one key. Other programs have no use for it.
+ * What the log keeps for {@code fenceline-fhir}, or for {@code revoke --file}, under one key. Other
+ * programs have no use for it.
  *
  * @param revision how often it has been written
  * @param value empty if it never was
@@ -10,4 +11,7 @@ package io.fenceline.client;
 public record ConsentRecord(String key, long revision, String value, boolean restored) {
   /** The key that says that a restore's gap is accepted. Only an administrator may write it. */
   public static final String ACCEPTED_GAP = "Restore/accepted";
+
+  /** Begins the keys that say what bulk revokes have sent. They need only the role revoke. */
+  public static final String OF_BULK_REVOKES = "Revoke/";
 }

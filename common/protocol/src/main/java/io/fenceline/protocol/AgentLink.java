@@ -17,7 +17,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
  * every timeout up to a millisecond, and its sockets cannot limit TCP's retries.
  */
 public final class AgentLink {
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   /** A log node still serves the agents of the two releases before its own. */
   public static final int OLDEST_VERSION = 2;

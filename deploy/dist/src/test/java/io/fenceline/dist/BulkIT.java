@@ -230,8 +230,4 @@ class BulkIT extends OnLocalCluster {
       FencelineClient.await(client.grant(Grant.of(parts[0], parts[1], parts[2])));
     }
   }
-
-  private static long position() {
-    return FencelineClient.await(client.status()).position();
-  }
 }

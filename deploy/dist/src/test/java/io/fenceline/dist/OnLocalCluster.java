@@ -29,4 +29,8 @@ abstract class OnLocalCluster {
   static void write(String name, String text) throws IOException {
     Files.writeString(shell.file(name), text);
   }
+
+  static long position() {
+    return FencelineClient.await(client.status()).position();
+  }
 }

@@ -91,6 +91,7 @@ final class Storm {
         load.add(threads.submit(this::revokeSteadily));
         load.add(threads.submit(() -> readSteadily(site.cachePort)));
         load.add(threads.submit(() -> readSteadily(site.exportPort)));
+        load.add(threads.submit(this::readFirstQueued));
         drainWithFaults();
       } finally {
         running = false;
@@ -197,17 +198,34 @@ final class Storm {
     Random random = new Random(port);
     while (running) {
       int index = Math.clamp(revokesSent + random.nextInt(-200, 200), 0, size.grants() - 1);
-      int grant = revokeOrder.get(index);
-      Instant asked = Instant.now();
-      try {
-        var response = site.get(port, patient(grant));
-        evidence.read(grant / 2, asked, Instant.now(), response.statusCode(), response.body());
-      } catch (IOException reset) {
-        evidence.read(grant / 2, asked, Instant.now(), 0, "");
-      }
+      read(port, revokeOrder.get(index));
       Thread.sleep(1);
     }
     return null;
+  }
+
+  /**
+   * Of the grants that are about to be revoked, reads the one that was queued first. Few others
+   * have a row on a slow machine, so the readers who choose at random may never meet one.
+   */
+  private Void readFirstQueued() throws InterruptedException {
+    for (int i = 0; running; i++) {
+      int from = Math.min(revokesSent, size.grants() - 1);
+      int grant = Collections.min(revokeOrder.subList(from, Math.min(from + 200, size.grants())));
+      read(i % 2 == 0 ? site.cachePort : site.exportPort, grant);
+      Thread.sleep(10);
+    }
+    return null;
+  }
+
+  private void read(int port, int grant) throws InterruptedException {
+    Instant asked = Instant.now();
+    try {
+      var response = site.get(port, patient(grant));
+      evidence.read(grant / 2, asked, Instant.now(), response.statusCode(), response.body());
+    } catch (IOException reset) {
+      evidence.read(grant / 2, asked, Instant.now(), 0, "");
+    }
   }
 
   private static String patient(int grant) {

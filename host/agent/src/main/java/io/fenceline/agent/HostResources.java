@@ -5,6 +5,7 @@ import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.Descriptor.Access;
 import io.fenceline.guard.internal.shm.HostDirectory;
 import java.io.IOException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
@@ -26,7 +27,7 @@ final class HostResources implements AutoCloseable {
     directory = recovery.directory();
     Map<String, Descriptor> kept = Map.of();
     try {
-      closers.push(lock()::close);
+      closers.push(lock(directory)::close);
       lockName = new InodeWatch(directory.lock());
       kept = recovery.claim();
       table = SharedTable.open(kept);
@@ -49,15 +50,17 @@ final class HostResources implements AutoCloseable {
     }
   }
 
-  private Descriptor lock() throws IOException {
+  static Descriptor lock(HostDirectory directory) throws IOException {
     if (Files.notExists(directory.root())) {
       Files.createDirectories(directory.root());
       Files.setAttribute(directory.root(), "unix:mode", 0700);
     }
-    if (Files.notExists(directory.lock())) {
+    try {
       Files.createFile(
           directory.lock(),
           PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (FileAlreadyExistsException made) {
+      // The lock, and not the file, says whether another agent has the directory.
     }
     Descriptor lock = Descriptor.open(directory.lock(), Access.WRITE);
     if (!lock.tryLock()) {

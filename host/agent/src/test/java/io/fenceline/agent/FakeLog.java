@@ -119,7 +119,7 @@ public final class FakeLog {
             Member.newBuilder().setComponent(component).setSlot(enrolment.getSlot());
         members.put(component, member.setJoinedAt(position).build());
       }
-      incarnation = amend.getLeave() && members.isEmpty() ? 0 : incarnation;
+      incarnation = amend.getLeave() ? 0 : incarnation;
       rosterVersion++;
     }
     sendRoster(from);
@@ -187,6 +187,9 @@ public final class FakeLog {
       return revoke > departure.getAcknowledgedThrough()
           ? of(departure.getCause())
           : Outcome.BLOCKED_AT_HOST;
+    }
+    if (incarnation == 0 && revoke > report.getThrough()) {
+      return Outcome.LEASE_EXPIRED; // The agent has given its lease back.
     }
     for (Laggard laggard : report.getLaggardsList()) {
       if (laggard.getComponent() == component && laggard.getHeldList().contains(revoke)) {

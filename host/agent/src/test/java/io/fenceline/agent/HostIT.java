@@ -118,7 +118,7 @@ class HostIT extends OnLiveHost {
   }
 
   @Test
-  void anAgentThatStopsTakesItsGuardsOutOfTheRegistryAndTheirJobsWaitForTheNext() throws Exception {
+  void anAgentThatStopsGivesItsLeaseBackAndItsGuardsJobsWaitForTheNext() throws Exception {
     Guard guard = host.guard("g");
     int component = log.component("g");
     host.agent().close();

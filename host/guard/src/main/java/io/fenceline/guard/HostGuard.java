@@ -6,6 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.Counts;
 import io.fenceline.guard.internal.core.KernelTimer;
+import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.OpenGuards;
 import io.fenceline.guard.internal.core.Origin;
@@ -83,7 +84,14 @@ final class HostGuard implements Guard {
   @Override
   public <T extends @Nullable Object, X extends Exception> T call(
       List<Ticket> tickets, EffectOptions options, Call<T, X> effect) throws Refused, X {
-    return Checks.<T, X>callAndClose(this, open(fix(tickets), options), options, effect);
+    OpenEffect permit;
+    try {
+      permit = open(fix(tickets), options);
+    } catch (Refused refused) {
+      NestedPermit.reportIfPassing(refused);
+      throw refused;
+    }
+    return Checks.<T, X>callAndClose(this, permit, options, effect);
   }
 
   @Override
@@ -107,13 +115,26 @@ final class HostGuard implements Guard {
 
   private OpenEffect open(List<Ticket> fixed, EffectOptions options) throws Refused {
     try {
-      return openOnceKnown(fixed, options);
+      return openMakingRoom(fixed, options);
     } catch (Refused refused) {
       if (refused.isGuardFull()) {
         TURNED_AWAY.set(Math.max(1, fixed.size()));
       }
       Counts.REFUSALS.add(refused);
       throw refused;
+    }
+  }
+
+  /** A socket's permits stay open until its next look, though their bytes may have arrived. */
+  private OpenEffect openMakingRoom(List<Ticket> fixed, EffectOptions options) throws Refused {
+    try {
+      return openOnceKnown(fixed, options);
+    } catch (Refused refused) {
+      if (!refused.isGuardFull()) {
+        throw refused;
+      }
+      SocketSink.releaseSent();
+      return openOnceKnown(fixed, options);
     }
   }
 

@@ -34,6 +34,7 @@ public final class UnitOfWork extends NestedPermit {
     if (added.addAll(tickets)) {
       listed = null;
     }
+    tellEffectsInside(tickets);
   }
 
   /** As {@link #add}, for grants that only let an app read, and so belong on no stored row. */
@@ -56,7 +57,10 @@ public final class UnitOfWork extends NestedPermit {
     guard().check(tickets());
   }
 
-  /** The first abort of an effect that ran inside it, and so may be half done, or null. */
+  /**
+   * The first abort of an effect that ran inside it, and so may be half done, or null. An effect or
+   * a write that could not start for want of a lease or of room counts too.
+   */
   @Override
   public synchronized @Nullable Refused abortedBy() {
     return firstAbort;

@@ -5,7 +5,8 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.internal.linux.Daemons;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * Follows revokes, and has a store delete its revoked copies. Safety never depends on it.
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 public final class Purger implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Purger.class.getName());
   private static final Duration MIN_PAUSE = Duration.ofSeconds(1);
+  private static final Duration MOMENT = Duration.ofMillis(1);
   private static final Duration WAIT = Duration.ofMinutes(1);
 
   /** Sweeping takes at most a tenth of the time. */
@@ -45,7 +47,7 @@ public final class Purger implements AutoCloseable {
 
   /**
    * Sweeps now and after revokes, on a thread of its own, until it or the guard is closed. A sweep
-   * that fails is tried again.
+   * that fails is tried again, after longer and longer pauses.
    */
   public static Purger start(Guard guard, Sweep sweep) {
     Purger purger = new Purger(guard, sweep);
@@ -77,33 +79,38 @@ public final class Purger implements AutoCloseable {
     }
   }
 
-  /**
-   * False once there is nothing to follow. Only a closed guard ends the wait early without a
-   * revoke.
-   */
+  /** False once there is nothing to follow. */
   private boolean awaitRevoke(long position) throws InterruptedException {
-    while (!closed) {
-      long startNanos = System.nanoTime();
+    while (rest(MOMENT)) {
       if (guard.awaitPositionAfter(position, WAIT) != position) {
-        return true;
-      }
-      if (System.nanoTime() - startNanos < WAIT.toNanos()) {
-        break;
+        return rest(MOMENT);
       }
     }
     return false;
   }
 
+  /** False if it or the guard is closed, since only a closed guard ends this wait early. */
+  private boolean rest(Duration time) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    guard.awaitPositionAfter(Long.MAX_VALUE, closed ? Duration.ZERO : time);
+    return !closed && System.nanoTime() - startNanos >= time.toNanos();
+  }
+
   /** Returns after a sweep that began when no write could still land, or when more is revoked. */
   private void sweepUntilSettled(long position) throws InterruptedException {
     long seenNanos = System.nanoTime();
-    boolean settled;
-    do {
+    Duration pause = MIN_PAUSE;
+    while (true) {
       long startNanos = System.nanoTime();
-      settled = trySweep() && startNanos - seenNanos > SETTLE_NANOS;
+      boolean swept = trySweep();
       long workNanos = System.nanoTime() - startNanos;
-      TimeUnit.NANOSECONDS.sleep(closed ? 0 : MIN_PAUSE.toNanos() + workNanos * PAUSE_PER_WORK);
-    } while (!closed && !settled && guard.position() == position);
+      if (!rest((swept ? MIN_PAUSE : pause).plusNanos(workNanos * PAUSE_PER_WORK))
+          || (swept && startNanos - seenNanos > SETTLE_NANOS)
+          || guard.position() != position) {
+        return;
+      }
+      pause = swept ? MIN_PAUSE : Collections.min(List.of(pause.multipliedBy(2), WAIT));
+    }
   }
 
   private boolean trySweep() throws InterruptedException {

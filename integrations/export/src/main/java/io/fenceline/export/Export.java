@@ -59,9 +59,11 @@ public abstract sealed class Export permits FileExport, HttpExport {
    */
   public final BitSet writeAll(List<Ticketed<byte[]>> records) throws Refused, IOException {
     Runnable undo = mark();
+    long leftOutBefore = leftOut;
     try {
       return writeInGroups(records);
     } catch (Refused | IOException | RuntimeException | Error failure) {
+      leftOut = leftOutBefore;
       undo.run();
       throw failure;
     }
@@ -69,6 +71,8 @@ public abstract sealed class Export permits FileExport, HttpExport {
 
   private BitSet writeInGroups(List<Ticketed<byte[]>> records) throws Refused, IOException {
     BitSet skipped = Batches.findRevoked(guard, records);
+    // Before the first write, with which a response's head goes out.
+    leftOut += skipped.cardinality();
     int[] indexes = new int[records.size() - skipped.cardinality()];
     for (int i = 0, at = skipped.nextClearBit(0); i < indexes.length; i++) {
       indexes[i] = at;
@@ -78,10 +82,10 @@ public abstract sealed class Export permits FileExport, HttpExport {
     for (int from = wanted(rest); from < rest.size(); ) {
       int first = from;
       from = endOfGroup(rest, from);
-      Batches.skippingRevoked(guard, rest.subList(first, from), this::writeRecords).stream()
-          .forEach(index -> skipped.set(indexes[first + index]));
+      BitSet late = Batches.skippingRevoked(guard, rest.subList(first, from), this::writeRecords);
+      late.stream().forEach(index -> skipped.set(indexes[first + index]));
+      leftOut += late.cardinality();
     }
-    leftOut += skipped.cardinality();
     return skipped;
   }
 

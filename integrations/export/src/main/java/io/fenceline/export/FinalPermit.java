@@ -30,8 +30,8 @@ final class FinalPermit implements AutoCloseable {
   private final Guard guard;
   private final PendingFile.Naming naming;
   private final CountDownLatch ended = new CountDownLatch(1);
-  private final EffectOptions options = EffectOptions.DEFAULT.withAbort(this::giveUpSoon);
-  private @Nullable Permit permit;
+  private final EffectOptions options = EffectOptions.DEFAULT.withAbort(() -> giveUpSoon(ended));
+  private Permit.@Nullable Scope permit;
 
   /** It closes the naming before the permit, so that no hidden copy outlasts a receipt. */
   FinalPermit(Guard guard, PendingFile.Naming naming) {
@@ -49,7 +49,9 @@ final class FinalPermit implements AutoCloseable {
         return beginForAll(parts);
       }
       try {
-        keep(tickets.isEmpty() ? null : guard.begin(tickets, options));
+        if (!tickets.isEmpty()) {
+          keep(guard.begin(tickets, options)::close);
+        }
         return revoked;
       } catch (Refused refused) {
         rethrowUnlessRevoked(refused);
@@ -58,12 +60,15 @@ final class FinalPermit implements AutoCloseable {
   }
 
   private BitSet beginForAll(List<? extends Ticketed<?>> parts) throws Refused, IOException {
-    keep(guard.beginForAll(options));
+    var wide = new WidePermit(guard, this::giveUpSoon);
+    keep(wide);
     while (true) {
       guard.check(Tickets.withCurrent(List.of()));
       BitSet revoked = Batches.findRevoked(guard, parts);
+      List<Ticket> tickets = Tickets.withCurrent(Tickets.of(Batches.without(parts, revoked)));
       try {
-        guard.check(Tickets.of(Batches.without(parts, revoked)));
+        guard.check(tickets);
+        wide.relayFor(tickets);
         return revoked;
       } catch (Refused refused) {
         rethrowUnlessRevoked(refused);
@@ -88,7 +93,7 @@ final class FinalPermit implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    Permit open;
+    Permit.Scope open;
     synchronized (this) {
       ended.countDown();
       open = permit;
@@ -104,7 +109,7 @@ final class FinalPermit implements AutoCloseable {
   }
 
   /** Its abort may have come and gone already. */
-  private void keep(@Nullable Permit opened) throws IOException {
+  private void keep(Permit.Scope opened) throws IOException {
     synchronized (this) {
       permit = opened;
     }
@@ -113,9 +118,11 @@ final class FinalPermit implements AutoCloseable {
     }
   }
 
-  private void giveUpSoon() {
+  private void giveUpSoon(CountDownLatch unless) {
     try {
-      var unused = ended.await(GRACE_MILLIS, TimeUnit.MILLISECONDS);
+      if (unless.await(GRACE_MILLIS, TimeUnit.MILLISECONDS)) {
+        return;
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

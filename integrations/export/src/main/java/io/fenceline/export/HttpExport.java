@@ -41,7 +41,10 @@ import java.util.Map;
  * room for, and the response says how many records were left out.
  */
 public final class HttpExport extends Export {
-  /** Says how many records were left out, if any were. After a body it is a trailer. */
+  /**
+   * Says how many records were left out, if any were. As a trailer it counts them all, and as a
+   * header those before the body began.
+   */
   public static final String LEFT_OUT = "fenceline-left-out";
 
   /** Each would have a proxy keep the response in spite of {@code Cache-Control}. */
@@ -208,6 +211,10 @@ public final class HttpExport extends Export {
       if (!headOnly) {
         head.headers().remove(CONTENT_LENGTH);
       }
+      if (leftOut > 0 && !(takesTrailers && chunked) && !hasLastLine()) {
+        // This reader will get no count at the end.
+        head.headers().set(LEFT_OUT, leftOut);
+      }
       HttpUtil.setTransferEncodingChunked(head, chunked && !headOnly);
       begin();
       messages.add(head);
@@ -248,16 +255,22 @@ public final class HttpExport extends Export {
     socket.drain();
   }
 
+  private String type() {
+    return head.headers().get(CONTENT_TYPE, "").toLowerCase(Locale.ROOT);
+  }
+
+  private boolean hasLastLine() {
+    return !head.headers().contains(CONTENT_ENCODING)
+        && (type().contains("ndjson") || type().contains("jsonl"));
+  }
+
   /** Proxies drop trailers and few clients show them, so a body of JSON lines says it as well. */
   private byte[] notice() {
-    String type = head.headers().get(CONTENT_TYPE, "").toLowerCase(Locale.ROOT);
-    if (leftOut == 0
-        || head.headers().contains(CONTENT_ENCODING)
-        || !(type.contains("ndjson") || type.contains("jsonl"))) {
+    if (leftOut == 0 || !hasLastLine()) {
       return new byte[0];
     }
     String line =
-        type.contains("fhir")
+        type().contains("fhir")
             ? "{\"resourceType\":\"OperationOutcome\",\"issue\":[{\"severity\":\"warning\",\"code\":\"suppressed\",\"diagnostics\":\"revoked records left out: %d\"}]}\n"
             : "{\"fenceline_left_out\":%d}\n";
     return String.format(Locale.ROOT, line, leftOut).getBytes(UTF_8);

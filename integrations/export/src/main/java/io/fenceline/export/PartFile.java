@@ -3,9 +3,11 @@ package io.fenceline.export;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.linux.Descriptor;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryStream;
@@ -30,6 +32,9 @@ final class PartFile implements AutoCloseable {
   private static final String NAME = ".fenceline-%s.part";
   private static final int ATTEMPTS = 5;
 
+  /** Its input ends with this process. */
+  private static final String REMOVER = "trap '' HUP INT TERM; read -r _; exec rm -f -- \"$0\"";
+
   /** A directory that takes this long to list is not listed for every export. */
   private static final long SLOW_NANOS = 100_000_000;
 
@@ -38,6 +43,7 @@ final class PartFile implements AutoCloseable {
 
   private final Path path;
   private final Descriptor lock;
+  private @Nullable Process remover;
   private boolean closed;
 
   private PartFile(Path path, Descriptor lock) {
@@ -108,6 +114,20 @@ final class PartFile implements AutoCloseable {
     return closed ? null : new RandomAccessFile(path.toFile(), "rw");
   }
 
+  /** Has another process remove it if this one is killed. Call it before the file gets any data. */
+  synchronized void removeAtDeath() {
+    if (closed) {
+      return;
+    }
+    try (Permit.Scope outlivesEffects = Permit.outside()) {
+      var builder = new ProcessBuilder("/bin/sh", "-c", REMOVER, path.toString());
+      builder.environment().remove("TMOUT");
+      remover = builder.redirectOutput(Redirect.DISCARD).redirectError(Redirect.DISCARD).start();
+    } catch (IOException noShell) {
+      LOG.warn("a crash would leave {} until the next export there", path, noShell);
+    }
+  }
+
   /** Gives it a second name, which must be free. */
   void link(Path target) throws IOException {
     Files.createLink(target, path);
@@ -119,6 +139,9 @@ final class PartFile implements AutoCloseable {
     closed = true;
     try (lock) {
       Files.deleteIfExists(path);
+    }
+    if (remover != null) {
+      remover.destroyForcibly();
     }
   }
 }

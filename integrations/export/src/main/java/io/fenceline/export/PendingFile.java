@@ -107,6 +107,7 @@ final class PendingFile implements AutoCloseable {
 
     @Override
     public void prepare() throws IOException {
+      part.removeAtDeath();
       try (RandomAccessFile copy = part.open()) {
         if (copy != null) {
           copy(0, file.length(), copy, 0);

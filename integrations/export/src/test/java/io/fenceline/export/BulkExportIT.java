@@ -86,13 +86,33 @@ class BulkExportIT {
   }
 
   @Test
-  @KnownBug(name = "csv-download-omits-in-silence", failsWith = "the count of those left out")
   void aReaderThatTakesNoTrailersIsToldThatAPatientWasLeftOut() throws Exception {
     var rows = Rows.grant(cluster, "untold", 3, 1);
     cluster.revoke("p1", "untold");
     try (var csv = serve(rows, "text/csv")) {
       assertThat(get(csv).headers().allValues(HttpExport.LEFT_OUT))
           .as("the count of those left out")
+          .containsExactly("1");
+    }
+  }
+
+  @Test
+  @KnownBug(name = "csv-download-omits-in-silence", failsWith = "the count of those left out later")
+  void aReaderThatTakesNoTrailersIsToldOfAPatientWhoIsLeftOutLater() throws Exception {
+    var rows = Rows.grant(cluster, "later", 3, 1);
+    cluster.revoke("p1", "later");
+    try (var csv =
+        ExportServer.onLoopback(
+            guard,
+            0,
+            (request, response) -> {
+              response.header("content-type", "text/csv").write(rows.get(0));
+              response.writeAll(rows.subList(1, 3));
+            })) {
+      var response = get(csv);
+      assertThat(response.body()).isEqualTo("0 x\n2 x\n");
+      assertThat(response.headers().allValues(HttpExport.LEFT_OUT))
+          .as("the count of those left out later")
           .containsExactly("1");
     }
   }

@@ -132,17 +132,33 @@ class ExportIT {
   }
 
   @Test
+  void anExportThatWasSlowToStartLeavesNothingToDrain() throws Exception {
+    ExportServer.Handler handler =
+        (request, response) -> {
+          response.write(Ticketed.of(Ticket.parse(request.path().split("/", -1)[1]), new byte[1]));
+          Thread.sleep(1_500);
+          serveZeros(request, response);
+        };
+    try (var own = ExportServer.onLoopback(guard, 0, handler)) {
+      assertNothingDrains(own.port(), "hesitant", Integer.MAX_VALUE, () -> Thread.sleep(1_500));
+    }
+  }
+
+  @Test
   void aHandlerThatIsStuckElsewhereDoesNotHoldTheReceipt() throws Exception {
     var data = Ticketed.of(cluster.grant("stuck", "labs"), new byte[100]);
+    var stuck = new CountDownLatch(1);
     var unstuck = new CountDownLatch(1);
     ExportServer.Handler handler =
         (unused, response) -> {
           response.write(data);
+          stuck.countDown();
           unstuck.await();
           response.write(data);
         };
     try (var own = ExportServer.onLoopback(guard, 0, handler);
-        var reader = new SlowReader(own.port(), "/")) {
+        var reader = SlowReader.withRoomLeft(own.port(), "/")) {
+      stuck.await();
       int held = reader.held();
       assertThat(cluster.revoke("stuck", "labs").counts().pending()).isZero();
       unstuck.countDown();

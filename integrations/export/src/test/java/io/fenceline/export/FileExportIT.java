@@ -13,7 +13,6 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Child;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
@@ -259,7 +258,6 @@ class FileExportIT {
   }
 
   @Test
-  @KnownBug(name = "large-export-holds-every-receipt", failsWith = "the unrelated receipt")
   void finishingALargeFileHoldsNoOtherGrantsReceipt() throws Exception {
     var rows = Rows.grant(cluster, "large", 12_001, 0);
     cluster.grant("unrelated", "large");
@@ -270,6 +268,14 @@ class FileExportIT {
       assertThat(finishing.link())
           .as("the unrelated receipt came while the permit was open")
           .isTrue();
+    }
+    try (var pending = new PendingFile(directory.resolve("late"));
+        var finishing = new FinalPermit(guard, pending.naming())) {
+      cluster.grant("another", "large");
+      assertThat(finishing.begin(rows).isEmpty()).isTrue();
+      cluster.revoke("another", "large");
+      cluster.revoke("p12000", "large");
+      assertThat(finishing.link()).as("named after the receipt of one of its own").isFalse();
     }
   }
 }

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.Wait;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,10 +53,28 @@ class PendingFileTest {
       crashing.awaitOutput("copied");
       new PendingFile(exports.resolve("second")).close();
       assertThat(exports.toFile().list()).singleElement().asString().endsWith(".part");
+      killRemover(crashing);
     }
     Files.writeString(exports.resolve("download.part"), "another program's");
     new PendingFile(exports.resolve("second")).close();
     assertThat(exports.toFile().list()).containsExactly("download.part");
+  }
+
+  @Test
+  void aKilledExporterLeavesNoCopy() throws Exception {
+    Path exports = Files.createDirectory(directory.resolve("exports"));
+    try (Child crashing =
+        Child.java(directory.resolve("log"), Copying.class.getName(), exports.resolve("first"))) {
+      crashing.awaitOutput("copied");
+      crashing.kill();
+      Wait.until("the removal", Duration.ofSeconds(20), () -> exports.toFile().list().length == 0);
+    }
+  }
+
+  /** As when the exporter's whole container or machine goes. */
+  private static void killRemover(Child exporter) {
+    // A process runs none of its own code once this has returned.
+    exporter.process().children().forEach(ProcessHandle::destroyForcibly);
   }
 
   @Test
@@ -64,6 +84,7 @@ class PendingFileTest {
     try (Child crashing =
         Child.java(directory.resolve("log"), Copying.class.getName(), exports.resolve("first"))) {
       crashing.awaitOutput("copied");
+      killRemover(crashing);
     }
     assertThat(exports.toFile().list()).as("what the crash left").isEmpty();
   }

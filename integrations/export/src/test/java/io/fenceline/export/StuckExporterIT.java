@@ -1,6 +1,7 @@
 package io.fenceline.export;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
@@ -8,15 +9,17 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.StalledDisk;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -24,26 +27,15 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** An exporter that cannot die, or whose watchdog fails too, leaves nothing to drain. */
 class StuckExporterIT {
-  /** It stalls the disk at the first line of input, and frees it when the input ends. */
-  private static final String SCRATCH_DISK =
-      """
-      set -e
-      truncate -s 16M image && mkfs.ext4 -q image && mount -o loop image disk
-      trap 'fsfreeze -u disk || true; umount -l disk' EXIT
-      echo mounted; read -r line || exit 0; fsfreeze -f disk; echo stalled; cat
-      """;
-
   @TempDir Path directory;
   private TestCluster cluster;
   private Path host;
-  private Path disk;
   private int port;
 
   @BeforeEach
   void start() throws Exception {
     cluster = new TestCluster(directory, 1);
     host = cluster.addHost("host").directory();
-    disk = Files.createDirectory(directory.resolve("disk"));
     port = FreePorts.one();
   }
 
@@ -54,30 +46,52 @@ class StuckExporterIT {
 
   @Test
   void aGcLogOnAStalledDiskDoesNotKeepTheSocketOpen() throws Exception {
-    try (Child mount = Child.start(directory.resolve("mount"), List.of("sh", "-c", SCRATCH_DISK))) {
-      mount.awaitOutput("mounted");
-      try (Child exporter = startExporter();
-          var thaw = mount.process().getOutputStream();
-          var reader = stalledReader("ann")) {
-        int held = reader.held();
-        sendLine(mount);
-        mount.awaitOutput("stalled");
-        sendLine(exporter);
-        exporter.await("a thread in state D", () -> hasStuckThread(exporter));
+    try (var stalled = new StalledDisk(directory);
+        Child exporter = startExporter(host, "-Xlog:gc*:file=" + stalled.path().resolve("gc.log"));
+        AutoCloseable thaw = stalled::free;
+        var reader = stalledReader("ann")) {
+      int held = reader.held();
+      stalled.stall();
+      exporter.tell("");
+      exporter.await("a thread in state D", () -> stalled.holdsThreadOf(exporter));
 
-        cluster.revoke("ann", "labs");
-        assertThat(reader.readUntilReset()).as("read after the receipt").isLessThanOrEqualTo(held);
-        assertThat(hasStuckThread(exporter)).as("SIGKILL has not ended it").isTrue();
-      } finally {
-        mount.process().getOutputStream().close();
-        mount.finish();
+      cluster.revoke("ann", "labs");
+      assertThat(reader.readUntilReset()).as("read after the receipt").isLessThanOrEqualTo(held);
+      assertThat(stalled.holdsThreadOf(exporter)).as("SIGKILL has not ended it").isTrue();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "stuck-sender-outlives-its-watchdog", failsWith = "read after the receipt")
+  void norIfTheWatchdogDiesMeanwhile() throws Exception {
+    Path view = Files.createDirectory(directory.resolve("view"));
+    try (var files = Files.newDirectoryStream(host)) {
+      for (Path file : files) {
+        Files.createSymbolicLink(view.resolve(file.getFileName()), file);
       }
+    }
+    try (var stalled = new StalledDisk(directory);
+        Child exporter = startExporter(view, "-Xlog:gc*:file=" + stalled.path().resolve("gc.log"));
+        AutoCloseable thaw = stalled::free;
+        var reader = stalledReader("eve")) {
+      // However long the exporter takes to get stuck, it finds no other watchdog meanwhile.
+      Files.delete(view.resolve("watchdog.sock"));
+      watchdog().destroyForcibly();
+      stalled.stall();
+      exporter.tell("");
+      exporter.await("a thread in state D", () -> stalled.holdsThreadOf(exporter));
+
+      cluster.revoke("eve", "labs");
+      int held = reader.held();
+      var late = new AtomicInteger();
+      var unused = catchThrowable(() -> late.set(reader.read(held + 1)));
+      assertThat(late).as("read after the receipt").hasValueLessThanOrEqualTo(held);
     }
   }
 
   @Test
   void aFrozenWatchdogsCopyDoesNotKeepTheSocketOpen() throws Exception {
-    try (Child exporter = startExporter();
+    try (Child exporter = startExporter(host);
         var reader = stalledReader("bob")) {
       int held = reader.held();
       Child.signal(watchdog(), "STOP");
@@ -90,7 +104,7 @@ class StuckExporterIT {
 
   @Test
   void aWatchdogThatDiesIsReplacedAndResetsNothing() throws Exception {
-    try (Child exporter = startExporter();
+    try (Child exporter = startExporter(host);
         var reader = stalledReader("cy")) {
       ProcessHandle first = watchdog();
       first.destroyForcibly();
@@ -126,9 +140,9 @@ class StuckExporterIT {
     }
   }
 
-  private Child startExporter() throws Exception {
-    var command = new ArrayList<>(Child.javaCommand(Exporter.class.getName(), host, port));
-    command.add(1, "-Xlog:gc*:file=" + disk.resolve("gc.log"));
+  private Child startExporter(Path seenHost, String... options) throws Exception {
+    var command = new ArrayList<>(Child.javaCommand(Exporter.class.getName(), seenHost, port));
+    command.addAll(1, List.of(options));
     Child child = Child.start(directory.resolve("exporter"), command);
     child.awaitOutput("serving");
     return child;
@@ -149,16 +163,5 @@ class StuckExporterIT {
         .children()
         .filter(child -> child.info().commandLine().orElse("").contains(address))
         .toList();
-  }
-
-  private static void sendLine(Child child) throws IOException {
-    child.process().getOutputStream().write('\n');
-    child.process().getOutputStream().flush();
-  }
-
-  private static boolean hasStuckThread(Child child) throws Exception {
-    String script = "grep -qs '^State:.D' /proc/$0/task/*/status";
-    return new ProcessBuilder("sh", "-c", script, "" + child.process().pid()).start().waitFor()
-        == 0;
   }
 }

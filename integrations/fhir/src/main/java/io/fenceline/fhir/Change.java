@@ -39,9 +39,13 @@ record Change(
         patient, before, before.with(versions, standing, now), arrivals, restamped, now);
   }
 
-  /** Oldest first. */
+  /** Oldest first. There are none after a {@link Retraction}. */
   List<Given> given() {
     return arrivals.given;
+  }
+
+  String firstPlace() {
+    return given().isEmpty() ? "(a write that failed)" : given().get(0).place();
   }
 
   /** Those that have a claim, and those that are withdrawn under the patient's other spelling. */

@@ -9,7 +9,9 @@ import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
 import ca.uhn.fhir.rest.server.RestfulServerUtils;
 import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
 import io.fenceline.client.FencelineClient;
+import jakarta.persistence.EntityManagerFactory;
 import java.util.List;
+import java.util.function.Supplier;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
@@ -27,10 +29,37 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 @Interceptor(order = 1_000_000)
 public final class ConsentInterceptor {
   private final FencelineClient client;
+  private final Supplier<@Nullable Outbox> outbox;
+  private final Runnable onAccess;
 
-  /** The client's token needs the roles grant, revoke and audit. */
+  /**
+   * On JPA storage, it finds HAPI's database when anything is first read or written.
+   *
+   * @param client whose token has the roles grant, revoke and audit
+   */
   public ConsentInterceptor(FencelineClient client) {
     this.client = client;
+    OutboxFinder finder = new OutboxFinder(client);
+    outbox = finder::find;
+    onAccess = finder::look;
+  }
+
+  /**
+   * For JPA storage. It begins at once to make the grants that a server which stopped has left
+   * unmade, and goes on until the client is closed.
+   *
+   * @param database HAPI's own, in which it creates the table {@code FENCELINE_OUTBOX}
+   */
+  public ConsentInterceptor(FencelineClient client, EntityManagerFactory database) {
+    this.client = client;
+    Outbox started = Outbox.start(client, database);
+    outbox = () -> started;
+    onAccess = () -> {};
+  }
+
+  @Hook(Pointcut.STORAGE_PREACCESS_RESOURCES)
+  public void accessing() {
+    onAccess.run();
   }
 
   @Hook(Pointcut.STORAGE_PRESTORAGE_RESOURCE_CREATED)
@@ -67,7 +96,7 @@ public final class ConsentInterceptor {
   @Hook(Pointcut.STORAGE_PRECOMMIT_RESOURCE_DELETED)
   public void deleted(IBaseResource resource) {
     if (Write.isConsent(resource) && inTransaction()) {
-      PendingWrites.of(client).deletionAllowed(resource);
+      PendingWrites.of(client, outbox).deletionAllowed(resource);
     } else if (Write.isConsent(resource)) {
       new WriteSet(client, List.of(new Write(resource, null, null)), false).apply();
     }
@@ -103,12 +132,13 @@ public final class ConsentInterceptor {
       @Nullable IBaseResource resource,
       @Nullable RequestDetails request,
       @Nullable TransactionDetails details) {
+    onAccess.run();
     if (!Write.isConsent(stored) && !Write.isConsent(resource)) {
       return;
     }
     Write write = new Write(stored, resource, request);
     if (inTransaction()) {
-      PendingWrites.of(client).add(write, details);
+      PendingWrites.of(client, outbox).add(write, details);
     } else {
       new WriteSet(client, List.of(write), false).withdraw();
     }

@@ -28,8 +28,9 @@ final class Findings {
     return newest.containsKey(consent.id());
   }
 
-  String placeOf(Consent consent, Given otherwise) {
-    return newest.getOrDefault(consent.id(), otherwise).place();
+  String placeOf(Consent consent, String otherwise) {
+    Given given = newest.get(consent.id());
+    return given == null ? otherwise : given.place();
   }
 
   void report(Consent consent, Outcome.Kind kind, @Nullable Target grant, String why) {

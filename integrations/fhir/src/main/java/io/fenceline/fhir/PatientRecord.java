@@ -19,10 +19,12 @@ import java.util.stream.Stream;
  * What the log remembers of one patient's Consents.
  *
  * @param consents the newest version of each, by id, and perhaps {@link #NAMES}
- * @param provisional for some, a still newer version that can only take away
+ * @param provisional for some, a still newer version that can only take away, and the {@link
+ *     SavedEnds}
  * @param claims one for each grant that any version has named or denied
  * @param said the {@linkplain Consent#fingerprint fingerprint} of every version so far, and a mark
- *     for each id that is {@linkplain #isUnfinished unfinished}
+ *     for each id that is {@linkplain #isUnfinished unfinished} and each version that is
+ *     {@linkplain #isNewByNumber new by its number}
  */
 record PatientRecord(
     Map<String, Consent> consents,
@@ -118,6 +120,12 @@ record PatientRecord(
       limits.computeIfPresent(
           consent.id(), (id, limit) -> limit.version().follows(consent.version()) ? limit : null);
     }
+    for (Consent known : consents.values()) {
+      Consent next = firm.getOrDefault(known.id(), known);
+      if (next.version().updated() == null && next.version().followsByMeta(known.version())) {
+        allSaid.add(newByNumber(next));
+      }
+    }
     keepNames(firm, versions);
     return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid);
   }
@@ -166,6 +174,15 @@ record PatientRecord(
     return RecordStore.digest(List.of("unfinished", id));
   }
 
+  /** Whether this version, with this date, came with a higher number than one that was known. */
+  boolean isNewByNumber(Consent consent) {
+    return said.contains(newByNumber(consent));
+  }
+
+  private static int newByNumber(Consent consent) {
+    return RecordStore.digest(List.of("new by number", consent.id(), consent.version()));
+  }
+
   /** A backup may lack a withdrawal, so nothing in it gives access until it is read again. */
   PatientRecord afterRestore(Instant now) {
     List<Consent> all = consents.values().stream().map(Consent::asProvisional).toList();
@@ -182,6 +199,24 @@ record PatientRecord(
     provisional.values().forEach(limit -> all.add(limit.withoutPermits()));
     List<Consent.Permit> twiceNamed = twiceNamed(consents.values().stream());
     return all.stream().map(consent -> consent.denyingAliases(twiceNamed)).toList();
+  }
+
+  /**
+   * The provisional versions of other Consents from the transaction that wrote the next version of
+   * this one. A server's writes in one transaction share their time. There are none if a draft may
+   * have come between, since this version is then over whether that transaction commits or not.
+   */
+  List<Consent> writtenWithSuccessorOf(Consent firm) {
+    Consent successor = provisional.get(firm.id());
+    if (successor == null
+        || (firm.version().number() > 0 && !successor.version().isNextAfter(firm.version()))) {
+      return List.of();
+    }
+    Instant written = successor.version().updated();
+    return provisional.values().stream()
+        .filter(other -> !other.id().equals(firm.id()))
+        .filter(other -> written != null && written.equals(other.version().updated()))
+        .toList();
   }
 
   Map<Target, Claim> claimsByTarget() {

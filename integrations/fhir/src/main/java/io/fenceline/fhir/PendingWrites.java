@@ -2,12 +2,14 @@ package io.fenceline.fhir;
 
 import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
+import ca.uhn.fhir.rest.server.exceptions.InternalErrorException;
 import io.fenceline.client.FencelineClient;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.orm.jpa.EntityManagerHolder;
@@ -17,9 +19,11 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 /**
  * The Consents that one database transaction writes. They are read only when it is about to commit:
  * until then HAPI may still replace their placeholders and conditional references, or refuse them.
+ * The log accepts their revokes before the commit, and the {@link Outbox} sees to what follows it.
  */
 final class PendingWrites implements TransactionSynchronization {
   private final FencelineClient client;
+  private final @Nullable Outbox outbox;
   private final List<Write> writes = new ArrayList<>();
   private final Set<IBaseResource> subjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -30,16 +34,17 @@ final class PendingWrites implements TransactionSynchronization {
   private boolean committing;
   private boolean withdrawn;
 
-  private PendingWrites(FencelineClient client) {
+  private PendingWrites(FencelineClient client, @Nullable Outbox outbox) {
     this.client = client;
+    this.outbox = outbox;
   }
 
   /** Those of this thread's transaction. */
-  static PendingWrites of(FencelineClient client) {
+  static PendingWrites of(FencelineClient client, Supplier<@Nullable Outbox> outbox) {
     if (TransactionSynchronizationManager.getResource(client) instanceof PendingWrites pending) {
       return pending;
     }
-    PendingWrites pending = new PendingWrites(client);
+    PendingWrites pending = new PendingWrites(client, outbox.get());
     TransactionSynchronizationManager.registerSynchronization(pending);
     pending.resume();
     return pending;
@@ -77,8 +82,17 @@ final class PendingWrites implements TransactionSynchronization {
   /** Whatever else may keep HAPI from confirming a deletion, a committed one ends its grants. */
   @Override
   public void afterCommit() {
-    if (!withdrawn) {
-      new WriteSet(client, writes, true).apply();
+    if (withdrawn) {
+      return;
+    }
+    WriteSet all = new WriteSet(client, writes, true);
+    try {
+      all.apply();
+    } catch (RuntimeException failure) {
+      if (outbox != null) {
+        outbox.addCommitted(all.late());
+      }
+      throw failure;
     }
   }
 
@@ -108,15 +122,42 @@ final class PendingWrites implements TransactionSynchronization {
       }
     }
     WriteSet all = new WriteSet(client, writes, true);
-    all.withdraw();
-    withdrawn = true;
     // Registered now, it comes after HAPI's own callbacks, which a failure would otherwise skip.
     TransactionSynchronizationManager.registerSynchronization(
-        new TransactionSynchronization() {
-          @Override
-          public void afterCommit() {
-            all.apply();
-          }
-        });
+        outbox == null ? applying(all) : applyingThrough(outbox, all));
+    all.withdraw();
+    withdrawn = true;
+  }
+
+  private static TransactionSynchronization applying(WriteSet all) {
+    return new TransactionSynchronization() {
+      @Override
+      public void afterCommit() {
+        all.apply();
+      }
+    };
+  }
+
+  private static TransactionSynchronization applyingThrough(Outbox outbox, WriteSet all) {
+    if (!(TransactionSynchronizationManager.getResource(outbox.database())
+        instanceof EntityManagerHolder holder)) {
+      throw new InternalErrorException(
+          "the ConsentInterceptor was given another EntityManagerFactory than that of this write");
+    }
+    String entry = outbox.add(holder.getEntityManager(), all.lateWithEnds());
+    return new TransactionSynchronization() {
+      @Override
+      public void afterCommit() {
+        all.apply();
+        outbox.sent(entry);
+      }
+
+      @Override
+      public void afterCompletion(int status) {
+        if (status != STATUS_COMMITTED) {
+          outbox.retractUnlessCommitted(entry, all.retractions());
+        }
+      }
+    };
   }
 }

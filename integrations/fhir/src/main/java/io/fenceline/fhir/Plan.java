@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -99,8 +100,15 @@ final class Plan {
   /** The place of a version that names this grant, or else of any. */
   String placeOf(Target grant) {
     Wanted by = wanted.get(grant);
-    Given first = change.given().get(0);
-    return by == null ? first.place() : findings.placeOf(by.consent, first);
+    String first = change.firstPlace();
+    return by == null ? first : findings.placeOf(by.consent, first);
+  }
+
+  /** Whether it revokes or shortens the grant. */
+  boolean takesFrom(Target grant) {
+    return revokes.containsKey(grant)
+        || isRevoked(grant)
+        || earlierEnds.stream().anyMatch(one -> one.target().equals(grant));
   }
 
   boolean isNew(Consent consent, Denial denial) {
@@ -123,9 +131,8 @@ final class Plan {
     if (!permit.isInForce(now)) {
       return;
     }
-    Instant decided = consent.decided().first();
-    boolean denied = denialsNotOlderThan(consent.decided()).anyMatch(one -> one.touches(target));
-    String bar = denied ? "another Consent that is not older denies it" : bar(target, decided);
+    boolean denied = isDenied(consent, target);
+    String bar = denied ? "another Consent that is not older denies it" : bar(target, consent);
     if (bar == null) {
       wanted.merge(target, new Wanted(consent, permit), Wanted::longer);
       return;
@@ -139,16 +146,43 @@ final class Plan {
     }
   }
 
-  /** Why a permit of that date does not give a grant that has ended before, if it does not. */
-  private @Nullable String bar(Target grant, Instant decided) {
+  /** Why the Consent's permit does not give a grant that has ended before, if it does not. */
+  private @Nullable String bar(Target grant, Consent consent) {
+    Instant decided = consent.decided().first();
     if (held.state(grant).epoch() == 0) {
       return null;
     }
-    if (held.history.wasRevokedByOthersSince(held.claim(grant), decided)) {
+    if (held.history.wasRevokedByOthersSince(held.claim(grant), decided)
+        || (!held.isLive(grant) && wouldHaveEnded(consent, grant))) {
       return "Consent.dateTime must be after the grant's last revoke to give it again, in a new"
           + " Consent or in a version that its meta shows to be new";
     }
-    return gap.bars(decided, held.isLive(grant)) ? RestoreGap.NOT_ACCEPTED : null;
+    if (gap.bars(decided, held.isLive(grant))) {
+      return RestoreGap.NOT_ACCEPTED;
+    }
+    return mayBeRestamped(consent)
+            && !held.isLive(grant)
+            && held.history.wasEverRevokedByOthers(held.claim(grant))
+        ? "the grant has been revoked, and a Consent.dateTime alone may be an export's stamp on an old"
+            + " permit; if it is a new decision, give it meta.lastUpdated or use --overrule"
+        : null;
+  }
+
+  private boolean wouldHaveEnded(Consent consent, Target grant) {
+    return consent
+        .permit(grant)
+        .filter(permit -> !SavedEnds.limit(change.after(), held, consent, permit).isInForce(now))
+        .isPresent();
+  }
+
+  private boolean mayBeRestamped(Consent consent) {
+    return consent.version().updated() == null
+        && !change.after().isNewByNumber(consent)
+        && !overrules(consent);
+  }
+
+  private boolean overrules(Consent consent) {
+    return findings.isOfThisRun(consent) && standing.overrules().test(consent.id());
   }
 
   private void planGrant(Wanted one) {
@@ -157,18 +191,25 @@ final class Plan {
     Instant ends = state.ends();
     Grant grant = new Grant(target, state.epoch()).until(one.permit.ends());
     held.hold(target, !held.isLive(target) || held.isClaimed(target) ? Hold.OWN : Hold.SHARED);
+    Permit limited = SavedEnds.limit(change.after(), held, one.consent, one.permit);
     if (!held.isLive(target)) {
-      grants.add(grant);
+      grants.add(
+          limited.endsAs(one.permit) || mayExtend(one) ? grant : grant.until(limited.ends()));
     } else if (one.permit.endsBefore(ends)) {
       planEarlierEnd(grant, ends);
     } else if (ends != null && !ends.equals(grant.ends())) {
-      if (standing.mayExtend().test(one.consent.id(), target)
-          || held.claim(target).ends().contains(ends)) {
+      if (mayExtend(one)) {
         grants.add(grant.extending(ends));
+      } else if (held.claim(target).ends().contains(ends) && !ends.equals(limited.ends())) {
+        grants.add(grant.until(limited.ends()).extending(ends));
       } else {
         findings.report(one.consent, REFUSED, target, "the grant keeps its earlier end, " + ends);
       }
     }
+  }
+
+  private boolean mayExtend(Wanted one) {
+    return standing.mayExtend().test(one.consent.id(), one.permit.target());
   }
 
   /** It comes from the permits' own ends, or from the withdrawal of one that lasted longer. */
@@ -297,31 +338,39 @@ final class Plan {
   /** One that is not live is revoked too, since a run that wanted it may be about to grant it. */
   private void revokeUnlessWanted(Claim claim) {
     Target target = claim.target();
-    if (held.isClaimed(target)
-        && !wanted.containsKey(target)
-        && !isRevoked(target)
-        && !isBeingReplaced(target)) {
+    if (!held.isClaimed(target) || wanted.containsKey(target) || isRevoked(target)) {
+      return;
+    }
+    Permit replaced = permitBeingReplaced(target).orElse(null);
+    if (replaced == null) {
       revokes.put(target, held.isLive(target) ? 1 : 0);
+    } else if (replaced.endsBefore(held.state(target).ends())) {
+      earlierEnds.add(new Grant(target, claim.epoch()).until(replaced.ends()));
     }
   }
 
   /**
    * While a server commits the replacement of a Consent, the record has the old one's withdrawal
-   * and the new one as provisional. Whichever way that ends, an active Consent gives the grant.
+   * and the new one as provisional. Whichever way that ends, an active Consent gives the grant. A
+   * server that is killed leaves both there for good, so the old permit must hold by itself.
    */
-  private boolean isBeingReplaced(Target grant) {
-    List<String> replaced =
-        change.after().consents().values().stream()
-            .filter(firm -> firm.gives(grant, now) && !hasProvisionalVersionAtHand(firm))
-            .map(Consent::id)
-            .filter(change.after().provisional()::containsKey)
-            .toList();
-    return held.isLive(grant)
-        && !replaced.isEmpty()
-        && change.after().provisional().values().stream()
-            .filter(next -> next.gives(grant, now) && !replaced.contains(next.id()))
-            .anyMatch(next ->
-                denialsNotOlderThan(next.decided()).noneMatch(denial -> denial.touches(grant)));
+  private Optional<Permit> permitBeingReplaced(Target grant) {
+    if (!held.isLive(grant)) {
+      return Optional.empty();
+    }
+    return change.after().consents().values().stream()
+        .filter(firm -> firm.gives(grant, now) && !hasProvisionalVersionAtHand(firm))
+        .filter(firm ->
+            change.after().writtenWithSuccessorOf(firm).stream()
+                .anyMatch(next -> next.gives(grant, now) && !isDenied(next, grant)))
+        .filter(firm -> !isDenied(firm, grant) && bar(grant, firm) == null)
+        .flatMap(firm -> firm.permit(grant).stream().map(permit -> new Wanted(firm, permit)))
+        .reduce(Wanted::longer)
+        .map(Wanted::permit);
+  }
+
+  private boolean isDenied(Consent consent, Target grant) {
+    return denialsNotOlderThan(consent.decided()).anyMatch(denial -> denial.touches(grant));
   }
 
   private boolean hasProvisionalVersionAtHand(Consent consent) {
@@ -354,8 +403,7 @@ final class Plan {
   }
 
   private boolean prevails(Consent consent, Instant decided, Target live) {
-    return (findings.isOfThisRun(consent) && standing.overrules().test(consent.id()))
-        || held.isOlderThan(live, decided);
+    return overrules(consent) || held.isOlderThan(live, decided);
   }
 
   private void dispute(Consent consent, Target live) {
@@ -370,7 +418,7 @@ final class Plan {
 
   /** No dispute begins in silence, even if the Consents that it is about are not of this run. */
   private void reportDispute(Target grant, List<Consent> by) {
-    if (held.isClaimed(grant)) {
+    if (held.isClaimed(grant) || change.given().isEmpty()) {
       return;
     }
     String why =

@@ -16,6 +16,7 @@ import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,6 +80,9 @@ final class Reconciler {
   /** By patient, the ids that are {@linkplain PatientRecord#isUnfinished marked} until the end. */
   private final Map<String, Set<String>> unfinished = new ConcurrentHashMap<>();
 
+  /** Oldest first, what it has tried to write in {@link Mode#WITHDRAW}. */
+  final List<Retraction> retractions = Collections.synchronizedList(new ArrayList<>());
+
   Reconciler(FencelineClient client, Mode mode, Standing standing, Outcome outcome) {
     this.client = client;
     this.mode = mode;
@@ -103,11 +108,51 @@ final class Reconciler {
     untilDone(unfinished.keySet(), threads, this::markFinished);
   }
 
+  /**
+   * Takes writes that were rolled back off the records, and gives what those then give.
+   *
+   * @return false if one is {@linkplain Retraction#isHiddenIn hidden}, and so must be tried again
+   */
+  boolean retract(List<Retraction> oldestFirst) {
+    Map<String, List<Retraction>> newestFirst = new LinkedHashMap<>();
+    for (Retraction one : oldestFirst) {
+      newestFirst.computeIfAbsent(one.patient(), none -> new ArrayList<>()).add(0, one);
+    }
+    Set<String> hidden = new HashSet<>();
+    untilDone(newestFirst.keySet(), Runnable::run, some -> retract(some, newestFirst, hidden));
+    untilDone(newestFirst.keySet(), Runnable::run, some -> reconcile(some, Map.of()));
+    return hidden.isEmpty();
+  }
+
+  private Set<String> retract(
+      List<String> some, Map<String, List<Retraction>> newestFirst, Set<String> hidden) {
+    return edit(
+        some,
+        (patient, present) -> {
+          PatientRecord next = present;
+          for (Retraction one : Objects.requireNonNull(newestFirst.get(patient))) {
+            next = one.appliedTo(next);
+            if (one.isHiddenIn(next)) {
+              hidden.add(patient);
+            }
+          }
+          return next;
+        });
+  }
+
   private Set<String> markFinished(List<String> some) {
+    return edit(
+        some,
+        (patient, present) ->
+            present.marking(Objects.requireNonNull(unfinished.get(patient)), false));
+  }
+
+  /** Returns the patients whose records someone else has changed meanwhile. */
+  private Set<String> edit(
+      List<String> some, BiFunction<String, PatientRecord, PatientRecord> change) {
     List<Update> updates = new ArrayList<>();
     for (Stored<PatientRecord> stored : patients.read(some)) {
-      Set<String> done = Objects.requireNonNull(unfinished.get(stored.name()));
-      PatientRecord next = stored.value().marking(done, false);
+      PatientRecord next = change.apply(stored.name(), stored.value());
       if (!next.equals(stored.value()) && !stored.restored()) {
         updates.add(RecordStore.update(stored, next));
       }
@@ -204,7 +249,7 @@ final class Reconciler {
     Map<Stored<PatientRecord>, Change> changes = new LinkedHashMap<>();
     List<Target> targets = new ArrayList<>();
     for (Stored<PatientRecord> stored : records) {
-      List<Given> given = Objects.requireNonNull(byPatient.get(stored.name()));
+      List<Given> given = byPatient.getOrDefault(stored.name(), List.of());
       PatientRecord before = stored.restored() ? stored.value().afterRestore(now) : stored.value();
       Change change = Change.of(stored.name(), before, given, standing, now);
       changes.put(stored, change);
@@ -241,16 +286,21 @@ final class Reconciler {
     PatientRecord next =
         new PatientRecord(
             kept.consents(),
-            kept.provisional(),
+            mode == Mode.WITHDRAW
+                ? SavedEnds.savedIn(kept.provisional(), plan)
+                : SavedEnds.settledIn(kept.provisional(), plan),
             List.copyOf(plan.held.claims.values()),
             kept.said());
+    if (mode == Mode.WITHDRAW) {
+      retractions.add(new Retraction(stored.name(), change.before(), next));
+    }
     boolean same = next.equals(stored.value()) && !stored.restored();
     Step step = new Step(stored, plan, same ? null : RecordStore.update(stored, next));
     if (step.isTooLarge()) {
       plan.grants.clear();
       String why = "the patient has more Consents than the log can record, so nothing is granted";
       Outcome.Kind kind = plan.revokes.isEmpty() ? Outcome.Kind.REFUSED : Outcome.Kind.DOUBTFUL;
-      plan.findings.unmet.add(new Unmet(change.given().get(0).place(), kind, null, why));
+      plan.findings.unmet.add(new Unmet(change.firstPlace(), kind, null, why));
     }
     return step;
   }

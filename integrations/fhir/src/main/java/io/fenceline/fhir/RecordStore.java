@@ -64,14 +64,17 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
   }
 
   static Update update(Stored<?> stored, Object value) {
+    return new Update(stored.name, stored.revision, encode(value));
+  }
+
+  static String encode(Object value) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (var deflated = new DeflaterOutputStream(bytes)) {
       deflated.write(JSON.writeValueAsBytes(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    String encoded = FORMAT + Base64.getEncoder().encodeToString(bytes.toByteArray());
-    return new Update(stored.name, stored.revision, encoded);
+    return FORMAT + Base64.getEncoder().encodeToString(bytes.toByteArray());
   }
 
   static int digest(Object value) {
@@ -111,7 +114,7 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
     try (var inflated = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
       return JSON.readValue(inflated, type);
     } catch (IOException e) {
-      throw new UncheckedIOException("a Consent's record in the log is damaged", e);
+      throw new UncheckedIOException("a Consent's record is damaged", e);
     }
   }
 

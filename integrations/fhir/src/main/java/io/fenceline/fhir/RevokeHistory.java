@@ -27,10 +27,19 @@ record RevokeHistory(FencelineClient client) {
    * that a restore dropped does count, since the record of what led to it is gone.
    */
   boolean wasRevokedByOthersSince(Claim claim, Instant from) {
+    return any(claim.target(), from, receipt -> isOfOthers(claim, receipt));
+  }
+
+  /** Leaves out the Consents' revokes and the ends that were sent again after a restore, too. */
+  boolean wasEverRevokedByOthers(Claim claim) {
     return any(
         claim.target(),
-        from,
-        receipt -> !CASE.equals(receipt.caseReference()) && !isEndOf(claim, receipt));
+        Instant.EPOCH,
+        receipt -> isOfOthers(claim, receipt) && Replayed.of(receipt).isEmpty());
+  }
+
+  private static boolean isOfOthers(Claim claim, Receipt receipt) {
+    return !CASE.equals(receipt.caseReference()) && !isEndOf(claim, receipt);
   }
 
   static boolean covers(Target wide, Target narrow) {

@@ -5,6 +5,7 @@ import ca.uhn.fhir.rest.server.exceptions.UnclassifiedServerFailureException;
 import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.GrantState;
 import io.fenceline.fhir.ConsentReader.Envelope;
 import io.fenceline.fhir.Reconciler.Mode;
 import io.fenceline.receipt.Target;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,6 +33,7 @@ final class WriteSet {
   private final FencelineClient client;
   private final ConsentReader reader = new ConsentReader(Clock.system(ZoneId.systemDefault()));
   private final List<Given> versions = new ArrayList<>();
+  private final List<Retraction> retractions = new ArrayList<>();
   private final Map<String, Write> byId = new HashMap<>();
 
   /** Only a write that asks for more of a grant may move the end that someone else has set. */
@@ -97,6 +100,38 @@ final class WriteSet {
             throw unavailable(unmet.why());
           }
         });
+  }
+
+  /** For when the log has failed to answer. They move no end that others have set. */
+  LateWrites late() {
+    return new LateWrites(versions, null);
+  }
+
+  /** The same, with the ends that the writes may move later as long as those stand. */
+  LateWrites lateWithEnds() {
+    List<LateWrites.Extension> extensions = new ArrayList<>();
+    try {
+      for (Asked asked : askedForLonger) {
+        Target grant = Objects.requireNonNull(asked.grant);
+        GrantState state = FencelineClient.await(client.lookUp(grant));
+        if (state.ends() != null) {
+          extensions.add(new LateWrites.Extension(asked.id, grant, state.epoch(), state.ends()));
+        }
+      }
+    } catch (FencelineException failure) {
+      throw unavailable(failure.getMessage());
+    }
+    return new LateWrites(versions, extensions);
+  }
+
+  /**
+   * What undoes {@link #withdraw}, as far as a revoke can be undone. There is nothing for a draft,
+   * which leaves the same on record whether it was committed or not.
+   */
+  List<Retraction> retractions() {
+    return versions.stream().anyMatch(given -> given.consent().provisional())
+        ? List.of()
+        : retractions;
   }
 
   /** A denial that an update brings is decided now, and one that it keeps is not decided again. */
@@ -198,16 +233,19 @@ final class WriteSet {
             onUnmet.accept(unmet);
           }
         };
+    Standing standing =
+        new Standing(
+            (id, grant) -> askedForLonger.contains(new Asked(id, grant)),
+            changed::contains,
+            false,
+            true);
+    Reconciler reconciler = new Reconciler(client, mode, standing, outcome);
     try {
-      Standing standing =
-          new Standing(
-              (id, grant) -> askedForLonger.contains(new Asked(id, grant)),
-              changed::contains,
-              false,
-              true);
-      new Reconciler(client, mode, standing, outcome).run(versions, Runnable::run);
+      reconciler.run(versions, Runnable::run);
     } catch (FencelineException failure) {
       throw unavailable(failure.getMessage());
+    } finally {
+      retractions.addAll(reconciler.retractions);
     }
   }
 

@@ -4,6 +4,9 @@ import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import ca.uhn.fhir.context.FhirContext;
+import ca.uhn.fhir.interceptor.api.IAnonymousInterceptor;
+import ca.uhn.fhir.interceptor.api.IInterceptorService;
+import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
 import ca.uhn.fhir.rest.server.RestfulServer;
 import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
@@ -17,6 +20,7 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -30,6 +34,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.apache.catalina.startup.Tomcat;
+import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.hl7.fhir.r4.model.IdType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -47,6 +52,8 @@ class HapiServerIT {
   private static TestCluster cluster;
   private static FaultProxy proxy;
   private static FencelineClient client;
+  private static RestfulServer server;
+  private static HashMapResourceProvider<org.hl7.fhir.r4.model.Consent> provider;
   private static Tomcat tomcat;
 
   private final String patient = "p" + UUID.randomUUID();
@@ -62,8 +69,9 @@ class HapiServerIT {
             profile
                 .withNodes(List.of("127.0.0.1:" + proxy.port()))
                 .withPatience(Duration.ofSeconds(5)));
-    RestfulServer server = new RestfulServer(R4);
-    server.registerProvider(new HashMapResourceProvider<>(R4, org.hl7.fhir.r4.model.Consent.class));
+    server = new RestfulServer(R4);
+    provider = new HashMapResourceProvider<>(R4, org.hl7.fhir.r4.model.Consent.class);
+    server.registerProvider(provider);
     server.registerInterceptor(new ConsentInterceptor(client));
     server.registerInterceptor(
         new AuthorizationInterceptor() {
@@ -199,6 +207,29 @@ class HapiServerIT {
         .singleElement()
         .asString()
         .contains("Patient/");
+  }
+
+  @Test
+  @KnownBug(name = "stored-consent-lacks-grant", failsWith = "the grant of a stored Consent")
+  void aConsentWhoseGrantFailedAfterItWasStoredGetsItLater() throws Exception {
+    IAnonymousInterceptor cut =
+        (pointcut, parameters) -> {
+          // As a provider does that stores a resource before it calls this hook.
+          provider.store(
+              ((org.hl7.fhir.r4.model.Consent) parameters.get(IBaseResource.class)).copy());
+          proxy.hold();
+        };
+    IInterceptorService hooks = server.getInterceptorService();
+    hooks.registerAnonymousInterceptor(Pointcut.STORAGE_PRECOMMIT_RESOURCE_CREATED, cut);
+    try {
+      put(503);
+    } finally {
+      hooks.unregisterInterceptor(cut);
+      proxy.heal();
+    }
+    send(request().GET(), 200);
+    Thread.sleep(3_000);
+    assertThat(state(observations).ticket()).as("the grant of a stored Consent").isNotNull();
   }
 
   private ObjectNode consent(String... changes) {

@@ -163,17 +163,7 @@ class WithdrawnAccessIT extends OnePatient {
   void aRunThatFailsLeavesItsDoubtsToTheNext() {
     grant(Targets.grant(patient, "sleep-log", "labs"));
     JsonNode denial = consent("no", now(), "/provision/type='deny'", OPEN, "/provision/class");
-    Outcome failing =
-        new Outcome() {
-          @Override
-          public void unmet(Unmet unmet) {
-            throw new IllegalStateException("the run fails");
-          }
-        };
-    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), failing);
-    batch.add("here", denial);
-    assertThatThrownBy(() -> batch.apply(client, false, false, false, Runnable::run))
-        .hasMessage("the run fails");
+    loadAndFail(denial);
     assertThat(load(denial).notes).singleElement().asString().contains("never granted");
     assertThat(load(denial).notes).isEmpty();
   }
@@ -330,13 +320,76 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(name = "restamped-permit-undoes-revoke", failsWith = "grants from a restamped copy")
   void aRestampedCopyThatWasNeverLoadedUndoesNoRevoke() throws InterruptedException {
     grant(diary);
     client.revoke(diary).await();
     Thread.sleep(500);
+    JsonNode stamped = consent("old", now());
+    for (int run = 0; run < 2; run++) {
+      Load load = load(stamped);
+      assertThat(live()).as("grants from a restamped copy").isEmpty();
+      assertThat(load.notes).singleElement().asString().contains("meta.lastUpdated");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPermitThatIsShownToBeNewUndoesARevokeAndKeepsItsGrant(boolean byMeta)
+      throws InterruptedException {
+    client.revoke(diary).await();
+    Thread.sleep(500);
+    String dated = now();
+    JsonNode bare = consent("new", dated);
+    assertThat(load(bare).notes).hasSize(1);
+    Load shown = byMeta ? load(consent("new", dated, written(1))) : Load.overruling(client, bare);
+    assertThat(shown.notes).isEmpty();
+    GrantState given = state();
+    assertThat(load(bare).notes).isEmpty();
+    assertThat(state()).isEqualTo(given).extracting(GrantState::ticket).isNotNull();
+  }
+
+  @Test
+  void aHigherNumberStillUndoesARevokeIfItsFirstRunStoppedBeforeTheGrant() throws Exception {
+    load(consent("a", "/meta={'versionId':'1'}"));
+    client.revoke(diary).await();
+    Thread.sleep(500);
+    JsonNode second = consent("a", now(), "/meta={'versionId':'2'}");
+    // A run says what it refuses once it has stored the record, and before it grants.
+    JsonNode refused =
+        consent("b", V1, "/provision/class/0/code='Goal'", "/provision/period/end='2020-01-01'");
+    grant(Targets.grant(patient, "diary", "patient/Goal.read"));
+    loadAndFail(second, refused);
+    assertThat(state().ticket()).isNull();
+    assertThat(load(second).notes).isEmpty();
+    assertThat(state().ticket()).isNotNull();
+
+    client.revoke(diary).await();
+    Thread.sleep(500);
+    load(consent("a", now(), "/meta={'versionId':'2'}"));
+    assertThat(state().ticket()).as("after a restamped copy of that version").isNull();
+  }
+
+  @Test
+  @KnownBug(name = "restamped-permit-undoes-denial", failsWith = "grants from a restamped copy")
+  void aRestampedCopyThatWasNeverLoadedUndoesNoDenial() {
+    load(consent("no", DENY));
     load(consent("old", now()));
     assertThat(live()).as("grants from a restamped copy").isEmpty();
+  }
+
+  /** The run fails when it first has something to say. */
+  private static void loadAndFail(JsonNode... resources) {
+    Outcome failing =
+        new Outcome() {
+          @Override
+          public void unmet(Unmet unmet) {
+            throw new IllegalStateException("the run fails");
+          }
+        };
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), failing);
+    List.of(resources).forEach(resource -> batch.add("here", resource));
+    assertThatThrownBy(() -> batch.apply(client, false, false, false, Runnable::run))
+        .hasMessage("the run fails");
   }
 
   private JsonNode[] pagesWithAWithdrawal(String pages) {

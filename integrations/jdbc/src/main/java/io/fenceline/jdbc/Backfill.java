@@ -1,5 +1,6 @@
 package io.fenceline.jdbc;
 
+import io.fenceline.guard.internal.intercept.CommitWindow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -153,7 +154,7 @@ public final class Backfill {
   /** Requires tickets from now on, and {@linkplain Protection protects} the table. */
   public void finish() throws SQLException, IOException {
     try (Statement statement = connection.createStatement()) {
-      if (ask("SELECT to_regproc(?) IS NULL", Catalog.NEWEST_FUNCTION).equals("t")) {
+      if (!ask("SELECT " + CommitWindow.IS_INSTALLED).equals("t")) {
         statement.execute(Protection.script());
       }
       statement.execute(BRIEF_WAIT);

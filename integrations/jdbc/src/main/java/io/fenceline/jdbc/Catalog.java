@@ -6,6 +6,7 @@ import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.intercept.CommitWindow;
+import io.fenceline.guard.internal.intercept.Notifications;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -27,31 +29,31 @@ final class Catalog {
   private static final long MAX_AGE_NANOS = 30_000_000_000L;
   private static final int MAX_STATEMENTS = 10_000;
 
-  /** A function that only this release's protect.sql has. */
-  static final String NEWEST_FUNCTION = "fenceline_guard.require_safe";
-
   /**
    * The last is the functions whose source leads to a notification. A name that is missed costs a
    * transaction that only notifies its deadline's exactness, and no more: see {@link Session}.
    */
   private static final String FACTS =
       """
-      WITH RECURSIVE sources AS MATERIALIZED (
-        SELECT oid, proname::text COLLATE "C" AS name, lower(coalesce(prosqlbody::text, prosrc)) COLLATE "C" AS source FROM pg_proc
-        WHERE oid >= 16384 AND prorettype <> 'trigger'::regtype AND proname ~ '^\\w+$' AND NOT pg_is_in_recovery()),
-      notifying(oid, name) AS (
-        SELECT oid, name FROM sources WHERE source ~ ('pg_notify|\\mnotify\\s|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid || ' ')
-        UNION SELECT s.oid, s.name FROM sources s, notifying n WHERE source ~ ('\\m' || lower(n.name) || '"?\\s*\\(|:funcid ' || n.oid || ' '))
-      SELECT to_regproc('%s') IS NOT NULL, %s, (SELECT coalesce(string_agg('|' || name, ''), '') FROM notifying)
+      %s SELECT %s, %s, (SELECT coalesce(string_agg('|' || name, ''), '') FROM notifying WHERE NOT is_trigger AND name ~ '^\\w+$')
       """
-          .formatted(NEWEST_FUNCTION, CommitWindow.NOW_MILLIS);
+          .formatted(
+              Notifications.WITH_FUNCTIONS, CommitWindow.IS_INSTALLED, CommitWindow.NOW_MILLIS);
+
+  /** The parameter is those functions. Whatever follows a comment is taken to fit. */
+  private static final String NOTIFYING =
+      """
+      (?ixU) \\bnotify\\b \\s*+ (?: --|/\\* | (?:(?:U&)?"[^"]++"|[\\w$]++) \\s*+ (?: $|;|--|/\\* | , \\s*+ (?: --|/\\* | (?:E|U&)?['$] )))
+      | \\b (?:pg_notify%s) "? \\s*+ (?: \\(|--|/\\* )
+      """;
 
   /** The parameter is whether the driver puts values into the text of its statements. */
   private static final String TABLES =
       """
       SELECT stored, shown, schema, name, stored_name, format('%%I.%%I', schema, name), is_usable, coalesce(fault, CASE
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
-          THEN 'the server logs statements, and with preferQueryMode=simple they hold its values' END)
+          THEN 'the server logs statements, and with preferQueryMode=simple they hold its values' END),
+        fenceline_guard.is_purged_by_default(stored, shown)
       FROM fenceline_guard.catalog()
       """;
 
@@ -59,7 +61,7 @@ final class Catalog {
   private static final String TABLES_UNINSTALLED =
       """
       SELECT c.oid, c.oid, nspname, relname, relname, format('%I.%I', nspname, relname), true,
-        format('run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)', c.oid::regclass)
+        format('run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)', c.oid::regclass), false
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
       WHERE attname = 'tickets' AND atttypid IN ('text[]'::regtype, 'varchar[]'::regtype) AND relkind IN ('r', 'p', 'v', 'm')
         AND has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE')
@@ -77,6 +79,7 @@ final class Catalog {
    *
    * @param isUsable false if the role reaches it only through another's view
    * @param fault why it cannot be guarded, if so
+   * @param isPurged whether this role is to purge it without being asked
    */
   record Table(
       long storedId,
@@ -86,7 +89,8 @@ final class Catalog {
       String storedName,
       String quoted,
       boolean isUsable,
-      @Nullable String fault) {
+      @Nullable String fault,
+      boolean isPurged) {
     void requireSafe() throws SQLException {
       if (fault != null) {
         throw Schema.refusal(name, fault);
@@ -114,13 +118,16 @@ final class Catalog {
   }
 
   private final ReceiverClock clock;
+  private final Consumer<BaseConnection> startPurge;
   private volatile @Nullable Listing listing;
 
   /** Hashes of statements' texts. A wrong guess costs only round trips. */
   private final Set<Integer> usedProtected = ConcurrentHashMap.newKeySet();
 
-  Catalog(ReceiverClock clock) {
+  /** It calls the second whenever it finds, on a connection, a table that is to be purged. */
+  Catalog(ReceiverClock clock, Consumer<BaseConnection> startPurge) {
     this.clock = clock;
+    this.startPurge = startPurge;
   }
 
   Listing listing(BaseConnection driver) throws SQLException {
@@ -191,11 +198,7 @@ final class Catalog {
       facts.next();
       isInstalled = facts.getBoolean(1);
       clock.observe(facts.getLong(2));
-      notifying =
-          Pattern.compile(
-              "(?i)\\bnotify\\s++(?:\\w++|\"[^\"]++\")\\s*+(?:$|;|,\\s*+[Ee]?['$])|\\b(?:pg_notify"
-                  + facts.getString(3)
-                  + ")\"?\\s*+\\(");
+      notifying = Pattern.compile(NOTIFYING.formatted(facts.getString(3)));
       ResultSet row =
           statement.executeQuery(
               isInstalled
@@ -211,11 +214,15 @@ final class Catalog {
                 row.getString(5),
                 row.getString(6),
                 row.getBoolean(7),
-                row.getString(8)));
+                row.getString(8),
+                row.getString(8) == null && row.getBoolean(9)));
       }
     }
     Listing loaded = new Listing(isInstalled, tables, notifying, System.nanoTime());
     listing = loaded;
+    if (tables.stream().anyMatch(Table::isPurged)) {
+      startPurge.accept(driver);
+    }
     return loaded;
   }
 }

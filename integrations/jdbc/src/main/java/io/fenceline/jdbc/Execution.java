@@ -303,6 +303,7 @@ final class Execution implements StatementServer {
   }
 
   private Answer run(boolean whole) throws SQLException {
+    session.transaction().notifications.note(sql);
     PgStatement statement = driver.statement;
     int fetchSize = statement.getFetchSize();
     // A cursor would not outlast a transaction of our own, and of several only the first is seen.

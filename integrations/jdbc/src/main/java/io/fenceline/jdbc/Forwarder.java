@@ -43,6 +43,13 @@ abstract class Forwarder implements InvocationHandler {
         Object own = own(proxy, arguments);
         yield own != null ? own : handle(proxy, method, arguments);
       }
+      case "executeQuery", "next" -> {
+        try {
+          yield DriverObjects.exempt(handle(proxy, method, arguments));
+        } catch (SQLException failure) {
+          throw SqlStates.ofQuery(failure);
+        }
+      }
       default -> DriverObjects.exempt(handle(proxy, method, arguments));
     };
   }

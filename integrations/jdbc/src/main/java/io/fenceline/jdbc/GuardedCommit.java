@@ -9,7 +9,6 @@ import io.fenceline.guard.internal.intercept.CommitWindow;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
@@ -19,7 +18,6 @@ import org.postgresql.core.BaseConnection;
 import org.postgresql.core.TransactionState;
 import org.postgresql.jdbc.AutoSave;
 import org.postgresql.util.PSQLState;
-import org.postgresql.util.PSQLWarning;
 
 /**
  * Commits an open transaction so that PostgreSQL holds the deadline. All that can wait is done
@@ -27,7 +25,7 @@ import org.postgresql.util.PSQLWarning;
  */
 final class GuardedCommit {
   /** After how much silence the server ends a committing session, to free its locks. */
-  private static final int SILENCE_MILLIS = 5_000;
+  static final int SILENCE_MILLIS = 5_000;
 
   /**
    * Deferred triggers and constraints would run, and wait, inside the commit. So would the flush to
@@ -134,6 +132,7 @@ final class GuardedCommit {
         Permit permit = guard.begin(tickets, CommitWindow.OPTIONS)) {
       try {
         CommitWindow.sendWhole(statement, message);
+        CommitWindow.requireReplicated(statement);
       } catch (SQLException failure) {
         if (CommitWindow.CAME_LATE.equals(failure.getSQLState())
             && driver.getTransactionState() == TransactionState.FAILED) {
@@ -144,18 +143,19 @@ final class GuardedCommit {
         permit.outcomeUnknown();
         throw failure;
       }
-      requireReplicated(statement.getWarnings());
       return true;
     }
   }
 
   /**
    * The second transaction writes to the WAL alone, and its commit makes the first durable. It is
-   * in the same message, since a pooler may give the next message to another server.
+   * in the same message, since a pooler may give the next message to another server. Readers wait
+   * for it.
    */
   static String message(long openedMillis, String durability) {
-    return CommitWindow.commit(openedMillis)
-        + "; SET LOCAL synchronous_commit = '"
+    return "SELECT fenceline_guard.hold_readers(); "
+        + CommitWindow.commit(openedMillis)
+        + "; SELECT fenceline_guard.hold_readers_until_flushed(); SET LOCAL synchronous_commit = '"
         + durability
         + "'; SET LOCAL client_min_messages = warning;"
         + " SELECT pg_logical_emit_message(true, 'fenceline', ''::text)";
@@ -189,20 +189,7 @@ final class GuardedCommit {
     return new SqlStates.Stated(CommitWindow.MISSED, SqlStates.TOO_LATE, null);
   }
 
-  /** A wait for a standby that someone cancels ends with a mere warning. */
-  private static void requireReplicated(@Nullable SQLWarning first) throws SQLException {
-    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
-      if (warning instanceof PSQLWarning server
-          && "SyncRepWaitForLSN".equals(server.getServerErrorMessage().getRoutine())) {
-        throw unconfirmed(warning);
-      }
-    }
-  }
-
   private static SQLException unconfirmed(SQLException cause) {
-    return new SqlStates.Stated(
-        "the commit was not confirmed as durable, and may or may not have happened",
-        SqlStates.OUTCOME_UNKNOWN,
-        cause);
+    return new SqlStates.Stated(CommitWindow.UNCONFIRMED, SqlStates.OUTCOME_UNKNOWN, cause);
   }
 }

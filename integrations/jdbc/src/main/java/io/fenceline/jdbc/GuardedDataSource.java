@@ -21,6 +21,9 @@ import javax.sql.DataSource;
  * and of the protected rows that it reads or writes. They are checked at its commit, however much
  * later that is. A refusal is an {@link SQLException} with one of the {@link SqlStates}. Work that
  * has no tickets and uses no protected table gives what it would without this.
+ *
+ * <p>If its role may delete from a protected table, it also purges the revoked rows, on a thread of
+ * its own and with one of the pool's connections, until the guard is closed.
  */
 public final class GuardedDataSource implements DataSource {
   final Guard guard;
@@ -42,7 +45,7 @@ public final class GuardedDataSource implements DataSource {
     this.pool = pool;
     this.scope = scope;
     clock = new ReceiverClock(guard);
-    catalog = new Catalog(clock);
+    catalog = new Catalog(clock, driver -> DefaultPurge.start(guard, pool, driver));
   }
 
   /**
@@ -66,7 +69,7 @@ public final class GuardedDataSource implements DataSource {
     return hasMetForeignRows;
   }
 
-  private List<Catalog.Table> tables() throws SQLException {
+  List<Catalog.Table> tables() throws SQLException {
     try (Session session = openSession()) {
       GuardedCommit.requireUsable(session.driver);
       return catalog.load(session.driver).tables();

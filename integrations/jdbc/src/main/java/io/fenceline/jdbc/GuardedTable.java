@@ -33,7 +33,8 @@ import org.postgresql.core.BaseConnection;
  */
 public final class GuardedTable<R extends Record> {
   /** A new row needs no check, and nor does one that replaces a row under the same tickets. */
-  private static final String REPLACE = "SELECT fenceline_guard.begin_statement('replace')";
+  private static final String REPLACE =
+      "SELECT fenceline_guard.begin_statement('replace', options => '{numbered,true}')";
 
   /** A row that may be revoked holds one of its keys, or a trigger needs the full check. */
   private static final Set<String> NEED_CHECK =
@@ -152,7 +153,7 @@ public final class GuardedTable<R extends Record> {
 
   /** Runs a {@link TablePurge}, and returns how many rows it deleted. */
   public long purge() throws SQLException {
-    return new TablePurge(guard, source, schema).run();
+    return new TablePurge(guard, source, schema.table(), false).run();
   }
 
   private void write(List<Ticketed<R>> rows) throws Refused, SQLException {

@@ -148,6 +148,11 @@ final class Reports {
     return allLetters.size() > (everHad(Fact.WROTE) ? 1 : 0);
   }
 
+  /** Whether its outcome may depend on what a protected table held. */
+  boolean sawStoredRows() {
+    return uses > 0 || has(Fact.NESTED_READ) || !touched.isEmpty();
+  }
+
   boolean isNested() {
     return has(Fact.NESTED_READ) || has(Fact.NESTED_WRITE);
   }

@@ -30,8 +30,10 @@ record Schema(
               WHERE indrelid = c.oid AND indisprimary),
         EXISTS(SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'tickets'
                  AND atttypid = 'text[]'::regtype AND attnotnull),
-        EXISTS(SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f')
-      FROM pg_class c WHERE c.oid = ?::int8::oid
+        EXISTS(SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'f'),
+        c.oid
+      FROM CAST(? AS regclass) AS named JOIN pg_class c
+        ON c.oid = coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = named), named)
       """;
 
   /** Checks the table's shape, and that nothing in this role can use it unchecked. */
@@ -53,27 +55,29 @@ record Schema(
       if (!session.source.catalog.listing(session.driver).isInstalled()) {
         table.requireSafe();
       }
-      Schema schema = describe(session.driver, table);
+      Schema schema = describe(session.driver, table.quoted());
       table.requireSafe();
       return schema;
     }
   }
 
-  private static Schema describe(Connection connection, Catalog.Table table) throws SQLException {
-    try (PreparedStatement describe = connection.prepareStatement(DESCRIBE)) {
-      describe.setLong(1, table.storedId());
+  /** Reads the shape of the table that has this name now. */
+  static Schema describe(Connection connection, String name) throws SQLException {
+    try (Permit.Scope own = Gate.exempt();
+        PreparedStatement describe = connection.prepareStatement(DESCRIBE)) {
+      describe.setString(1, name);
       ResultSet found = describe.executeQuery();
       found.next();
       List<String> actual = List.of((String[]) found.getArray(1).getArray());
       List<String> key = List.of((String[]) found.getArray(2).getArray());
-      require(found.getBoolean(3), table.name(), "it needs the column 'tickets text[] NOT NULL'");
-      require(!key.isEmpty(), table.name(), "it needs a primary key");
-      return new Schema(table.quoted(), table.storedId(), actual, key, found.getBoolean(4));
+      require(found.getBoolean(3), name, "it needs the column 'tickets text[] NOT NULL'");
+      return new Schema(name, found.getLong(5), actual, key, found.getBoolean(4));
     }
   }
 
   /** The same table, with its columns in the order of a record that has every one of them. */
   Schema inOrderOf(List<String> wanted) throws SQLException {
+    require(!key.isEmpty(), table, "it needs a primary key");
     require(
         Set.copyOf(columns).equals(Set.copyOf(wanted)),
         table,
@@ -102,7 +106,7 @@ record Schema(
     return "SELECT %s FROM %s WHERE %s".formatted(list(columns, "%s"), table, condition);
   }
 
-  /** Each row's key as JSON, and its tickets. */
+  /** Each row's key as JSON, which is {@code {}} if there is none, and its tickets. */
   String selectTickets() {
     return "SELECT (SELECT to_json(k.*) FROM (SELECT %s) k), tickets FROM %s t"
         .formatted(list(key, "t.%s"), table);

@@ -5,6 +5,7 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.intercept.CommitWindow;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,15 +21,10 @@ import org.postgresql.util.PSQLState;
  * Statements run on the driver itself, because a pool logs the errors that it sees, values and all.
  */
 final class Session implements AutoCloseable {
-  /** A write to a foreign table takes no transaction id. */
-  private static final String HAS_WRITTEN =
-      """
-      (pg_current_xact_id_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_foreign_table) AND EXISTS (
-        SELECT FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
-      """;
-
   private static final String FAIL_IF_WRITTEN =
-      "SAVEPOINT fenceline; SELECT current_setting('it has written') WHERE " + HAS_WRITTEN + "; ";
+      "SAVEPOINT fenceline; SELECT current_setting('it has written') WHERE "
+          + CommitWindow.HAS_WRITTEN
+          + "; ";
 
   /** Something that waits for the server. */
   interface Call<T extends @Nullable Object> {
@@ -232,30 +228,35 @@ final class Session implements AutoCloseable {
     List<Ticket> tickets = transaction.tickets();
     if (tickets.size() > Transaction.MAX_TICKETS) {
       throw SqlStates.unchecked(
-          "a transaction that writes can depend on %s tickets at most; split it"
+          "a transaction that writes or may notify can depend on %s tickets at most; split it"
               .formatted(Transaction.MAX_TICKETS));
     }
     if (window == null
         && !source.catalog.listing(driver).isInstalled()
         && !source.catalog.load(driver).isInstalled()) {
-      throw SqlStates.unchecked(
-          "a table that is written under a ticket must be protected, or declared to hold no patient data; run this release's protect.sql in this database");
+      throw SqlStates.unchecked(CommitWindow.NOT_INSTALLED);
     }
     new GuardedCommit(source.guard, source.clock, driver).commit(tickets, window);
   }
 
   /**
-   * Ends a transaction that has only read, which succeeds whatever has become of its tickets. It
-   * may have queued a notification unseen, so it is rolled back unless they are all current.
+   * Ends a transaction that has only read, which succeeds although a ticket is revoked. It is then
+   * rolled back. One that may have queued a notification is left to fail as a write does.
+   *
+   * @throws Refused without a lease, which is no reason to drop a notification in silence
    */
-  private boolean endIfUnwritten() throws SQLException {
-    if (!transaction.seemsUnwritten && ask(HAS_WRITTEN)) {
+  private boolean endIfUnwritten() throws SQLException, Refused {
+    if (!transaction.seemsUnwritten && ask(CommitWindow.HAS_WRITTEN)) {
+      return false;
+    }
+    boolean isCurrent = areTicketsCurrent();
+    if (!isCurrent && transaction.notifications.mayBeQueued(driver)) {
       return false;
     }
     // The question is an error if the answer is no, so that one round trip asks and commits.
     SQLException failure =
         DriverStatement.send(
-                driver, FAIL_IF_WRITTEN + (areTicketsCurrent() ? "CLOSE ALL; COMMIT" : "ROLLBACK"))
+                driver, FAIL_IF_WRITTEN + (isCurrent ? "CLOSE ALL; COMMIT" : "ROLLBACK"))
             .failure();
     if (failure == null) {
       return true;
@@ -266,12 +267,17 @@ final class Session implements AutoCloseable {
     return false;
   }
 
-  private boolean areTicketsCurrent() {
+  private boolean areTicketsCurrent() throws Refused {
     List<Ticket> tickets = transaction.tickets();
     try {
       source.guard.check(tickets);
       return tickets.size() <= Transaction.MAX_TICKETS;
-    } catch (Refused | IllegalArgumentException ended) {
+    } catch (Refused refused) {
+      if (refused.reason() != Refused.Reason.REVOKED) {
+        throw refused;
+      }
+      return false;
+    } catch (IllegalArgumentException foreign) {
       return false;
     }
   }

@@ -2,7 +2,7 @@ package io.fenceline.jdbc;
 
 import io.fenceline.guard.Refused;
 import java.sql.SQLException;
-import java.sql.SQLTransientConnectionException;
+import java.sql.SQLTransactionRollbackException;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL states that a guarded connection adds to PostgreSQL's own. */
@@ -26,11 +26,24 @@ public final class SqlStates {
 
   static SQLException of(Refused refused) {
     String message = String.valueOf(refused.getMessage());
-    // Hibernate 7 takes an error of no known kind, in a transaction that must roll back, for no
-    // row.
     return refused.reason() == Refused.Reason.REVOKED
         ? new Stated(message, REVOKED, refused)
-        : new SQLTransientConnectionException(message, LEASE_EXPIRED, refused);
+        : new SQLTransactionRollbackException(message, LEASE_EXPIRED, refused);
+  }
+
+  /**
+   * Gives the refusal of a query a kind. Hibernate 7's {@code find} takes an error of no known
+   * kind, or one of the connection, for a missing row.
+   */
+  static SQLException ofQuery(SQLException failure) {
+    String state = String.valueOf(failure.getSQLState());
+    if (!state.startsWith("FL") || failure instanceof SQLTransactionRollbackException) {
+      return failure;
+    }
+    var known =
+        new SQLTransactionRollbackException(failure.getMessage(), state, failure.getCause());
+    known.setStackTrace(failure.getStackTrace());
+    return known;
   }
 
   static SQLException unchecked(String why) {

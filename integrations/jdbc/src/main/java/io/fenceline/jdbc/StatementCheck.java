@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
+import org.postgresql.util.ServerErrorMessage;
 
 /**
  * Makes one statement give what it would if all revoked rows had been deleted. It runs the
@@ -33,7 +34,7 @@ final class StatementCheck {
       "SELECT fenceline_guard.begin_statement(?, ?, ?, ?); SAVEPOINT fenceline";
   private static final String UNDO = "ROLLBACK TO fenceline; RELEASE fenceline; ";
   private static final String VERIFY =
-      "SELECT fenceline_guard.require_seen(%s), fenceline_guard.require_safe()";
+      "SELECT fenceline_guard.require_seen(%s), fenceline_guard.require_safe(), fenceline_guard.await_durable(%b)";
   private static final String END = ", fenceline_guard.end_statement(%b, %b); RELEASE fenceline";
   private static final String NEEDS_BASELINE = "FL101";
   private static final String WROTE_PLAIN = "FL102";
@@ -235,7 +236,7 @@ final class StatementCheck {
     } else if (reports.lastingCall != null) {
       throw undone(
           SqlStates.unchecked(
-              "this statement uses a protected table and may call %s, where a revoked row's value would outlast a rollback; read first, and make that call in a second statement"
+              "this statement uses a protected table and may call %s, where a row's value would outlast a rollback and a revoke; read first, and make that call in a second statement"
                   .formatted(reports.lastingCall)));
     }
     boolean metRevoked = hideRevoked();
@@ -377,7 +378,9 @@ final class StatementCheck {
     if ((rows == null && reports.has(Fact.NESTED_READ)) || server.mayNotify()) {
       stored.addAll(read);
     }
-    return new Outcome(lineage, List.copyOf(stored), reports.has(Fact.WROTE));
+    // An insert that found its row there may repeat one that was not confirmed, and must flush it.
+    boolean hasWritten = reports.has(Fact.WROTE) || !reports.touched.isEmpty();
+    return new Outcome(lineage, List.copyOf(stored), hasWritten);
   }
 
   /** The server would refuse a stream that first used a protected table in a later batch. */
@@ -424,7 +427,7 @@ final class StatementCheck {
     Answer answer =
         server.send(
             discard()
-                + VERIFY.formatted(reports.seen)
+                + VERIFY.formatted(reports.seen, reports.sawStoredRows())
                 + (isRolledBack ? "" : END.formatted(usedProtected(), copies)));
     reports.add(answer.reports());
     if (answer.failure() == null) {
@@ -485,12 +488,47 @@ final class StatementCheck {
         "a revoked row holds this key, and live rows refer to it or a trigger would be handed it; purge it first, or upsert every column if no update trigger reads the old row");
   }
 
-  /** Leaves the transaction failed, as the statement did. */
+  /**
+   * Leaves the transaction failed, as the statement did. A broken key tells the caller that a row
+   * is stored, so that row must be durable first.
+   */
   private SQLException failed(SQLException failure) throws SQLException {
-    if (reports.everHad(Fact.MAY_HAVE_CACHED)) {
-      server.send(UNDO + discard() + "SELECT current_setting('the statement failed')");
+    String fail = "SELECT current_setting('the statement failed')";
+    if (String.valueOf(failure.getSQLState()).startsWith("23")) {
+      server.send(UNDO + discard() + "SELECT fenceline_guard.await_durable(true)").orThrow();
+      SQLException explained = reports.stored.isEmpty() ? withRemedyForParent(failure) : failure;
+      server.send(fail);
+      return explained;
+    } else if (reports.everHad(Fact.MAY_HAVE_CACHED)) {
+      server.send(UNDO + discard() + fail);
     }
     return failure;
+  }
+
+  /** Where no trigger clears a table's revoked rows, they can hold back a change of its parent. */
+  private SQLException withRemedyForParent(SQLException failure) throws SQLException {
+    String state = PSQLState.FOREIGN_KEY_VIOLATION.getState();
+    ServerErrorMessage key = Redacted.fromServer(failure).findAny().orElse(null);
+    if (key == null || !state.equals(failure.getSQLState())) {
+      return failure;
+    }
+    String[] names =
+        Stream.of(key.getSchema(), key.getTable(), key.getConstraint())
+            .map(String::valueOf)
+            .toArray(String[]::new);
+    return Stream.ofNullable(
+            server.send("SELECT fenceline_guard.require_cleared(?, ?, ?)", names).failure())
+        .filter(answer -> SqlStates.UNCHECKED.equals(answer.getSQLState()))
+        .flatMap(Redacted::fromServer)
+        .<SQLException>map(remedy ->
+            new SqlStates.Stated(
+                Redacted.copyOf(failure, "a statement", List.of()).getMessage()
+                    + "; "
+                    + remedy.getMessage(),
+                state,
+                null))
+        .findAny()
+        .orElse(failure);
   }
 
   private String discard() {

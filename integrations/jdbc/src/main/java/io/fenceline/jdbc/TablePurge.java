@@ -1,5 +1,8 @@
 package io.fenceline.jdbc;
 
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toCollection;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -20,9 +23,23 @@ public final class TablePurge {
 
   /** No page of reports is held back, since a row that cannot be deleted would take it along. */
   private static final String BEGIN =
-      "SELECT fenceline_guard.begin_statement(?, ?, options => '{work,\"{}\",batched_pages,0}')";
+      "SELECT fenceline_guard.begin_statement(?, ?, options => '{work,\"{}\",batched_pages,0,unasked,%b}')";
+
+  /**
+   * Writers and migrations may wait for its locks, so the server must end a purge whose client has
+   * gone silent, also while it is sending rows to that client.
+   */
+  private static final String LIMIT_SILENCE =
+      "SET LOCAL idle_in_transaction_session_timeout = %1$s; SET LOCAL tcp_user_timeout = %1$s"
+          .formatted(GuardedCommit.SILENCE_MILLIS);
 
   private static final String PURGE = "SELECT * FROM fenceline_guard.purge(?::int8::oid, ?::jsonb)";
+
+  /** How many revoked rows one scan keeps in memory. */
+  private static final int MAX_FOUND = 100_000;
+
+  /** A row's key as JSON, and one of its revoked tickets. */
+  private record Revoked(String key, Ticket ticket) {}
 
   /** What became of some revoked rows. */
   private record Counts(long deleted, long stuck) {
@@ -33,55 +50,57 @@ public final class TablePurge {
 
   private final Guard guard;
   private final Borrowed.Source source;
-  private final Schema schema;
+  private final String table;
+
+  /** Whether it is the default purge, which the table's owner can turn off. */
+  private final boolean isUnasked;
 
   /**
-   * Opens a protected table that has a primary key.
+   * Opens a protected table.
    *
    * @throws SQLException naming what makes the table unsafe to use
    */
   public TablePurge(Guard guard, DataSource database, String table) throws SQLException {
     this.guard = guard;
     source = Borrowed.Source.of(guard, database);
+    isUnasked = false;
     try (Borrowed borrowed = source.borrow()) {
-      schema = Schema.check(borrowed.session, table);
+      this.table = Schema.check(borrowed.session, table).table();
     }
   }
 
-  TablePurge(Guard guard, Borrowed.Source source, Schema schema) {
+  TablePurge(Guard guard, Borrowed.Source source, String table, boolean isUnasked) {
     this.guard = guard;
+    this.isUnasked = isUnasked;
     this.source = source;
-    this.schema = schema;
+    this.table = table;
   }
 
   /**
    * Deletes the rows that are known to be revoked, and returns how many. It reads the whole table's
-   * tickets, uses two connections, and leaves rows that a writer has locked for the next call. It
-   * leaves a row that a live one refers to, and fires none of the table's own triggers.
+   * tickets, uses one connection at a time, and leaves rows that a writer has locked for the next
+   * call. It leaves a row that a live one refers to, and fires none of the table's own triggers.
    */
   public long run() throws SQLException {
     Counts counts = new Counts(0, 0);
-    try (Borrowed borrowed = source.borrow();
-        PreparedStatement query = borrowed.prepare(schema.selectTickets());
-        Permit.Scope own = Gate.exempt()) {
-      ResultSet result = withRevokedRows(borrowed, Set.of(), query::executeQuery);
-      List<String> keys = new ArrayList<>();
-      Set<Ticket> revoked = new HashSet<>();
-      while (result.next()) {
-        List<Ticket> tickets = ticketsOf(result);
-        int index = guard.findRevoked(tickets).nextSetBit(0);
-        if (index >= 0) {
-          keys.add(result.getString(1));
-          revoked.add(tickets.get(index));
-        }
-        if (keys.size() == Borrowed.FETCH_ROWS) {
-          counts = counts.plus(delete(keys, revoked));
-          keys.clear();
-          revoked.clear();
-        }
-      }
-      counts = keys.isEmpty() ? counts : counts.plus(delete(keys, revoked));
+    // A migration may have given the name to another table, or the table another key.
+    Schema schema;
+    try (Borrowed borrowed = source.borrow()) {
+      schema = Schema.describe(borrowed.session.driver, table);
     }
+    List<Revoked> found;
+    long left = 0;
+    do {
+      found = find(schema, left);
+      long before = counts.deleted;
+      // Without a key, one scan deletes all the rows of a ticket.
+      List<Revoked> distinct = found.stream().distinct().toList();
+      for (int from = 0; from < distinct.size(); from += Borrowed.FETCH_ROWS) {
+        int to = Math.min(distinct.size(), from + Borrowed.FETCH_ROWS);
+        counts = counts.plus(delete(schema, distinct.subList(from, to)));
+      }
+      left += Math.max(0, found.size() - (counts.deleted - before));
+    } while (found.size() == MAX_FOUND);
     if (counts.stuck > 0) {
       LOG.log(
           Level.WARNING,
@@ -91,6 +110,24 @@ public final class TablePurge {
               + " stay, as live rows or a rule need them");
     }
     return counts.deleted;
+  }
+
+  /** Gives its connection back before any row is deleted, since the pool may have no other. */
+  private List<Revoked> find(Schema schema, long toSkip) throws SQLException {
+    List<Revoked> found = new ArrayList<>();
+    try (Borrowed borrowed = source.borrow();
+        PreparedStatement query = borrowed.prepare(schema.selectTickets());
+        Permit.Scope own = Gate.exempt()) {
+      ResultSet result = withRevokedRows(borrowed, Set.of(), query::executeQuery);
+      for (long met = 0; found.size() < MAX_FOUND && result.next(); ) {
+        List<Ticket> tickets = ticketsOf(result);
+        int index = guard.findRevoked(tickets).nextSetBit(0);
+        if (index >= 0 && ++met > toSkip) {
+          found.add(new Revoked(result.getString(1), tickets.get(index)));
+        }
+      }
+    }
+    return found;
   }
 
   /** A row whose tickets are damaged is not known to be revoked, and must not keep the others. */
@@ -103,12 +140,13 @@ public final class TablePurge {
   }
 
   /** The server reports the rows that refer to these. If some are revoked too, it tries again. */
-  private Counts delete(List<String> keys, Set<Ticket> revoked) throws SQLException {
+  private Counts delete(Schema schema, List<Revoked> rows) throws SQLException {
+    String keys = rows.stream().map(Revoked::key).collect(joining(",", "[", "]"));
+    Set<Ticket> revoked = rows.stream().map(Revoked::ticket).collect(toCollection(HashSet::new));
     long deleted = 0;
     while (true) {
       try (Borrowed borrowed = source.borrow();
-          PreparedStatement purge =
-              borrowed.prepare(PURGE, schema.storedId(), "[" + String.join(",", keys) + "]")) {
+          PreparedStatement purge = borrowed.prepare(PURGE, schema.storedId(), keys)) {
         var driver = new DriverStatement(borrowed.session.driver, purge);
         Reports reports = new Reports(null);
         reports.add(withRevokedRows(borrowed, revoked, () -> driver.run(purge::execute).orThrow()));
@@ -126,16 +164,20 @@ public final class TablePurge {
     }
   }
 
-  private static <T> T withRevokedRows(
-      Borrowed borrowed, Set<Ticket> hidden, Session.Call<T> statement) throws SQLException {
+  private <T> T withRevokedRows(Borrowed borrowed, Set<Ticket> hidden, Session.Call<T> statement)
+      throws SQLException {
     Session session = borrowed.session;
     session.transaction().usedProtected = true;
+    String begin = BEGIN.formatted(isUnasked);
     return session.await(
         "a purge",
         () -> {
-          DriverStatement.send(session.driver, BEGIN, "quiet", RunSettings.array(hidden)).orThrow();
+          if (!borrowed.isCallers) {
+            DriverStatement.send(session.driver, LIMIT_SILENCE).orThrow();
+          }
+          DriverStatement.send(session.driver, begin, "quiet", RunSettings.array(hidden)).orThrow();
           T result = statement.call();
-          DriverStatement.send(session.driver, BEGIN, "", "{}").orThrow();
+          DriverStatement.send(session.driver, begin, "", "{}").orThrow();
           return result;
         });
   }

@@ -4,6 +4,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.intercept.Notifications;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -35,6 +36,8 @@ final class Transaction {
 
   /** The revoked tickets that its statements have met. */
   final Set<Ticket> hidden = new HashSet<>();
+
+  final Notifications notifications = new Notifications();
 
   private int cursorsDeclared;
   private boolean forbidsCommit;

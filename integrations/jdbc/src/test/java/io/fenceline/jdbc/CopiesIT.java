@@ -153,7 +153,10 @@ class CopiesIT extends Patients {
       strings = {
         "SELECT pg_notify('news', body) FROM t",
         "SELECT announce(body) FROM t",
-        "NOTIFY news, 'secret'"
+        "NOTIFY news, 'secret'",
+        "NOTIFY news /* a comment */, 'secret'",
+        "NOTIFY/* a comment */news, -- another\n'secret'",
+        "SELECT pg_notify /* a comment */ ('news', body) FROM t"
       })
   void aNotificationIsCommittedUnderTheCheck(String sql) throws Exception {
     create(
@@ -182,7 +185,7 @@ class CopiesIT extends Patients {
       connection.setAutoCommit(false);
       run("TABLE announced");
       cluster.revoke(patient, "cy");
-      connection.commit();
+      assertThatThrownBy(connection::commit).hasMessageStartingWith("revoked");
       assertThat(heard(listener)).isEmpty();
     }
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestHost;
 import java.io.ByteArrayInputStream;
@@ -13,7 +14,7 @@ import java.io.StringReader;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.ResultSet;
-import java.sql.SQLTransientConnectionException;
+import java.sql.SQLTransactionRollbackException;
 import java.sql.Statement;
 import java.sql.Types;
 import java.time.LocalDateTime;
@@ -237,10 +238,44 @@ class DriverIT extends Patients {
     await().until(() -> !alone.hasLease());
     try (Connection own = new GuardedDataSource(alone, direct("")).getConnection()) {
       assertThatThrownBy(() -> run(own, "TABLE t"))
-          .isInstanceOf(SQLTransientConnectionException.class)
+          .isInstanceOf(SQLTransactionRollbackException.class)
           .hasMessageStartingWith("lease expired");
     } finally {
       host.heal();
+    }
+  }
+
+  @Test
+  void aCommitThatMayHaveNotifiedUnseenFailsWithoutALease() throws Exception {
+    TestHost host = cluster.addHost("notifier");
+    Guard alone = host.guard("store");
+    try (Connection own = new GuardedDataSource(alone, direct("")).getConnection()) {
+      own.setAutoCommit(false);
+      var permit = alone.begin(bob, EffectOptions.DEFAULT);
+      try (permit) {
+        run(own, "DO $$BEGIN EXECUTE 'NOTI' || 'FY jobs'; END$$");
+      }
+      host.cutOff();
+      await().until(() -> !alone.hasLease());
+      assertThatThrownBy(own::commit).hasMessageStartingWith("lease expired");
+    } finally {
+      host.heal();
+    }
+  }
+
+  @Test
+  void everyRefusalOfAQueryIsOfAKindThatHibernateKnows() throws Exception {
+    try (Statement query = connection.createStatement()) {
+      create("CREATE SEQUENCE numbers");
+      assertThatThrownBy(() -> query.executeQuery("SELECT setval('numbers', 1) FROM t"))
+          .isInstanceOfSatisfying(
+              SQLTransactionRollbackException.class,
+              refusal -> assertThat(refusal.getSQLState()).isEqualTo(SqlStates.UNCHECKED));
+      cluster.revoke(patient, "bob");
+      assertThatThrownBy(() -> query.executeQuery("TABLE t"))
+          .isInstanceOfSatisfying(
+              SQLTransactionRollbackException.class,
+              refusal -> assertThat(refusal.getSQLState()).isEqualTo(SqlStates.REVOKED));
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,28 @@ class KeysIT extends Patients {
       assertThat(run("SELECT id FROM t")).containsExactly("2");
       postgres.protect("component", "s.t");
     }
+  }
+
+  @Test
+  void aParentThatCannotClearItsRevokedChildrenNamesTheRemedy() throws Exception {
+    create(
+        """
+        CREATE ROLE outsider; GRANT ALL ON SCHEMA s TO outsider;
+        CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (1), (2); GRANT REFERENCES ON wards TO outsider;
+        SELECT fenceline_guard.declare_no_patient_data('wards'); SET ROLE outsider;
+        CREATE TABLE stays (ward int REFERENCES wards, tickets text[] NOT NULL); INSERT INTO stays VALUES (1, $ANN), (2, $BOB);
+        SELECT fenceline_guard.protect('stays'); RESET ROLE
+        """);
+    assertFails("DELETE FROM wards WHERE id = 1", "grant outsider TRIGGER on wards");
+    assertThatThrownBy(() -> run("INSERT INTO stays VALUES (3, $BOB)"))
+        .hasMessageContaining("23503")
+        .hasMessageNotContaining("TRIGGER");
+    create(
+        "GRANT TRIGGER ON wards TO outsider; SET ROLE outsider; SELECT fenceline_guard.protect('stays'); RESET ROLE");
+    assertThat(run("DELETE FROM wards WHERE id = 1")).containsExactly("count 1");
+    assertThatThrownBy(() -> run("DELETE FROM wards"))
+        .hasMessageContaining("23503")
+        .hasMessageNotContaining("TRIGGER");
   }
 
   @ParameterizedTest

@@ -13,6 +13,9 @@ class NewestServerIT {
   class Driver extends DriverIT {}
 
   @Nested
+  class DurableReads extends DurableReadsIT {}
+
+  @Nested
   class Escapes extends EscapesIT {}
 
   @Nested
@@ -20,6 +23,9 @@ class NewestServerIT {
 
   @Nested
   class Migrations extends MigrationsIT {}
+
+  @Nested
+  class Notifying extends NotificationsIT {}
 
   @Nested
   class Purge extends PurgeIT {}

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.harness.Child;
-import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.TestPostgres;
 import java.nio.file.Path;
@@ -56,24 +54,18 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
-  @KnownBug(name = "hidden-call-keeps-revoked-value", failsWith = "the sequence after the call")
-  void noRevokedValueStaysInASequenceWhateverSetsIt() throws Exception {
+  @KnownBug(name = "revoked-child-blocks-foreign-parent", failsWith = "the deletion of the parent")
+  void aRevokedRowHoldsBackNoParentOnWhichItsOwnerMayMakeNoTrigger() throws Exception {
     create(
-        "CREATE FUNCTION call(name text, n int) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE format(''SELECT %I(%L, %s)'', name, ''t_id_seq'', n); END'");
-    var unused = catchThrowable(() -> run("SELECT call('setval', value) FROM t WHERE id = 1"));
-    assertThat(postgres.number("SELECT last_value FROM s.t_id_seq"))
-        .as("the sequence after the call")
-        .isNotEqualTo(777);
-  }
-
-  @Test
-  @KnownBug(name = "revoked-child-blocks-key-change", failsWith = "the change of the parent's key")
-  void aRevokedRowHoldsBackNoChangeOfItsParentsKey() throws Exception {
-    create(
-        "CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (777), (4); ALTER TABLE t_stored ADD FOREIGN KEY (value) REFERENCES wards");
-    postgres.declareNoPatientData("s.wards");
-    assertThat(catchThrowable(() -> run("UPDATE wards SET id = 5 WHERE id = 777")))
-        .as("the change of the parent's key")
+        """
+        CREATE ROLE stranger; GRANT ALL ON SCHEMA s TO stranger;
+        CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (1); GRANT REFERENCES ON wards TO stranger;
+        SELECT fenceline_guard.declare_no_patient_data('wards'); SET ROLE stranger;
+        CREATE TABLE stays (ward int REFERENCES wards, tickets text[] NOT NULL); INSERT INTO stays VALUES (1, $ANN);
+        SELECT fenceline_guard.protect('stays'); RESET ROLE
+        """);
+    assertThat(catchThrowable(() -> run("DELETE FROM wards")))
+        .as("the deletion of the parent")
         .isNull();
   }
 
@@ -88,13 +80,74 @@ class OpenBugsIT extends Patients {
           inBackground(() -> postgres.number("SELECT count(*) FROM (" + notifying + ") AS sent"));
       await().until(() -> postgres.number(locks) == 1);
       var commit = inBackground(() -> catchThrowable(() -> run("NOTIFY changed")));
-      await().until(() -> commit.isDone() || postgres.number(locks) == 2);
-      Thread.sleep(1_000);
+      String outwaited = locks + " AND waitstart < now() - interval '2 s'";
+      await().until(() -> commit.isDone() || postgres.number(outwaited) == 1);
       setStandby("");
       assertThat(commit.get()).as("a valid commit that waited").isNull();
     } finally {
       setStandby("");
     }
+  }
+
+  @Test
+  @KnownBug(name = "commit-visible-before-durable", failsWith = "the rows that no standby has")
+  void anUncheckedReaderSeesNoRowThatAFailoverCouldTakeAway() throws Exception {
+    create(
+        "CREATE TABLE outbox (id int); SELECT fenceline_guard.declare_no_patient_data('outbox')");
+    long seen;
+    try (Connection reader = direct("").getConnection()) {
+      setStandby("absent");
+      var write = inBackground(() -> run("INSERT INTO outbox VALUES (1)"));
+      awaitWaiting("SyncRep");
+      seen = run(reader, "TABLE outbox").size();
+      setStandby("");
+      write.get();
+    } finally {
+      setStandby("");
+    }
+    assertThat(seen).as("the rows that no standby has").isZero();
+  }
+
+  /** The server goes on waiting for a client that is gone, as it does for one that was killed. */
+  @Test
+  @KnownBug(
+      name = "plain-commit-appears-after-standby-wait",
+      failsWith = "the rows once it is back")
+  void aPlainCommitThatWaitsForAStandbyDoesNotAppearAfterTheReceipt() throws Exception {
+    create("CREATE TABLE plain (n int); SELECT fenceline_guard.declare_no_patient_data('plain')");
+    long atTheReceipt;
+    try (Connection plain = direct("").getConnection()) {
+      setStandby("absent");
+      var commit =
+          inBackground(() ->
+              catchThrowable(
+                  () -> guard.run(cy, permit -> run(plain, "INSERT INTO plain VALUES (1)"))));
+      awaitWaiting("SyncRep");
+      plain.abort(Runnable::run);
+      assertThat(commit.get()).isNotNull();
+      cluster.revoke(patient, "cy");
+      atTheReceipt = count("plain");
+    } finally {
+      setStandby("");
+    }
+    await().until(() -> postgres.number(sessions() + " AND state <> 'idle'") == 0);
+    assertThat(count("plain")).as("the rows once it is back").isEqualTo(atTheReceipt);
+  }
+
+  @Test
+  @KnownBug(name = "lasting-call-lands-after-receipt", failsWith = "the sequence after the receipt")
+  void aCallThatNoRollbackUndoesIsNotMadeAfterTheReceipt() throws Exception {
+    String sql = "SELECT setval('t_id_seq', 888) FROM pg_advisory_xact_lock(1)";
+    try (Connection blocker = hold("SELECT pg_advisory_xact_lock(1)")) {
+      var call = inBackground(() -> catchThrowable(() -> run(sql)));
+      awaitWaiting("advisory");
+      cluster.revoke(patient, "bob");
+      blocker.rollback();
+      call.get();
+    }
+    assertThat(postgres.number("SELECT last_value FROM s.t_id_seq"))
+        .as("the sequence after the receipt")
+        .isNotEqualTo(888);
   }
 
   @Test
@@ -109,48 +162,43 @@ class OpenBugsIT extends Patients {
   @KnownBug(
       name = "revoked-rows-stay-unless-purged",
       failsWith = "the revoked rows that are stored")
-  void aRevokedRowLeavesTheTableByDefault() throws Exception {
-    assertThat(run("SELECT id FROM t")).containsExactly("2");
-    Thread.sleep(2_000);
+  void aRevokedRowLeavesATableThatNoComponentMayDeleteFrom() throws Exception {
+    postgres.execute("REVOKE DELETE ON s.t FROM component");
+    try (Connection reader = source("&options=-cfenceline.purge=on").getConnection()) {
+      assertThat(run(reader, "SELECT id FROM t")).containsExactly("2");
+      Thread.sleep(2_000);
+    }
     assertThat(count("t WHERE id = 1")).as("the revoked rows that are stored").isZero();
   }
 
+  /**
+   * The server stands still after its check of the time, in a trigger that defers itself into the
+   * commit and polls for a lock. No timer ends that, as none acts in a frozen server. The trigger
+   * defers itself each time that the window is opened, which a first commit may do several times.
+   */
   @Test
-  @KnownBug(name = "commit-visible-before-durable", failsWith = "the rows that a reader sees")
-  void aRowIsNotReadBeforeItIsDurable() throws Exception {
-    setStandby("absent");
-    try (Connection reader = source("").getConnection()) {
-      var insert = inBackground(() -> run("INSERT INTO t VALUES (3, 5, $BOB)"));
-      awaitWaiting("SyncRep");
-      List<String> seen = run(reader, "SELECT id FROM t WHERE id = 3");
-      setStandby("");
-      insert.get();
-      assertThat(seen).as("the rows that a reader sees").isEmpty();
-    } finally {
-      setStandby("");
-    }
-  }
-
-  @Test
-  @KnownBug(name = "plain-statement-lands-late", failsWith = "the rows after the receipt")
-  void aPlainStatementThatCommitsItselfDoesNotLandAfterTheReceipt() throws Exception {
-    create("CREATE TABLE plain (n int)");
-    try (var proxy = new FaultProxy(postgres.port());
-        var remote = pool(proxy.port(), 1, "&currentSchema=s&preferQueryMode=simple");
-        var own = Gate.exempt()) {
-      Connection plain = remote.getConnection();
-      proxy.holdAfter("INSERT");
-      var insert =
-          inBackground(() ->
-              catchThrowable(
-                  () -> guard.run(cy, permit -> run(plain, "INSERT INTO plain VALUES (1)"))));
-      await().until(proxy::isHolding);
+  @KnownBug(name = "frozen-receiver-stores-late", failsWith = "the rows after the receipt")
+  void aServerThatStandsStillInACommitStoresNothingAfterTheReceipt() throws Exception {
+    create(
+        """
+        CREATE TABLE steps (n int); SELECT fenceline_guard.declare_no_patient_data('steps');
+        CREATE FUNCTION stand() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+          IF current_query() !~ 'COMMIT' THEN SET CONSTRAINTS stand DEFERRED; INSERT INTO steps VALUES (2); RETURN NULL; END IF;
+          WHILE NOT pg_try_advisory_xact_lock(1) LOOP PERFORM pg_sleep(0.1); END LOOP;
+          RETURN NULL; END$$;
+        CREATE CONSTRAINT TRIGGER stand AFTER INSERT ON steps INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION stand()
+        """);
+    connection.setAutoCommit(false);
+    run("INSERT INTO t VALUES (3, 5, $CY)");
+    run("INSERT INTO steps VALUES (1)");
+    try (Connection blocker = hold("SELECT pg_advisory_xact_lock(1)")) {
+      var commit = inBackground(() -> catchThrowable(connection::commit));
+      awaitWaiting("PgSleep");
       cluster.revoke(patient, "cy");
-      proxy.heal();
-      insert.get();
-      Thread.sleep(1_000);
-      assertThat(count("plain")).as("the rows after the receipt").isZero();
+      blocker.rollback();
+      commit.get();
     }
+    assertThat(count("t WHERE id = 3")).as("the rows after the receipt").isZero();
   }
 
   @Test

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.jdbc.core.JdbcTemplate;
 
@@ -149,6 +151,114 @@ class OwnersIT {
           .containsExactly("{" + newer + "}");
       assertRestores();
       assertThat(new TablePurge(guard, source("postgres"), "results").run()).isOne();
+    }
+  }
+
+  @Test
+  void aTableOfVersion3IsBroughtUpToDate() throws Exception {
+    try (var server = open(false);
+        var old = OwnersIT.class.getResourceAsStream("/protect-version-3.sql")) {
+      install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
+      owner(
+          """
+          CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (1); GRANT ALL ON wards TO component;
+          CREATE TABLE stays (ward int REFERENCES wards, tickets text[] NOT NULL); INSERT INTO stays VALUES (1, '{%s}');
+          SELECT fenceline_guard.declare_no_patient_data('wards'), fenceline_guard.protect('stays')
+          """
+              .formatted(revoked));
+      assertThatThrownBy(() -> source("postgres").verify()).hasMessageContaining("protect.sql");
+
+      owner(Protection.script());
+      source("postgres").verify();
+      assertThat(values("postgres", "TABLE totals")).containsExactly("4");
+      assertThat(server.number("SELECT count(*) FROM results_stored")).isEqualTo(2);
+      assertThat(values("postgres", "UPDATE wards SET id = 2 RETURNING id"))
+          .as("a change that version 3's triggers let a revoked row hold back")
+          .containsExactly("2");
+      String definitions =
+          """
+          SELECT hashtext(string_agg(pg_get_triggerdef(t.oid) || prosrc, '' ORDER BY tgrelid, tgname))
+          FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid WHERE tgname ~ '^~fenceline_'
+          """;
+      long upgraded = server.number(definitions);
+      owner("SELECT fenceline_guard.protect('results'), fenceline_guard.protect('stays')");
+      assertThat(server.number(definitions)).as("the triggers of a new table").isEqualTo(upgraded);
+
+      server.execute("ALTER ROLE postgres SET fenceline.purge = ''");
+      String purged =
+          "SELECT count(*) FROM fenceline_guard.tables WHERE fenceline_guard.is_purged_by_default(stored, shown)";
+      assertThat(server.number(purged)).as("the tables that an upgrade would purge").isZero();
+      owner("SELECT fenceline_guard.purge_by_default('results', true);" + Protection.script());
+      assertThat(server.number(purged)).isOne();
+    }
+  }
+
+  @Test
+  void theScriptNamesALongTransactionAndHoldsUpNobodyUntilItEnds() throws Exception {
+    try (var server = open(false);
+        var old = OwnersIT.class.getResourceAsStream("/protect-0.3.0.sql");
+        Connection holder = connect("postgres");
+        Connection owner = connect("owner");
+        Statement script = owner.createStatement()) {
+      install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
+      holder.setAutoCommit(false);
+      holder.createStatement().execute("TABLE results");
+      var upgrade = Database.inBackground(() -> script.execute(Protection.script()));
+      String asleep = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+      await().atMost(Duration.ofMinutes(1)).until(() -> server.number(asleep) == 1);
+      for (int i = 0; i < 20; i++) {
+        server.execute("DO 'BEGIN LOCK results IN ACCESS SHARE MODE NOWAIT; END'");
+        Thread.sleep(50);
+      }
+      holder.commit();
+      upgrade.get();
+      String pid = "" + holder.unwrap(PGConnection.class).getBackendPID();
+      assertThat((Iterable<Throwable>) script.getWarnings())
+          .anyMatch(warning -> String.valueOf(warning.getMessage()).contains(pid));
+    }
+  }
+
+  @Test
+  void aMigrationDoesNotWaitForAutovacuum() throws Exception {
+    try (var server = open(false)) {
+      install(Protection.script());
+      server.execute(
+          """
+          ALTER TABLE results0_stored SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+          INSERT INTO results_stored SELECT generate_series(3, 100000), 0, '{%s}'
+          """
+              .formatted(live));
+      server.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
+      server.execute("SELECT pg_reload_conf()");
+      String held =
+          "SELECT count(*) FROM pg_locks WHERE relation = 'results0_stored'::regclass AND mode = 'ShareUpdateExclusiveLock'";
+      await().atMost(Duration.ofMinutes(2)).until(() -> server.number(held) == 1);
+      owner(
+          "SET lock_timeout = '20s'; SELECT fenceline_guard.begin_migration(); ALTER TABLE results ADD unit text");
+      assertThat(server.number("SELECT count(*) FROM results WHERE unit IS NULL"))
+          .isEqualTo(100_000);
+    }
+  }
+
+  @Test
+  void aMigrationThatSuchATransactionWaitsForFailsAsADeadlock() throws Exception {
+    try (var server = open(false);
+        Connection holder = connect("postgres");
+        Connection owner = connect("owner")) {
+      install(Protection.script());
+      holder.setAutoCommit(false);
+      owner.setAutoCommit(false);
+      owner.createStatement().execute("SELECT pg_advisory_xact_lock(1)");
+      holder.createStatement().execute("SET deadlock_timeout = '1h'; TABLE results");
+      var waiting =
+          Database.inBackground(
+              () -> holder.createStatement().execute("SELECT pg_advisory_xact_lock(1)"));
+      owner.createStatement().execute("SET lock_timeout = '30s'");
+      assertThatThrownBy(
+              () -> owner.createStatement().execute("SELECT fenceline_guard.begin_migration()"))
+          .isInstanceOfSatisfying(
+              SQLException.class, why -> assertThat(why.getSQLState()).isEqualTo("40P01"));
+      waiting.get();
     }
   }
 
@@ -285,6 +395,7 @@ class OwnersIT {
       install(Protection.script());
       owner(DEFINER);
       server.execute("CREATE ROLE definer; GRANT SELECT ON results, results_stored TO definer");
+      owner("REVOKE UPDATE ON results_id_seq FROM component");
       String count = "SELECT evaluate('SELECT count(*) FROM ' || %s)";
       List<String> stored =
           List.of(
@@ -339,7 +450,7 @@ class OwnersIT {
       server.execute(
           """
           CREATE FUNCTION "Fill it"() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-            AS $$BEGIN EXECUTE 'SELECT max(value) FROM results' || '_stored' INTO NEW.top; RETURN NEW; END$$;
+            AS $$BEGIN EXECUTE E'SELECT max(value) FROM results\\x5fstored' INTO NEW.top; RETURN NEW; END$$;
           CREATE TRIGGER fill BEFORE INSERT ON links_stored FOR EACH ROW EXECUTE FUNCTION "Fill it"()
           """);
       assertThatThrownBy(() -> values("postgres", link)).hasMessageContaining("another owner");

@@ -2,14 +2,36 @@ package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
+import io.fenceline.data.Purger;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.testkit.TestHost;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.jdbc.datasource.SingleConnectionDataSource;
 
 /** A purge deletes every revoked row that it can, and touches and copies nothing. */
 class PurgeIT extends Patients {
+  /** Takes back the test server's own setting. */
+  private static final String BY_DEFAULT = "&options=-cfenceline.purge=";
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final String WAITING = sessions() + " AND wait_event_type = 'Lock'";
+
+  private static final String ONE_REVOKED =
+      "CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO t VALUES (1, $ANN)";
+
+  record Key(int id) {}
+
   @ParameterizedTest
   @ValueSource(strings = {"CASCADE", "SET NULL", "NO ACTION DEFERRABLE INITIALLY DEFERRED"})
   void aParentOfALiveRowStaysAndKeepsNoOtherRow(String action) throws Exception {
@@ -26,6 +48,21 @@ class PurgeIT extends Patients {
     assertThat(purge("orders")).isEqualTo(99);
     assertThat(run("SELECT parent FROM results")).containsExactly("1");
     assertThat(count("results")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE events", "ALTER TABLE events RENAME TO old_events"})
+  void aPurgeThatWasMadeBeforeATableWasSwappedInPurgesThatOne(String old) throws Exception {
+    create("CREATE TABLE events (id int PRIMARY KEY, tickets text[] NOT NULL)", "events");
+    var purge = new TablePurge(guard, source(""), "events");
+    create(
+        """
+        SELECT fenceline_guard.begin_migration(); CREATE TABLE fresh (code text PRIMARY KEY, tickets text[] NOT NULL);
+        INSERT INTO fresh VALUES ('a', $ANN), ('b', $BOB); %s; ALTER TABLE fresh RENAME TO events
+        """
+            .formatted(old));
+    assertThat(purge.run()).isOne();
+    assertThat(count("events WHERE code = 'b'")).isOne();
   }
 
   @Test
@@ -97,6 +134,45 @@ class PurgeIT extends Patients {
   }
 
   @Test
+  void aTableWhoseKeysAreOnlyOnItsPartitionsIsPurgedByDefault() throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int, part int, tickets text[] NOT NULL) PARTITION BY LIST (part);
+        CREATE TABLE t1 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t (PRIMARY KEY (id)) FOR VALUES IN (2);
+        CREATE TABLE results (parent int REFERENCES t1 ON DELETE CASCADE, tickets text[] NOT NULL);
+        INSERT INTO t VALUES (1, 1, $ANN), (2, 1, $BOB), (3, 1, $ANN), (1, 2, $BOB), (2, 2, $ANN); INSERT INTO results VALUES (3, $BOB)
+        """,
+        "t",
+        "results");
+    postgres.execute("REVOKE ALL ON s.t1, s.t2 FROM component");
+    try (var single = pool(postgres.port(), 1, "&currentSchema=s" + BY_DEFAULT);
+        Guard own = testHost.guard("partitions")) {
+      new GuardedDataSource(own, single).verify();
+      await().atMost(PATIENCE).until(() -> count("t") < 5);
+    }
+    awaitNoPurger();
+    assertThat(run("SELECT part || '/' || id FROM t ORDER BY 1")).containsExactly("1/2", "2/1");
+    assertThat(count("t")).as("those, and the parent of a live row").isEqualTo(3);
+    assertThat(count("results")).isOne();
+  }
+
+  @Test
+  void aTableWithNoKeyLosesItsRevokedRowsAndNoneThatLookTheSame() throws Exception {
+    create(
+        """
+        CREATE TABLE t (value int, tickets text[] NOT NULL); INSERT INTO t SELECT 1, $ANN FROM generate_series(1, 101000);
+        INSERT INTO t VALUES (1, $BOB), (1, $BOB), (1, $BOB::text[] || $ANN::text[]), (1, '{damaged}'), (2, $ANN)
+        """,
+        "t");
+    try (Connection writer = hold("SELECT FROM s.t_stored WHERE value = 2 FOR UPDATE")) {
+      assertThat(purge("t")).isEqualTo(101_001);
+    }
+    assertThat(purge("t")).isOne();
+    assertThat(count("t")).isEqualTo(3);
+    assertThat(count(withTickets("t WHERE tickets = $BOB"))).isEqualTo(2);
+  }
+
+  @Test
   void aRoleThatMayNotDeleteMayNotPurge() throws Exception {
     create(
         "CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO t VALUES (1, $ANN)",
@@ -104,6 +180,246 @@ class PurgeIT extends Patients {
     postgres.execute("REVOKE DELETE ON s.t FROM component");
     assertThatThrownBy(() -> purge("t")).hasMessageContaining("42501");
     assertThat(count("t")).isOne();
+  }
+
+  @Test
+  void moreRowsThanOneScanKeepsGoOverOneConnection() throws Exception {
+    create(
+        "CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO t SELECT generate_series(1, 101000), $ANN; INSERT INTO t VALUES (0, $BOB)",
+        "t");
+    try (var single = pool(postgres.port(), 1, "&currentSchema=s");
+        Connection writer = hold("SELECT FROM s.t_stored WHERE id <= 10 FOR UPDATE")) {
+      assertThat(new TablePurge(guard, single, "t").run()).isEqualTo(100_990);
+    }
+    assertThat(count("t")).isEqualTo(11);
+  }
+
+  @Test
+  void revokedRowsGoWithoutBeingAskedForUnlessTheOwnerSaysOtherwise() throws Exception {
+    String table =
+        "CREATE TABLE %1$s (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO %1$s VALUES (1, $ANN), (2, $BOB), (3, $CY);";
+    create(table.formatted("t") + table.formatted("kept"), "t", "kept");
+    create("SELECT fenceline_guard.purge_by_default('kept', false)");
+    create(
+        "SELECT fenceline_guard.begin_migration(); %s DROP TABLE kept; ALTER TABLE fresh RENAME TO kept"
+            .formatted(table.formatted("fresh")));
+    try (var single = pool(postgres.port(), 1, "&currentSchema=s" + BY_DEFAULT);
+        Guard own = testHost.guard("purging")) {
+      new GuardedDataSource(own, single).verify();
+      await().atMost(PATIENCE).until(() -> count("t") == 2);
+      cluster.revoke(patient, "cy");
+      await().atMost(PATIENCE).until(() -> count("t") == 1);
+      assertThat(count("kept")).as("the table that was spared, after a whole sweep").isEqualTo(3);
+      create("SELECT fenceline_guard.purge_by_default('kept', true)");
+      cluster.grant(patient, "another");
+      cluster.revoke(patient, "another");
+      await().atMost(PATIENCE).until(() -> count("kept") == 1);
+    }
+    assertThat(run("SELECT id FROM t UNION ALL SELECT id FROM kept")).containsExactly("2", "2");
+    awaitNoPurger();
+  }
+
+  /** Writers take the revoked rows' keys from under the sweeps, which go on without a lease. */
+  @Test
+  void theDefaultPurgeTakesNoLiveRowBesideWritersOrWithoutALease() throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL);
+        INSERT INTO t SELECT generate_series(1, 200), $ANN; INSERT INTO t SELECT generate_series(201, 400), $CY
+        """,
+        "t");
+    TestHost host = cluster.addHost("purging");
+    try (var shared = pool(postgres.port(), 3, "&currentSchema=s" + BY_DEFAULT);
+        Guard own = host.guard("writer")) {
+      var table = new GuardedTable<>(own, shared, "t", Key.class);
+      var first = inBackground(() -> putEveryOther(table, 1));
+      var second = inBackground(() -> putEveryOther(table, 201));
+      cluster.revoke(patient, "cy");
+      first.get();
+      second.get();
+      await().atMost(PATIENCE).until(() -> count("t WHERE id % 2 = 0") == 0);
+
+      // A new revoke and a row for it make the purger sweep once the host is cut off.
+      try (Connection migration = hold("LOCK s.t; INSERT INTO s.t VALUES (0, '{" + ann + "}')")) {
+        cluster.grant(patient, "another");
+        cluster.revoke(patient, "another");
+        await().atMost(PATIENCE).until(() -> postgres.number(WAITING) > 0);
+        host.cutOff();
+        await().atMost(PATIENCE).until(() -> !own.hasLease());
+        migration.commit();
+      }
+      await().atMost(PATIENCE).until(() -> count("t WHERE id = 0") == 0);
+    } finally {
+      host.heal();
+    }
+    awaitNoPurger();
+    assertThat(count("t WHERE id % 2 = 1 AND tickets = '{" + bob + "}'")).isEqualTo(200);
+  }
+
+  private boolean putEveryOther(GuardedTable<Key> table, int from) throws Exception {
+    for (int id = from; id < from + 200; id += 2) {
+      table.put(Ticketed.of(bob, new Key(id)));
+    }
+    return true;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aConnectionThatAllShareIsLeftToTheApplication(boolean staysOpen) throws Exception {
+    create(
+        "CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO t VALUES (1, $ANN)",
+        "t");
+    try (Connection only = direct(BY_DEFAULT).getConnection();
+        Connection own =
+            new GuardedDataSource(guard, new SingleConnectionDataSource(only, staysOpen))
+                .getConnection()) {
+      own.setAutoCommit(false);
+      run(own, "INSERT INTO t VALUES (2, $BOB)");
+      awaitNoPurger();
+      assertThat(count("t WHERE id = 2")).isZero();
+      own.commit();
+    }
+    assertThat(count("t")).isEqualTo(2);
+  }
+
+  @Test
+  void aPurgerThatKeepsFailingEndsWithItsGuard() throws Exception {
+    var failed = new CountDownLatch(1);
+    try (Guard own = testHost.guard("failing")) {
+      var unused =
+          Purger.start(
+              own,
+              () -> {
+                failed.countDown();
+                throw new SQLException("the pool is closed");
+              });
+      failed.await();
+    }
+    awaitNoPurger();
+  }
+
+  @Test
+  void theOwnersChoiceFollowsEachPartition() throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1);
+        CREATE TABLE grown (id int PRIMARY KEY, tickets text[] NOT NULL)
+        """,
+        "t",
+        "grown");
+    create(
+        "SELECT fenceline_guard.purge_by_default('t', false), fenceline_guard.purge_by_default('grown', false)");
+    create(
+        "SELECT fenceline_guard.begin_migration(); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2)");
+    create(
+        """
+        SELECT fenceline_guard.begin_migration(); ALTER TABLE t DETACH PARTITION t1; ALTER TABLE t DETACH PARTITION t2;
+        ALTER TABLE grown RENAME TO first; CREATE TABLE grown (LIKE first INCLUDING ALL) PARTITION BY LIST (id); ALTER TABLE grown ATTACH PARTITION first DEFAULT
+        """);
+    String purged =
+        "SELECT shown FROM fenceline_guard.tables WHERE fenceline_guard.is_purged_by_default(stored, shown) AND shown::text !~ 'notes'";
+    try (Connection own = direct(BY_DEFAULT).getConnection()) {
+      assertThat(run(own, purged)).isEmpty();
+      create("SELECT fenceline_guard.purge_by_default('grown', true)");
+      assertThat(run(own, purged)).containsExactly("grown");
+    }
+  }
+
+  @Test
+  void aSweepThatHasBegunDeletesNothingOnceTheOwnerHasSaidNo() throws Exception {
+    create(ONE_REVOKED, "t");
+    try (var single = pool(postgres.port(), 1, "&currentSchema=s" + BY_DEFAULT);
+        Guard own = testHost.guard("overtaken")) {
+      var source = new GuardedDataSource(own, single);
+      try (Connection owner =
+          hold("LOCK s.t; SELECT fenceline_guard.purge_by_default('s.t', false)")) {
+        var verified = inBackground(() -> source.protectedTables());
+        await().atMost(PATIENCE).until(() -> postgres.number(WAITING) > 0);
+        owner.commit();
+        verified.get();
+      }
+      // The second sweep begins once the first is over, and sees the second table.
+      create(ONE_REVOKED.replace(" t ", " later "), "later");
+      cluster.revoke(patient, "cy");
+      await().atMost(PATIENCE).until(() -> count("later") == 0);
+    }
+    awaitNoPurger();
+    assertThat(count("t")).isOne();
+  }
+
+  @Test
+  void aPurgeThatIsCutOffHoldsWritersUpOnlyForAWhile() throws Exception {
+    create(
+        ONE_REVOKED
+            + "; CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'; CREATE TRIGGER noted AFTER DELETE ON t EXECUTE FUNCTION noted()",
+        "t");
+    try (var proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "&currentSchema=s")) {
+      var purge = new TablePurge(guard, remote, "t");
+      proxy.holdAfter("(?s)fenceline_guard.purge\\(.*S\\x00{3}\\x04");
+      var cut = inBackground(() -> catchThrowable(purge::run));
+      String locks = "SELECT count(*) FROM pg_locks WHERE mode = 'ShareRowExclusiveLock'";
+      await().atMost(PATIENCE).until(() -> cut.isDone() || postgres.number(locks) > 0);
+      var write = inBackground(() -> run("INSERT INTO t VALUES (2, $BOB)"));
+      try {
+        await().atMost(Duration.ofSeconds(30)).until(write::isDone);
+      } finally {
+        proxy.heal();
+      }
+      assertThat(write.get()).containsExactly("count 1");
+      assertThat(cut.get()).isNotNull();
+    }
+  }
+
+  @Test
+  void norDoesOneThatIsCutOffInItsScanHoldUpAMigrationForLong() throws Exception {
+    create(ONE_REVOKED, "t");
+    try (var proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "&currentSchema=s")) {
+      var purge = new TablePurge(guard, remote, "t");
+      proxy.holdAfter("(?s)to_json\\(.*S\\x00{3}\\x04");
+      var cut = inBackground(() -> catchThrowable(purge::run));
+      String scanning = sessions() + " AND state = 'idle in transaction' AND query ~ 'to_json'";
+      await()
+          .atMost(PATIENCE)
+          .until(() -> cut.isDone() || (proxy.isHolding() && postgres.number(scanning) > 0));
+      try {
+        postgres.execute("SET lock_timeout = '30s'; SELECT fenceline_guard.begin_migration()");
+      } finally {
+        proxy.heal();
+      }
+      assertThat(cut.get()).isNotNull();
+    }
+  }
+
+  @Test
+  void aMarkThatWasEnabledIsNoTriggerOfTheOwners() throws Exception {
+    create(ONE_REVOKED, "t");
+    create(
+        "SELECT fenceline_guard.purge_by_default('t', false); ALTER TABLE t_stored ENABLE TRIGGER USER");
+    assertThat(run("INSERT INTO t VALUES (1, $BOB)")).containsExactly("count 1");
+  }
+
+  @Test
+  void aTableThatTheOwnerCannotReadKeepsOnlyTheRowsThatItRefersTo() throws Exception {
+    create(
+        """
+        CREATE ROLE ordering; CREATE ROLE billing; GRANT ALL ON SCHEMA s TO ordering, billing;
+        SET ROLE ordering; CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO t SELECT generate_series(1, 5), $ANN; GRANT REFERENCES ON t TO billing;
+        SET ROLE billing; CREATE TABLE bills (parent int REFERENCES t, tickets text[] NOT NULL); INSERT INTO bills VALUES (1, $BOB); RESET ROLE
+        """,
+        "t",
+        "bills");
+    assertThat(purge("t")).isEqualTo(4);
+    assertThat(run("SELECT parent FROM bills")).containsExactly("1");
+  }
+
+  private static void awaitNoPurger() {
+    await()
+        .atMost(PATIENCE)
+        .until(() ->
+            Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> thread.getName().startsWith("fenceline-purger")));
   }
 
   private long purge(String table) throws SQLException {

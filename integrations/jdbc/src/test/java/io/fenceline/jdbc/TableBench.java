@@ -71,6 +71,7 @@ final class TableBench {
           """
               .formatted(ROWS - 1, String.join(",", TicketsColumn.toParameter(tickets)), GRANTS));
       postgres.protect("component", "guarded");
+      postgres.declareNoPatientData("plain");
       pool.setJdbcUrl(TestPostgres.url(postgres.port(), "component"));
       pool.setMaximumPoolSize(2);
       var bench = new TableBench(guard, pool, tickets);

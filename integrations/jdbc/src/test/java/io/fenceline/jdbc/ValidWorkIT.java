@@ -32,6 +32,44 @@ class ValidWorkIT extends Patients {
         .isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ON DELETE CASCADE", "ON UPDATE RESTRICT"})
+  void aRevokedRowHoldsBackNoChangeOfItsParentsKey(String action) throws Exception {
+    create(
+        "CREATE TABLE wards (id int PRIMARY KEY, name text); INSERT INTO wards VALUES (777), (4); ALTER TABLE t_stored ADD FOREIGN KEY (value) REFERENCES wards "
+            + action);
+    postgres.declareNoPatientData("s.wards");
+    run("UPDATE wards SET name = 'any'");
+    assertThat(count("t")).as("the rows after a change of no key").isEqualTo(2);
+    assertThat(run("UPDATE wards SET id = 5 WHERE id = 777")).containsExactly("count 1");
+    assertFails("UPDATE wards SET id = 6 WHERE id = 4", "t_stored_value_fkey");
+    assertThat(run("SELECT id FROM t")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "childs_owner"})
+  void norAnyChangeOfAProtectedParentWhoeverOwnsIt(String owner) throws Exception {
+    postgres.execute(
+        "DROP ROLE IF EXISTS childs_owner, parents_owner; CREATE ROLE childs_owner; CREATE ROLE parents_owner");
+    create(
+        """
+        GRANT ALL ON SCHEMA s TO childs_owner, parents_owner;
+        CREATE TABLE parent (id int PRIMARY KEY, tickets text[] NOT NULL);
+        CREATE TABLE child (parent int REFERENCES parent, tickets text[] NOT NULL);
+        INSERT INTO parent SELECT generate_series(1, 3), $BOB; INSERT INTO child VALUES (1, $ANN), (2, $ANN), (3, $BOB);
+        ALTER TABLE child OWNER TO %s; ALTER TABLE parent OWNER TO %s
+        """
+            .formatted(owner, owner.equals("postgres") ? owner : "parents_owner"),
+        "parent",
+        "child");
+    postgres.execute("SELECT fenceline_guard.begin_migration('s.parent')");
+    assertThat(run("DELETE FROM parent WHERE id = 1")).containsExactly("count 1");
+    assertThat(run("UPDATE parent SET id = 9 WHERE id = 2")).containsExactly("count 1");
+    assertFails("UPDATE parent SET id = 8 WHERE id = 3", "child_parent_fkey");
+    assertFails("DELETE FROM parent WHERE id = 3", "child_parent_fkey");
+    assertThat(run("SELECT parent FROM child")).containsExactly("3");
+  }
+
   @Test
   void aParentThatIsProtectedAfterItsChildLosesItsRevokedRows() throws Exception {
     create(

@@ -57,6 +57,11 @@ public final class Attempts {
     return index < 0 ? null : Refused.revoked(own.get(index));
   }
 
+  /** Whether an earlier attempt was refused for the same revoked ticket. */
+  synchronized boolean hasMet(Refused why) {
+    return why.reason() == Refused.Reason.REVOKED && refused.containsKey(why.ticket());
+  }
+
   /** Takes note of how an attempt at so many jobs failed. */
   public synchronized Next after(Exception failure, int jobs) {
     Refused why = Refused.find(failure);

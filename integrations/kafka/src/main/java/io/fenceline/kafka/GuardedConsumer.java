@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -30,6 +31,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +55,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private static final Duration PAUSE = Duration.ofMillis(50);
 
   private static final ThreadLocal<@Nullable Ticketed<?>> RUNNING = new ThreadLocal<>();
-
-  /** Why a send on this thread lacked a lease, since its handler began. */
-  private static final ThreadLocal<@Nullable Refused> UNSENT = new ThreadLocal<>();
 
   private final Guard guard;
   private final Consumer<K, V> consumer;
@@ -148,26 +147,16 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   public void close() {
     try (consumer) {
       consumer.commitSync(offsets());
+    } catch (CommitFailedException | RebalanceInProgressException moved) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "the group has moved on, so the next owner runs the last jobs again: " + moved);
     }
   }
 
   /** The job whose handler {@link #poll} is running on this thread, or null. */
   static @Nullable Ticketed<?> runningJob() {
     return RUNNING.get();
-  }
-
-  /** A handler may never look at the future that holds a send's refusal. */
-  static void noteRefusedSend(Refused why) {
-    if (why.reason() == Refused.Reason.LEASE_EXPIRED) {
-      UNSENT.set(why);
-    }
-  }
-
-  private static void requireAllSent() {
-    Refused why = UNSENT.get();
-    if (why != null) {
-      throw why.unchecked();
-    }
   }
 
   /** Finishes with some records, or throws the refusal that must be waited out. */
@@ -369,22 +358,22 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       Guard.HandOver<ConsumerRecord<K, V>, X> handler)
       throws Refused, X {
     RUNNING.set(job);
-    Attempts attempts = null;
+    ConsumerRecord<K, V> record = job.uncheckedValue();
+    Resumed resumed = refetches.at(record);
+    Attempts attempts = resumed == null ? new Attempts(guard) : resumed.attempts();
+    Runnable restoreHeaders = Refetches.saveHeaders(List.of(record));
     while (true) {
       try {
         series.<ConsumerRecord<K, V>, X>use(
-            job, record -> GuardedConsumer.<ConsumerRecord<K, V>, X>runWhole(handler, record));
+            job,
+            unused -> GuardedConsumer.<ConsumerRecord<K, V>, X>runWhole(handler, job, attempts));
         return;
       } catch (Exception failure) {
         Refused refused = Refused.find(failure);
         if (refused == null) {
           throw failure;
         }
-        ConsumerRecord<K, V> record = job.uncheckedValue();
-        if (attempts == null) {
-          Resumed resumed = refetches.at(record);
-          attempts = resumed == null ? new Attempts(guard) : resumed.attempts();
-        }
+        restoreHeaders.run();
         Next next = attempts.after(refused, 1);
         Refused own = attempts.ownRevoke(job.tickets());
         if (own != null) {
@@ -402,12 +391,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   /**
    * A handler may catch the failure that a lost lease caused, and return with its job half done.
    */
-  private static <T, X extends Exception> void runWhole(Guard.HandOver<T, X> handler, T record)
-      throws X {
+  private static <T, X extends Exception> void runWhole(
+      Guard.HandOver<T, X> handler, Ticketed<T> job, Attempts earlier) throws X {
     Permit effect = Objects.requireNonNull(Permit.current());
-    UNSENT.set(null);
-    handler.accept(record);
-    requireAllSent();
+    try (RefusedSends sends = RefusedSends.watch(List.of(job))) {
+      handler.accept(job.uncheckedValue());
+      sends.requireNone(earlier);
+    }
     Refused abort = effect.abortedBy();
     if (abort != null && abort.reason() == Refused.Reason.LEASE_EXPIRED) {
       throw abort.unchecked();
@@ -430,13 +420,16 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     Resumed resumed = refetches.at(jobs.get(0).uncheckedValue());
     Attempts attempts = resumed == null ? new Attempts(guard) : resumed.attempts();
     jobs = resumed == null ? jobs : jobs.subList(0, Math.min(jobs.size(), resumed.jobs()));
+    Runnable restoreHeaders =
+        Refetches.saveHeaders(jobs.stream().map(Ticketed::uncheckedValue).toList());
     while (true) {
       try {
-        this.<X>runBatch(jobs, handler);
+        this.<X>runBatch(jobs, handler, attempts);
         cluster = (int) jobs.get(0).tickets().get(0).cluster();
         return;
       } catch (Exception failure) {
         Refused refused = Refused.find(failure);
+        restoreHeaders.run();
         Next next = attempts.after(failure, jobs.size());
         if (next != Next.SPLIT) {
           if (refused == null) {
@@ -464,12 +457,15 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   }
 
   private <X extends Exception> void runBatch(
-      List<Ticketed<ConsumerRecord<K, V>>> jobs, BatchHandler<K, V, X> handler) throws Refused, X {
+      List<Ticketed<ConsumerRecord<K, V>>> jobs, BatchHandler<K, V, X> handler, Attempts earlier)
+      throws Refused, X {
     BitSet stale = Batches.skippingRevoked(guard, jobs, some -> guard.check(Tickets.of(some)));
     List<Ticketed<ConsumerRecord<K, V>>> rest = Batches.without(jobs, stale);
-    UNSENT.set(null);
-    BitSet leftOut = rest.isEmpty() ? new BitSet() : handler.handle(rest);
-    requireAllSent();
+    BitSet leftOut;
+    try (RefusedSends sends = RefusedSends.watch(jobs)) {
+      leftOut = rest.isEmpty() ? new BitSet() : handler.handle(rest);
+      sends.requireNone(earlier);
+    }
     stale.stream().mapToObj(jobs::get).forEach(this::reportRevoked);
     leftOut.stream().mapToObj(rest::get).forEach(this::reportRevoked);
     finished += jobs.size();

@@ -76,7 +76,7 @@ final class ProducerView<K, V> implements InvocationHandler {
     try {
       metadata = producer.send(record);
     } catch (Refused refused) {
-      GuardedConsumer.noteRefusedSend(refused);
+      RefusedSends.note(record, refused);
       failure = refused;
     } catch (ExecutionException failed) {
       failure = failed.getCause() instanceof Exception cause ? cause : failed;

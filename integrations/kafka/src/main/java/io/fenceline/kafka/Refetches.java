@@ -1,12 +1,17 @@
 package io.fenceline.kafka;
 
 import io.fenceline.kafka.Attempts.Next;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +36,14 @@ public final class Refetches {
    * How to go on at an offset.
    *
    * @param jobs the most that the next attempt may have
-   * @param isHopeless whether the job has failed, and must not be tried again
+   * @param next what was decided after the last attempt
    */
-  public record Resumed(long offset, Attempts attempts, int jobs, boolean isHopeless) {}
+  public record Resumed(long offset, Attempts attempts, int jobs, Next next) {
+    /** Whether the job has failed, and must not be tried again. */
+    public boolean isHopeless() {
+      return next == Next.FAIL;
+    }
+  }
 
   private final Map<TopicPartition, Resumed> resumed = new ConcurrentHashMap<>();
 
@@ -46,13 +56,28 @@ public final class Refetches {
     return part != null && !UNCHANGING.contains(part.getClass());
   }
 
+  /** Returns the step that gives these records their present headers back. */
+  public static Runnable saveHeaders(List<? extends ConsumerRecord<?, ?>> records) {
+    Header[][] saved = new Header[records.size()][];
+    Arrays.setAll(saved, i -> records.get(i).headers().toArray());
+    return () -> {
+      for (int i = 0; i < saved.length; i++) {
+        Headers headers = records.get(i).headers();
+        if (!Arrays.equals(headers.toArray(), saved[i])) {
+          Stream.of(headers.toArray()).map(Header::key).forEach(headers::remove);
+          Stream.of(saved[i]).forEach(headers::add);
+        }
+      }
+    };
+  }
+
   /** Notes what was decided about so many jobs, of which this is the first. */
   public void note(ConsumerRecord<?, ?> first, int jobs, Attempts attempts, Next next) {
     resumed.put(
         partitionOf(first),
         next == Next.SPLIT
-            ? new Resumed(first.offset(), attempts.afresh(), jobs / 2, false)
-            : new Resumed(first.offset(), attempts, jobs, next == Next.FAIL));
+            ? new Resumed(first.offset(), attempts.afresh(), jobs / 2, next)
+            : new Resumed(first.offset(), attempts, jobs, next));
   }
 
   /** What was noted for the jobs that start with this one, or null. */

@@ -13,6 +13,7 @@ import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
@@ -68,6 +69,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("java17")
@@ -279,8 +281,8 @@ class GuardedQueueIT {
    * A send needs more of the lease than its job does, so it is refused before the job is aborted.
    */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aJobThatIgnoresARefusedSendRunsAgain(boolean batch) throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aJobThatIgnoresARefusedSendRunsAgain(boolean batch, boolean inTask) throws Exception {
     Ticket ticket = cluster.grant("ignores", topic);
     producer.send(job(ticket, "job"));
     var isShort = new AtomicBoolean(true);
@@ -301,12 +303,13 @@ class GuardedQueueIT {
     try (var sender = new GuardedProducer<>(shortOnce, config, text, text);
         var consumer =
             new GuardedConsumer<>(guard, config, words, words, List.of(topic), new Log())) {
-      Runnable send =
+      Runnable sendHere =
           () -> {
             var result = new ProducerRecord<String, String>(topic, "result");
             result.headers().add(Tickets.HEADER, ticket.toString().getBytes(US_ASCII));
             var unused = sender.asProducer().send(result);
           };
+      Runnable send = inTask ? () -> CompletableFuture.runAsync(sendHere).join() : sendHere;
       GuardedConsumer.BatchHandler<String, String, RuntimeException> sendOne =
           jobs -> {
             send.run();
@@ -321,6 +324,97 @@ class GuardedQueueIT {
     }
     assertThat(isShort).isFalse();
     assertThat(Topics.values(kafka, topic)).containsExactly("job", "result");
+  }
+
+  @Test
+  void aBatchThatIgnoresASendWhichAnothersRevokeRefusedRunsAgain() throws Exception {
+    Ticket valid = cluster.grant("valid", topic);
+    Ticket leaving = cluster.grant("leaving", topic);
+    producer.sendAll(List.of(job(valid, "a"), job(leaving, "b")));
+    GuardedConsumer.BatchHandler<String, String, RuntimeException> forward =
+        jobs -> {
+          var unit = new UnitOfWork(guard);
+          unit.add(Tickets.of(jobs));
+          if (jobs.size() > 1) {
+            cluster.revoke("leaving", topic);
+          }
+          try (Permit.Scope scope = unit.makeCurrent()) {
+            for (var job : jobs) {
+              String value = job.uncheckedValue().value();
+              var unused = producer.asProducer().send(new ProducerRecord<>(topic, value + " done"));
+            }
+          }
+          return new BitSet();
+        };
+    try (var consumer = consumer(guard)) {
+      Wait.until("the batch", Duration.ofMinutes(1), () -> consumer.pollBatch(TICK, forward) > 0);
+    }
+    assertThat(Topics.values(kafka, topic)).containsExactly("a", "b", "a done");
+    assertThat(events).containsExactly("1 REVOKED");
+  }
+
+  @Test
+  void aConsumerThatWasDroppedFromItsGroupStillCloses() throws Exception {
+    producer.send(job(cluster.grant("slow", topic), "a"));
+    Guard.HandOver<ConsumerRecord<String, String>, InterruptedException> outlastsItsGroup =
+        job -> Thread.sleep(6_000);
+    try (var consumer = consumer(guard)) {
+      Wait.until("the job", Duration.ofMinutes(1), () -> consumer.poll(TICK, outlastsItsGroup) > 0);
+    }
+    producer.send(job(cluster.grant("later", topic), "b"));
+    try (var next = consumer(guard)) {
+      Wait.until("a job", Duration.ofMinutes(1), () -> next.poll(TICK, job -> {}) > 0);
+    }
+    assertThat(events).isEmpty();
+  }
+
+  @Test
+  void aJobThatAlwaysPassesOverARefusedSendIsDone() throws Exception {
+    Ticket other = cluster.grant("other", topic);
+    cluster.revoke("other", topic);
+    producer.send(job(cluster.grant("own", topic), "a"));
+    Guard.HandOver<ConsumerRecord<String, String>, RuntimeException> offer =
+        job -> {
+          var unit = new UnitOfWork(guard);
+          unit.add(List.of(other));
+          try (Permit.Scope scope = unit.makeCurrent()) {
+            assertThat(producer.asProducer().send(new ProducerRecord<>(topic, "b")))
+                .failsWithin(Duration.ZERO);
+          }
+        };
+    try (var consumer = consumer(guard)) {
+      Wait.until("the job", Duration.ofMinutes(1), () -> consumer.poll(TICK, offer) > 0);
+    }
+    assertThat(committed()).isOne();
+    assertThat(events).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAttemptThatFollowsARefusedOneGetsUnchangedHeaders(boolean batch) throws Exception {
+    Ticket other = cluster.grant("other", topic);
+    cluster.revoke("other", topic);
+    producer.send(job(cluster.grant("own", topic), "a"));
+    Guard.HandOver<ConsumerRecord<String, String>, Refused> strip =
+        record -> {
+          record.headers().forEach(header -> events.add(header.key()));
+          record.headers().remove(Tickets.HEADER).add("seen", null);
+          if (events.size() == 1) {
+            guard.check(List.of(other));
+          }
+        };
+    GuardedConsumer.BatchHandler<String, String, Refused> stripAll =
+        jobs -> {
+          strip.accept(jobs.get(0).uncheckedValue());
+          return new BitSet();
+        };
+    try (var consumer = consumer(guard)) {
+      Wait.until(
+          "the job",
+          Duration.ofMinutes(1),
+          () -> (batch ? consumer.pollBatch(TICK, stripAll) : consumer.poll(TICK, strip)) > 0);
+    }
+    assertThat(events).containsExactly(Tickets.HEADER, Tickets.HEADER);
   }
 
   @Test

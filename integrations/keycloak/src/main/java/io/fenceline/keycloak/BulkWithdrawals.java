@@ -2,12 +2,15 @@ package io.fenceline.keycloak;
 
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.RealmModel;
-import org.keycloak.models.jpa.JpaUserProvider;
+import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.entities.ClientScopeEntity;
 
 /** Ends the grants of many consents. There may be millions, so the outbox sends the revokes. */
@@ -18,10 +21,12 @@ final class BulkWithdrawals {
 
   private final KeycloakSession session;
   private final EntityManager entities;
+  private final Imports imports;
 
-  BulkWithdrawals(KeycloakSession session, EntityManager entities) {
+  BulkWithdrawals(KeycloakSession session, EntityManager entities, Imports imports) {
     this.session = session;
     this.entities = entities;
+    this.imports = imports;
   }
 
   /**
@@ -111,7 +116,7 @@ final class BulkWithdrawals {
   }
 
   private List<GrantEntity> unusedWhere(RealmModel realm, String condition, String key) {
-    JpaUserProvider users = new JpaUserProvider(session, entities);
+    Map<String, @Nullable UserModel> users = new HashMap<>();
     List<GrantEntity> unused = new ArrayList<>();
     for (ClientScopeModel scope :
         realm.getClientScopesStream().filter(TicketMapper::isOn).toList()) {
@@ -119,7 +124,8 @@ final class BulkWithdrawals {
           entities
               .createQuery(
                   """
-                  SELECT c.user.id, c.clientId FROM UserConsentClientScopeEntity s JOIN s.userConsent c
+                  SELECT c.user.id, c.clientId, c.createdDate
+                  FROM UserConsentClientScopeEntity s JOIN s.userConsent c
                   WHERE s.scopeId = :scope AND c.clientId IS NOT NULL AND %s AND NOT EXISTS (
                     FROM GrantEntity g WHERE g.userId = c.user.id AND g.clientId = c.clientId
                     AND g.scopeId = s.scopeId AND g.withdrawn = false)
@@ -131,13 +137,21 @@ final class BulkWithdrawals {
               .getResultList();
       for (Object[] consent : consents) {
         String userId = (String) consent[0];
-        String patient = TicketMapper.patientOf(users.getUserById(realm, userId), scope);
+        UserModel user = users.computeIfAbsent(userId, id -> present(realm, id));
+        String patient = user == null ? null : TicketMapper.patientOf(user, scope);
         if (patient != null) {
-          unused.add(
-              new GrantEntity(userId, patient, realm.getClientById((String) consent[1]), scope));
+          ClientModel client = realm.getClientById((String) consent[1]);
+          GrantEntity grant = new GrantEntity(userId, patient, client, scope);
+          unused.add(imports.unused(grant, (Long) consent[2]));
         }
       }
     }
     return unused;
+  }
+
+  /** No row says who the patient is, and Keycloak's copy of an imported user may name another. */
+  private @Nullable UserModel present(RealmModel realm, String userId) {
+    UserModel user = Uncached.user(session, entities, realm, userId);
+    return user == null ? null : TicketMapper.grants(session).requireKnown(user);
   }
 }

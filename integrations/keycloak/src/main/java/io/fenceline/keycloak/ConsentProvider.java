@@ -55,7 +55,20 @@ final class ConsentProvider extends JpaUserProvider {
     super.addConsent(realm, userId, consent);
     if (user != null) {
       changed(user, new UserConsentModel(consent.getClient()), consent);
+    } else {
+      noteImport(realm, userId, consent);
     }
+  }
+
+  private void noteImport(RealmModel realm, String userId, UserConsentModel consent) {
+    List<GrantEntity> scopes = new ArrayList<>();
+    for (ClientScopeModel scope : guarded(consent.getGrantedClientScopes().stream())) {
+      String patient = TicketMapper.patientOf(super.getUserById(realm, userId), scope);
+      if (patient != null) {
+        scopes.add(new GrantEntity(userId, patient, consent.getClient(), scope));
+      }
+    }
+    grants.imports.note(scopes);
   }
 
   @Override
@@ -101,7 +114,11 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public boolean removeUser(RealmModel realm, UserModel user) {
-    grants.lockConsents(realm, user.getId()).forEach(consent -> withdraw(user, consent));
+    // The caller's copy may be from the cache.
+    UserModel stored = user.getFederationLink() == null ? getUserById(realm, user.getId()) : null;
+    UserModel leaving =
+        stored != null ? stored : DirectoryUser.unlessStale(grants.entities, realm, user);
+    grants.lockConsents(realm, user.getId()).forEach(consent -> withdraw(leaving, consent));
     if (isCallTo(UserResource.class)) {
       // The user is gone, so there is nothing to try again.
       grants.withdrawals.answerIfNotAccepted(Response.Status.ACCEPTED);
@@ -209,25 +226,36 @@ final class ConsentProvider extends JpaUserProvider {
     List<ClientScopeModel> removed = onlyIn(before, now);
     List<ClientScopeModel> added = guarded(onlyIn(now, before).stream());
     Predicate<Grant> agreed = grant -> Question.wasPut(session, grant);
-    if (isCallTo(AccountRestService.class)) {
+    boolean byPortal = isCallTo(AccountRestService.class);
+    if (byPortal) {
       requireNotForItself(client, added);
-      boolean stale = SentConsent.isOlderThan(before);
-      agreed = grant -> !stale || grant.epoch() == 0;
+      boolean current = SentConsent.follows(before);
+      agreed = grant -> current || grant.epoch() == 0;
       grants.awaitEarlierWithdrawals(user, client);
       grants.withdrawals.answerIfNotAccepted(Response.Status.SERVICE_UNAVAILABLE);
     }
     removed.forEach(scope -> grants.withdraw(user, client, scope));
-    if (removed.stream().anyMatch(TicketMapper::isOn)) {
+    Set<String> leftOut = new HashSet<>();
+    if (byPortal) {
+      var kept =
+          guarded(now.getGrantedClientScopes().stream().filter(before::isClientScopeGranted));
+      grants.forgetEnded(user, client, kept).forEach(scope -> leftOut.add(scope.getId()));
+    }
+    if (!leftOut.isEmpty() || removed.stream().anyMatch(TicketMapper::isOn)) {
       Sessions.end(session, user, client);
     }
-    Set<String> unasked = new HashSet<>();
+    boolean unasked = false;
     for (ClientScopeModel scope : added) {
       if (!grants.grant(user, client, scope, agreed)) {
-        unasked.add(scope.getId());
+        leftOut.add(scope.getId());
+        unasked = true;
       }
     }
-    if (!unasked.isEmpty()) {
-      leaveOut(user, now, unasked);
+    if (!leftOut.isEmpty()) {
+      leaveOut(user, now, leftOut);
+    }
+    if (unasked && byPortal && !SentConsent.isDated()) {
+      SentConsent.askForDate(session);
     }
   }
 
@@ -248,8 +276,7 @@ final class ConsentProvider extends JpaUserProvider {
 
   /** Through the other stores, which may keep the user's attributes. */
   private @Nullable UserModel user(RealmModel realm, String userId) {
-    UserModel user = session.users().getUserById(realm, userId);
-    return user != null ? user : getUserById(realm, userId);
+    return Uncached.user(session, grants.entities, realm, userId);
   }
 
   /** An import at start has no token, and no request to ask about. */

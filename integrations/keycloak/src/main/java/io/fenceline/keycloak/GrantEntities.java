@@ -7,11 +7,11 @@ import org.keycloak.connections.jpa.entityprovider.JpaEntityProviderFactory;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.KeycloakSessionFactory;
 
-/** Adds the table of grants to Keycloak's own database, so that it commits with the consents. */
+/** Adds the provider's tables to Keycloak's own database, so that they commit with the consents. */
 public final class GrantEntities implements JpaEntityProviderFactory, JpaEntityProvider {
   @Override
   public List<Class<?>> getEntities() {
-    return List.of(GrantEntity.class);
+    return List.of(GrantEntity.class, ImportEntity.class);
   }
 
   @Override

@@ -9,6 +9,8 @@ import jakarta.persistence.Column;
 import jakarta.persistence.Entity;
 import jakarta.persistence.Id;
 import jakarta.persistence.Table;
+import java.time.Instant;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
@@ -24,6 +26,12 @@ import org.keycloak.models.UserModel;
 public class GrantEntity {
   /** Comes before the ticket of a withdrawn row whose revoke must end no other. */
   static final String ONLY = "=";
+
+  /** In place of a ticket, comes before the time at which an unused consent was stored. */
+  private static final String UNUSED_SINCE = "@";
+
+  /** In place of that time, comes before the ticket that was live then. */
+  private static final String UNUSED_BESIDE = UNUSED_SINCE + ONLY;
 
   @Id
   @Column(name = "ID")
@@ -73,6 +81,18 @@ public class GrantEntity {
     }
   }
 
+  /** For a consent that no token has used, whose row is about to be withdrawn or outdated. */
+  GrantEntity unusedSince(@Nullable Long storedMillis) {
+    ticket = UNUSED_SINCE + Objects.requireNonNullElse(storedMillis, 0L);
+    return this;
+  }
+
+  /** The same, if its import noted what was live. */
+  GrantEntity unusedBeside(String liveThen) {
+    ticket = UNUSED_BESIDE + liveThen;
+    return this;
+  }
+
   /**
    * False once the user stands for another patient, or the client or the scope has been renamed.
    */
@@ -105,16 +125,24 @@ public class GrantEntity {
 
   /**
    * For a revoke that is not the user's own No. The row's grant may have ended long ago, and
-   * another may have its name by now. A consent that has no ticket yet stands for whichever is
-   * live.
+   * another may have its name by now.
    */
   GrantEntity spareNewer() {
-    ticket = ticket == null ? null : ONLY + ticket;
+    ticket = ticket == null || ticket.startsWith(UNUSED_SINCE) ? ticket : ONLY + ticket;
     return this;
   }
 
   /** Sends a withdrawn row's revoke: see {@link Outbox#settled}. */
   Revocation<Receipt> revoke(FencelineClient fenceline) {
+    if (ticket != null && ticket.startsWith(UNUSED_BESIDE)) {
+      String liveThen = ticket.substring(UNUSED_BESIDE.length());
+      return new UnusedConsent(fenceline, target()).revokeBeside(liveThen, id);
+    }
+    if (ticket != null && ticket.startsWith(UNUSED_SINCE)) {
+      Instant stored =
+          Instant.ofEpochMilli(Long.parseLong(ticket.substring(UNUSED_SINCE.length())));
+      return new UnusedConsent(fenceline, target()).revokeSince(stored, id);
+    }
     return ticket != null && ticket.startsWith(ONLY)
         ? fenceline.revokeOnly(target(), ticket.substring(ONLY.length()), id, null)
         : fenceline.revoke(target(), id);

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jboss.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.connections.jpa.JpaConnectionProvider;
@@ -52,6 +53,7 @@ final class Grants {
 
   final EntityManager entities;
   final Withdrawals withdrawals;
+  final Imports imports;
   final BulkWithdrawals bulk;
 
   private final KeycloakSession session;
@@ -62,7 +64,8 @@ final class Grants {
     this.fenceline = fenceline;
     entities = session.getProvider(JpaConnectionProvider.class).getEntityManager();
     withdrawals = new Withdrawals(session, fenceline);
-    bulk = new BulkWithdrawals(session, entities);
+    imports = new Imports(entities, fenceline);
+    bulk = new BulkWithdrawals(session, entities, imports);
   }
 
   /** The user's consents as the database has them, which no other request can change from now. */
@@ -89,11 +92,39 @@ final class Grants {
         .findAny();
   }
 
+  /** The user as their own store has them, unless the scope's row bears the cached copy out. */
+  UserModel confirmed(UserModel cached, ClientModel client, ClientScopeModel scope) {
+    String patient = TicketMapper.patientOf(cached, scope);
+    if (live(cached, client, scope).stream()
+        .anyMatch(row -> !row.isOutdated() && row.patient.equals(patient))) {
+      return cached;
+    }
+    UserModel stored = Uncached.user(session, entities, client.getRealm(), cached.getId());
+    return stored == null ? cached : requireKnown(stored);
+  }
+
+  /** For a step that has no row to say who the patient is. */
+  UserModel requireKnown(UserModel user) {
+    if (DirectoryUser.isUnknown(user)) {
+      throw unavailable();
+    }
+    return user;
+  }
+
+  private void requirePresentNames(ClientModel client, ClientScopeModel scope) {
+    if (Uncached.isRenamed(entities, client, scope)) {
+      LOG.warnf(
+          "this node has not heard that %s or its scope %s was renamed",
+          client.getClientId(), scope.getName());
+      throw unavailable();
+    }
+  }
+
   /** The present epochs of these scopes' grants, which are unknown if the log is silent. */
   Map<Target, Integer> epochs(UserModel user, ClientModel client, List<ClientScopeModel> scopes) {
     Map<Target, CompletableFuture<GrantState>> asked = new HashMap<>();
     for (ClientScopeModel scope : scopes) {
-      String patient = TicketMapper.patientOf(user, scope);
+      String patient = TicketMapper.patientOf(confirmed(user, client, scope), scope);
       if (patient != null) {
         GrantEntity grant = new GrantEntity(user.getId(), patient, client, scope);
         asked.put(grant.target(), lookUpAfterWithdrawals(grant, user, client));
@@ -114,11 +145,12 @@ final class Grants {
    */
   boolean grant(
       UserModel user, ClientModel client, ClientScopeModel scope, Predicate<Grant> agreed) {
-    String patient = TicketMapper.provenPatientOf(session, user, scope);
+    String patient = TicketMapper.provenPatientOf(session, requireKnown(user), scope);
     if (patient == null) {
       // The mapper refuses every token, and names the cause.
       return true;
     }
+    requirePresentNames(client, scope);
     forget(live(user, client, scope), user, client, scope);
     GrantEntity row = new GrantEntity(user.getId(), patient, client, scope);
     Grant grant = new Grant(row.target(), await(lookUpAfterWithdrawals(row, user, client)).epoch());
@@ -138,6 +170,9 @@ final class Grants {
       UserModel user, String patient, ClientModel client, ClientScopeModel scope) {
     GrantEntity present = new GrantEntity(user.getId(), patient, client, scope);
     List<GrantEntity> stored = live(user, client, scope);
+    if (stored.stream().noneMatch(row -> row.target().equals(present.target()))) {
+      requirePresentNames(client, scope);
+    }
     if (stored.isEmpty()) {
       stored = adopt(present, user, client, scope);
     }
@@ -206,6 +241,42 @@ final class Grants {
     return true;
   }
 
+  /**
+   * Drops the rows of those scopes whose grants are known to have ended, and returns those scopes.
+   * Take them out of the consent next.
+   */
+  List<ClientScopeModel> forgetEnded(
+      UserModel user, ClientModel client, List<ClientScopeModel> scopes) {
+    var asked = scopes.stream().map(scope -> hasEnded(user, client, scope)).toList();
+    if (answer(all(asked), TOKEN_TIMEOUT) == null) {
+      return List.of();
+    }
+    List<ClientScopeModel> ended =
+        IntStream.range(0, scopes.size())
+            .filter(i -> asked.get(i).join())
+            .mapToObj(scopes::get)
+            .toList();
+    ended.forEach(scope -> live(user, client, scope).forEach(entities::remove));
+    return ended;
+  }
+
+  private CompletableFuture<Boolean> hasEnded(
+      UserModel user, ClientModel client, ClientScopeModel scope) {
+    List<GrantEntity> stored = live(user, client, scope);
+    if (!stored.isEmpty()) {
+      String ticket = stored.get(0).ticket;
+      return ticket == null
+          ? CompletableFuture.completedFuture(true)
+          : fenceline.lookUp(stored.get(0).target()).thenApply(now -> !ticket.equals(now.ticket()));
+    }
+    String patient = TicketMapper.patientOf(user, scope);
+    return patient == null
+        ? CompletableFuture.completedFuture(false)
+        : fenceline
+            .lookUp(Targets.grant(patient, client.getClientId(), scope.getName()))
+            .thenApply(Grants::isRevoked);
+  }
+
   /** A grant under the present names is revoked already, and may be another's by now. */
   private void forget(
       List<GrantEntity> rows, UserModel user, ClientModel client, ClientScopeModel scope) {
@@ -223,9 +294,11 @@ final class Grants {
     stored.stream().filter(GrantEntity::isOutdated).forEach(entities::remove);
     List<GrantEntity> current = stored.stream().filter(row -> !row.isOutdated()).toList();
     current.forEach(this::withdraw);
-    String patient = TicketMapper.provenPatientOf(session, user, scope);
-    if (current.isEmpty() && patient != null) {
-      withdraw(new GrantEntity(user.getId(), patient, client, scope));
+    if (current.isEmpty() && TicketMapper.isOn(scope)) {
+      String patient = TicketMapper.provenPatientOf(session, requireKnown(user), scope);
+      if (patient != null) {
+        withdraw(new GrantEntity(user.getId(), patient, client, scope));
+      }
     }
   }
 
@@ -243,6 +316,9 @@ final class Grants {
         revokes.put(whole.target(), whole);
       }
       entities.remove(grant);
+    }
+    if (revokes.isEmpty() && !scopes.isEmpty()) {
+      requireKnown(user);
     }
     for (ClientScopeModel scope : scopes) {
       String patient = TicketMapper.provenPatientOf(session, user, scope);
@@ -268,6 +344,9 @@ final class Grants {
             .toList();
     List<GrantEntity> earlier = rows(user, client, true);
     earlier.forEach(withdrawals::add);
+    if (earlier.isEmpty() && !scopes.isEmpty()) {
+      requireKnown(user);
+    }
     if (!earlier.stream().map(GrantEntity::target).toList().containsAll(wholes)
         && (Question.mayBeOpen(session, user, client)
             || await(fenceline.preview(wholes)).ended() > 0)) {
@@ -291,7 +370,7 @@ final class Grants {
         String former = TicketMapper.onlyPatient(before);
         if (stored.isEmpty() && former != null) {
           GrantEntity unused = new GrantEntity(user.getId(), former, consent.getClient(), scope);
-          entities.persist(unused.outdate());
+          entities.persist(imports.unused(unused, consent.getCreatedDate()).outdate());
           entities.persist(unused);
         }
         stored.stream()

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
@@ -74,6 +75,15 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
     return mapperOn(scope).filter(mapper -> attribute(mapper).equals(attribute)).isPresent();
   }
 
+  /** Those from which the realm's scopes take their patients. */
+  static Stream<String> attributesIn(RealmModel realm) {
+    return realm
+        .getClientScopesStream()
+        .flatMap(scope -> mapperOn(scope).stream())
+        .map(TicketMapper::attribute)
+        .distinct();
+  }
+
   private static @Nullable String patientOf(UserModel user, ProtocolMapperModel mapper) {
     return onlyPatient(user.getAttributeStream(attribute(mapper)).toList());
   }
@@ -85,22 +95,16 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
       KeycloakSession session,
       UserSessionModel login,
       ClientSessionContext context) {
-    UserModel user = login.getUser();
     ClientModel client = context.getClientSession().getClient();
-    ClientScopeModel scope =
-        context
-            .getClientScopesStream()
-            .filter(candidate -> candidate.getProtocolMapperById(mapper.getId()) != null)
-            .findAny()
-            .orElseThrow(
-                () -> unsafe("the mapper " + mapper.getName() + " must be on a client scope"));
+    ClientScopeModel scope = scopeOf(mapper, context);
     if (!TokenSource.isUsersLogin(session, context)) {
       throw unsafe(
           "a token with the scope "
               + scope.getName()
               + " must come from the user's own login, and not from an exchange");
     }
-    requireConsent(session, user, client, scope);
+    requireConsent(session, login.getUser(), client, scope);
+    UserModel user = grants(session).confirmed(login.getUser(), client, scope);
     if (isEditable(session, client.getRealm(), attribute(mapper))) {
       throw unsafe("users must not be able to edit their attribute " + attribute(mapper));
     }
@@ -133,8 +137,19 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
       KeycloakSession session,
       UserSessionModel login,
       ClientSessionContext context) {
-    response.setOtherClaims(PATIENT, patientOf(login.getUser(), mapper));
+    ClientModel client = context.getClientSession().getClient();
+    UserModel user = grants(session).confirmed(login.getUser(), client, scopeOf(mapper, context));
+    response.setOtherClaims(PATIENT, patientOf(user, mapper));
     return response;
+  }
+
+  private static ClientScopeModel scopeOf(
+      ProtocolMapperModel mapper, ClientSessionContext context) {
+    return context
+        .getClientScopesStream()
+        .filter(candidate -> candidate.getProtocolMapperById(mapper.getId()) != null)
+        .findAny()
+        .orElseThrow(() -> unsafe("the mapper " + mapper.getName() + " must be on a client scope"));
   }
 
   @Override

@@ -53,13 +53,18 @@ final class Withdrawals extends AbstractKeycloakTransaction {
             .toArray(CompletableFuture[]::new);
     Grants.answer(CompletableFuture.allOf(receipts), Grants.TIMEOUT);
     if (ifNotAccepted != null && !calls.stream().allMatch(Withdrawals::isAccepted)) {
-      var why =
-          new OAuth2ErrorRepresentation(
-              "temporarily_unavailable",
-              "The withdrawal is stored, but access goes on until Fenceline can be reached");
-      throw new WebApplicationException(
-          Response.status(ifNotAccepted).entity(why).type(MediaType.APPLICATION_JSON).build());
+      throw answer(
+          ifNotAccepted,
+          "temporarily_unavailable",
+          "The withdrawal is stored, but access goes on until Fenceline can be reached");
     }
+  }
+
+  /** An error for a request whose transaction has committed. */
+  static WebApplicationException answer(Response.Status status, String error, String why) {
+    var body = new OAuth2ErrorRepresentation(error, why);
+    return new WebApplicationException(
+        Response.status(status).entity(body).type(MediaType.APPLICATION_JSON).build());
   }
 
   @Override

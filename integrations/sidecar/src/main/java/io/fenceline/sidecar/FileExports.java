@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The files that the sidecar writes for other processes, so that a frozen caller holds nothing. */
@@ -21,6 +22,11 @@ final class FileExports {
   private final Handles<FileExport> open;
 
   FileExports(Guard guard, @Nullable Path directory, Duration idleTimeout) throws IOException {
+    this(guard, directory, idleTimeout, System::nanoTime);
+  }
+
+  FileExports(Guard guard, @Nullable Path directory, Duration idleTimeout, LongSupplier nanos)
+      throws IOException {
     if (directory != null && !Files.isDirectory(directory)) {
       throw new IllegalArgumentException("--export-dir " + directory + " is not a directory");
     }
@@ -28,7 +34,7 @@ final class FileExports {
       FileExport.removeOrphans(directory);
     }
     this.guard = guard;
-    open = new Handles<>("file", MAX_OPEN, idleTimeout, FileExports::close);
+    open = new Handles<>("file", MAX_OPEN, idleTimeout, nanos, FileExports::close);
     this.directory = directory;
   }
 

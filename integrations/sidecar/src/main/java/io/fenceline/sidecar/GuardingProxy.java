@@ -10,7 +10,6 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
 
 /**
  * Fetches a response from the service, and exports it under the tickets that the service names in a
@@ -66,8 +64,13 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
 
   private static final Set<Integer> BODILESS = Set.of(204, 304);
   private static final int PARTIAL_CONTENT = 206;
-  private static final Pattern RANGES =
-      Pattern.compile("(if-)?range|accept-ranges", Pattern.CASE_INSENSITIVE);
+  private static final Pattern RANGES = Pattern.compile("(if-)?range", Pattern.CASE_INSENSITIVE);
+
+  /** These describe the service's bytes, which are not those that a reader of lines gets. */
+  private static final Pattern OF_EXACT_BYTES =
+      Pattern.compile(
+          "content-(encoding|md5)|(content-|repr-|unencoded-)?digest|signature(-input)?|accept-ranges|etag",
+          Pattern.CASE_INSENSITIVE);
 
   static {
     System.setProperty("jdk.httpclient.allowRestrictedHeaders", "host");
@@ -199,9 +202,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
         .map()
         .forEach((name, values) -> {
           boolean describesBody = name.equalsIgnoreCase("content-length") && headOnly && !perLine;
-          boolean undone =
-              perLine
-                  && (name.equalsIgnoreCase("content-encoding") || RANGES.matcher(name).matches());
+          boolean undone = perLine && OF_EXACT_BYTES.matcher(name).matches();
           if (describesBody || (isPassedOn(name) && !undone)) {
             values.forEach(value -> response.header(name, value));
           }
@@ -247,7 +248,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     if (first >= 0) {
       body.unread(first);
     }
-    return first < 0 && marksItsEnd ? body : new GZIPInputStream(new Unmissable(body));
+    return first < 0 && marksItsEnd ? body : new WholeGzip(body);
   }
 
   /**
@@ -258,34 +259,6 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     return Stream.of("content-length", "transfer-encoding")
         .anyMatch(
             name -> !headers.firstValue(name).orElse("identity").equalsIgnoreCase("identity"));
-  }
-
-  /** Between two members, the JDK's gzip stream takes any {@code IOException} for the end. */
-  private static final class Unmissable extends FilterInputStream {
-    Unmissable(InputStream body) {
-      super(body);
-    }
-
-    @Override
-    public int read() {
-      byte[] one = new byte[1];
-      return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
-    }
-
-    @Override
-    public int read(byte[] bytes, int offset, int length) {
-      try {
-        return in.read(bytes, offset, length);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    /** Some JDKs look for another member only if bytes are at hand. */
-    @Override
-    public int available() {
-      return 1;
-    }
   }
 
   /** The unit's tickets, such as the reader's own, cover every line. */

@@ -7,6 +7,7 @@ import java.util.NoSuchElementException;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,23 +22,26 @@ final class Handles<T> {
   private static final class Entry<T> {
     final T value;
     final @Nullable Marker marker;
-    volatile long usedNanos = System.nanoTime();
+    volatile long usedNanos;
 
-    Entry(T value, @Nullable Marker marker) {
+    Entry(T value, @Nullable Marker marker, long usedNanos) {
       this.value = value;
       this.marker = marker;
+      this.usedNanos = usedNanos;
     }
   }
 
   private final String kind;
   private final int most;
   private final long idleNanos;
+  private final LongSupplier nanos;
   private final Consumer<T> closer;
   private final Map<String, Entry<T>> open = new ConcurrentHashMap<>();
   private boolean watching;
 
   /** The kind is a noun for messages. */
-  Handles(String kind, int most, Duration idleTimeout, Consumer<T> closer) {
+  Handles(String kind, int most, Duration idleTimeout, LongSupplier nanos, Consumer<T> closer) {
+    this.nanos = nanos;
     this.kind = kind;
     this.most = most;
     this.closer = closer;
@@ -51,7 +55,7 @@ final class Handles<T> {
       throw new IllegalStateException("%d %ss are open already".formatted(most, kind));
     }
     String id = UUID.randomUUID().toString();
-    open.put(id, new Entry<>(value, marker));
+    open.put(id, new Entry<>(value, marker, nanos.getAsLong()));
     if (!watching) {
       watchWhileAnyIsOpen();
     }
@@ -63,7 +67,7 @@ final class Handles<T> {
     if (entry == null) {
       throw new NoSuchElementException("that " + kind + " has been finished or discarded");
     }
-    entry.usedNanos = System.nanoTime();
+    entry.usedNanos = nanos.getAsLong();
     return entry.value;
   }
 
@@ -86,8 +90,8 @@ final class Handles<T> {
     try {
       open.forEach((id, entry) -> {
         if (entry.marker != null && entry.marker.isOpen()) {
-          entry.usedNanos = System.nanoTime();
-        } else if (System.nanoTime() - entry.usedNanos > idleNanos) {
+          entry.usedNanos = nanos.getAsLong();
+        } else if (nanos.getAsLong() - entry.usedNanos > idleNanos) {
           discard(id);
         }
       });

@@ -2,33 +2,68 @@ package io.fenceline.sidecar;
 
 import io.fenceline.guard.internal.linux.Daemons;
 import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.EarlyPipeEnd;
 import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.IOException;
 import java.nio.file.Files;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only write end of a worker's marker. The worker has its own end send it SIGKILL when this one
  * closes. So closing the marker disarms the signal, even while the sidecar is paused.
+ *
+ * <p>A worker that is not dumpable, as after {@code setuid}, hides its descriptors. It is lent a
+ * pipe of this process's instead, which it opens in its marker's place.
  */
 final class Lifeline {
   private static final long LOOK_NANOS = 100_000_000;
   private static final int FILE_TYPE = 0170000;
   private static final int PIPE = 0010000;
 
-  private final Descriptor end;
+  /** How long a worker has to open a pipe that it is lent. */
+  private static final long LOAN_NANOS = 5_000_000_000L;
 
-  Lifeline(Marker marker) throws IOException {
+  private final EarlyPipeEnd end;
+  private final @Nullable Marker lent;
+  private final long madeNanos = System.nanoTime();
+
+  Lifeline(Marker marker, boolean lends) throws IOException {
     if (marker.pid() <= 1 || !SystemCalls.canSignal(marker.pid())) {
       throw new IOException("it must be this user's, and not PID 1");
     }
-    // Opening has effects, so it waits until the descriptor is known to be the marker.
-    try (Descriptor found = Descriptor.open(marker.path(), Descriptor.Access.NONE)) {
-      int mode = (int) Files.getAttribute(found.path(), "unix:mode");
-      if (!marker.isAt(found.path()) || (mode & FILE_TYPE) != PIPE) {
+    try (Descriptor pipe = lends ? newPipe() : pipeOf(marker)) {
+      long inode = (long) Files.getAttribute(pipe.path(), "unix:ino");
+      if (!lends && (inode != marker.inode() || !isPipe(pipe))) {
         throw new IOException("its marker is not an open pipe");
       }
-      end = found.reopen(Descriptor.Access.WRITE_ONLY);
+      end = new EarlyPipeEnd(pipe, Descriptor.Access.WRITE_ONLY);
+      lent = lends ? new Marker(EarlyPipeEnd.holder(), end.number(), inode) : null;
     }
+  }
+
+  private static Descriptor newPipe() throws IOException {
+    int[] ends = SystemCalls.pipe();
+    SystemCalls.close(ends[0]);
+    return new Descriptor(ends[1]);
+  }
+
+  /** Opening has effects, so it waits until the descriptor is known to be the marker. */
+  private static Descriptor pipeOf(Marker marker) throws IOException {
+    return Descriptor.open(marker.path(), Descriptor.Access.NONE);
+  }
+
+  private static boolean isPipe(Descriptor found) throws IOException {
+    return ((int) Files.getAttribute(found.path(), "unix:mode") & FILE_TYPE) == PIPE;
+  }
+
+  /** Where the worker finds the pipe, if it is lent one. */
+  @Nullable Marker lent() {
+    return lent;
+  }
+
+  /** Whether a lent pipe's worker has finished or never came. It may still come, until a cut. */
+  synchronized boolean isForsaken() {
+    return lent != null && System.nanoTime() - madeNanos > LOAN_NANOS && !end.hasReader();
   }
 
   /** Kills the worker if it is in its write, and otherwise keeps it from starting that. */
@@ -38,7 +73,7 @@ final class Lifeline {
 
   /** A child that was forked meanwhile has the marker too, and must first let go of it. */
   synchronized void release() {
-    if (end.number() >= 0 && SystemCalls.hasReader(end.number())) {
+    if (end.hasReader()) {
       Daemons.schedule(this::release, LOOK_NANOS);
     } else {
       end.close();

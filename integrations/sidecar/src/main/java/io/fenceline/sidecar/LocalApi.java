@@ -176,6 +176,11 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       boolean tied = body.path("marker").path("tie").asBoolean();
       var worker = new Worker(body.path("pid").intValue(), caller, Json.marker(body), tied);
       String id = permits.issue(tickets, worker);
+      Marker lent = worker.lent();
+      if (lent != null) {
+        var pipe = Map.of("path", lent.path().toString(), "inode", lent.inode());
+        return Map.of("permit", id, "tied", true, "pipe", pipe);
+      }
       return tied ? Map.of("permit", id, "tied", true) : Map.of("permit", id);
     }
     if (!allowsSelfReported) {

@@ -1,6 +1,7 @@
 package io.fenceline.sidecar;
 
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -37,6 +38,16 @@ record Marker(long pid, int descriptor, long inode) {
     }
   }
 
+  /** Whether its process lets nobody see its descriptors. */
+  boolean isHidden() throws IOException {
+    try {
+      Files.readSymbolicLink(path());
+      return false;
+    } catch (AccessDeniedException hidden) {
+      return true;
+    }
+  }
+
   private boolean isInPlace() throws IOException {
     try {
       return isAt(path());
@@ -45,7 +56,7 @@ record Marker(long pid, int descriptor, long inode) {
     }
   }
 
-  boolean isAt(Path link) throws IOException {
+  private boolean isAt(Path link) throws IOException {
     return (long) Files.getAttribute(link, "unix:ino") == inode;
   }
 

@@ -53,7 +53,12 @@ final class PostgresCalls {
   private final RemotePermits permits;
   private final Map<String, RemoteCommit> servers = new ConcurrentHashMap<>();
   private final Handles<Statement> statements =
-      new Handles<>("statement", MAX_STATEMENTS, Handles.IDLE_TIMEOUT, open -> open.check.close());
+      new Handles<>(
+          "statement",
+          MAX_STATEMENTS,
+          Handles.IDLE_TIMEOUT,
+          System::nanoTime,
+          open -> open.check.close());
 
   PostgresCalls(Guard guard, RemotePermits permits) {
     this.guard = guard;

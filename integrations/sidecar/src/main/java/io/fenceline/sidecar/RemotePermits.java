@@ -121,7 +121,7 @@ final class RemotePermits implements AutoCloseable {
     Permit permit = entry.permit();
     if (worker.isDone()) {
       release(id);
-    } else if (permit.remaining().compareTo(KILL_LEAD) <= 0) {
+    } else if (permit.remaining().compareTo(KILL_LEAD) <= 0 || worker.hasForsaken()) {
       abandon(id);
     } else {
       Daemons.schedule(() -> watch(id, worker), WATCH_NANOS);

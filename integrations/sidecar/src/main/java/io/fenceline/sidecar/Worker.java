@@ -21,6 +21,7 @@ final class Worker {
   private final Runnable kill;
   private final Runnable release;
   private final @Nullable Marker marker;
+  private final @Nullable Lifeline lifeline;
 
   /**
    * Ties the process to this one. It must have made the request itself, or anybody could have the
@@ -29,18 +30,21 @@ final class Worker {
    * @param tied whether the process will have its marker deliver the signal
    */
   Worker(long pid, Caller caller, @Nullable Marker marker, boolean tied) {
-    this.marker = marker;
     proc = Path.of("/proc", Long.toString(pid));
     try {
       startTime = stat()[START_TIME];
-      if (pid == ProcessHandle.current().pid() || !holds(caller.socket())) {
+      // A lent pipe kills only a process that has asked it to, so nothing needs to be proved.
+      boolean lends = tied && marker != null && marker.isHidden();
+      this.marker = lends ? null : marker;
+      if (pid == ProcessHandle.current().pid() || !(lends || holds(caller.socket()))) {
         throw new IOException("it does not hold this connection");
       }
       if (tied && marker != null) {
-        var lifeline = new Lifeline(marker);
+        lifeline = new Lifeline(marker, lends);
         kill = lifeline::cut;
         release = lifeline::release;
       } else {
+        lifeline = null;
         var signal = new DeathSignal(pid);
         kill = signal::kill;
         release = signal::release;
@@ -65,6 +69,16 @@ final class Worker {
     } catch (IOException e) {
       return Files.notExists(proc);
     }
+  }
+
+  /** The pipe that it must open in its marker's place, if any. */
+  @Nullable Marker lent() {
+    return lifeline == null ? null : lifeline.lent();
+  }
+
+  /** Whether it has long shown no use of its permit, though it is not known to be done. */
+  boolean hasForsaken() {
+    return lifeline != null && lifeline.isForsaken();
   }
 
   void kill() {

@@ -35,6 +35,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -230,6 +231,50 @@ class ProxyIT {
   }
 
   @Test
+  void aBodyThatEndsInsideAGzipHeaderBreaksTheDownloadOff() throws Exception {
+    var member = new ByteArrayOutputStream();
+    try (var gzip = new GZIPOutputStream(member)) {
+      gzip.write((cluster.grant("header", "labs") + "\trow\n").getBytes(UTF_8));
+    }
+    int whole = member.size();
+    member.write(member.toByteArray());
+    byte[] two = member.toByteArray();
+    for (int length : List.of(whole + 1, whole + 3, whole + 9)) {
+      answerWithGzip(Arrays.copyOf(two, length));
+      assertBrokenOff();
+    }
+    answerWithGzip(two);
+    try (InputStream rows = open("/script")) {
+      assertThat(rows).hasContent("row\nrow\n");
+    }
+    two[whole]++;
+    answerWithGzip(two);
+    assertBrokenOff();
+  }
+
+  private static void answerWithGzip(byte[] bytes) {
+    script =
+        exchange -> {
+          try (exchange) {
+            exchange.getResponseHeaders().set("content-encoding", "gzip");
+            begin(exchange, 200, "per-line", bytes);
+          }
+        };
+  }
+
+  /** It fails with a status instead, if the proxy knew before it had sent a row. */
+  private static void assertBrokenOff() throws InterruptedException {
+    int status;
+    try {
+      var asked = request(port, "GET", "/script", "");
+      status = HTTP.send(asked, HttpResponse.BodyHandlers.ofString()).statusCode();
+    } catch (IOException brokenOff) {
+      return;
+    }
+    assertThat(status).isGreaterThanOrEqualTo(500);
+  }
+
+  @Test
   void aContentCodingDoesNotShowThatABodyIsWhole() {
     for (String coding : List.of("gzip", "Identity")) {
       var headers =
@@ -282,6 +327,25 @@ class ProxyIT {
     assertThat(response.headers().map())
         .containsKey("fenceline-left-out")
         .doesNotContainKey("accept-ranges");
+  }
+
+  @Test
+  void linesComeWithoutTheChecksumsOfTheServicesBytes() throws Exception {
+    var ticket = cluster.grant("sums", "labs");
+    List<String> sums = List.of("content-digest", "repr-digest", "digest", "content-md5", "etag");
+    for (String tickets : List.of("per-line", ticket.toString())) {
+      script =
+          exchange -> {
+            try (exchange) {
+              sums.forEach(name -> exchange.getResponseHeaders().set(name, "sum"));
+              begin(exchange, 200, tickets, (ticket + "\trecord\n").getBytes(UTF_8));
+            }
+          };
+      var response = send(port, "GET", "/script", "");
+      assertThat(response.body()).contains("record");
+      assertThat(sums.stream().filter(response.headers().map()::containsKey))
+          .isEqualTo(tickets.equals("per-line") ? List.of() : sums);
+    }
   }
 
   @Test

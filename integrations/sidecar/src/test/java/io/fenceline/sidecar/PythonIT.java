@@ -10,7 +10,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.StalledDisk;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +94,19 @@ class PythonIT {
       String output =
           freezeAndRevoke("file", port, files, () -> bytesIn(files), () -> own.signal("STOP"));
       assertThat(output).containsPattern("killed [1-9]");
+    }
+  }
+
+  @Test
+  void norIfTheSidecarCannotDie(@TempDir Path files, @TempDir Path scratch) throws Exception {
+    int port = FreePorts.one();
+    try (var disk = new StalledDisk(scratch);
+        Child own = startSidecar(disk.launcher(), "stuck", port);
+        AutoCloseable thaw = disk::free) {
+      String output =
+          freezeAndRevoke("file", port, files, () -> bytesIn(files), () -> disk.trap(own));
+      assertThat(output).containsPattern("killed [1-9]");
+      assertThat(disk.holdsThreadOf(own)).as("SIGKILL has not ended it").isTrue();
     }
   }
 
@@ -232,15 +246,35 @@ class PythonIT {
   void anExportIsKeptWhileItsWorkerRestsAndNotOnceNobodyHoldsIt(@TempDir Path files)
       throws Exception {
     Guard guard = host.guard("impatient");
-    var impatient = new FileExports(guard, files, Duration.ofMillis(300));
+    var now = new AtomicLong();
+    var calls = new AtomicLong();
+    var impatient = new FileExports(guard, files, Duration.ofMillis(300), now::get);
     String abandoned = impatient.create("abandoned", null);
     try (var api = new LocalApi(guard, Set.of(Caller.ownUser()), false, impatient);
-        var server = ExportServer.onLoopback(guard, 0, api);
-        Child worker =
-            python(List.of(), "slow.py", server.port(), cluster.grant("slow", "rest"), 1.5)) {
+        var server =
+            ExportServer.onLoopback(
+                guard,
+                0,
+                (request, response) -> {
+                  api.handle(request, response);
+                  calls.incrementAndGet();
+                });
+        Child worker = python(List.of(), "slow.py", server.port(), cluster.grant("slow", "rest"))) {
+      for (String name : List.of("slow", "unseen")) {
+        worker.awaitOutput(name + " rests");
+        // The sidecar's clock moves on only once a worker that it cannot see has had its turn.
+        for (int step = 0; step < 15; step++) {
+          now.addAndGet(Duration.ofMillis(100).toNanos());
+          long before = calls.get();
+          Thread.sleep(100);
+          worker.await("a reminder", () -> name.equals("slow") || calls.get() > before + 1);
+        }
+        worker.tell("");
+      }
       worker.finish();
     }
     assertThat(files.resolve("slow")).hasContent("first last");
+    assertThat(files.resolve("unseen")).hasContent("first last");
     assertThatThrownBy(() -> impatient.finish(abandoned)).hasMessageContaining("discarded");
   }
 
@@ -292,11 +326,8 @@ class PythonIT {
   }
 
   @Test
-  @KnownBug(name = "setuid-worker-cannot-write", failsWith = "the file after both writes")
   void aWorkerThatIsNotDumpableCanWrite(@TempDir Path files) throws Exception {
-    // Root may look at any process's descriptors, unless it gives that up.
-    List<String> ordinary =
-        Caller.ownUser() == 0 ? List.of("setpriv", "--bounding-set=-sys_ptrace") : List.of();
+    List<String> ordinary = ordinary();
     int port = FreePorts.one();
     Path log = files.resolve("log");
     try (Child own = startSidecar(ordinary, "ordinary", port);
@@ -308,6 +339,36 @@ class PythonIT {
     assertThat(log).content().as("the file after both writes").isEqualTo("before after");
   }
 
+  @Test
+  void aWorkerThatIsNotDumpableCanWriteWhileItForks(@TempDir Path files) throws Exception {
+    int port = FreePorts.one();
+    Path log = files.resolve("log");
+    try (Child own = startSidecar(ordinary(), "forking", port);
+        Child worker =
+            python(ordinary(), "forking.py", port, log, cluster.grant("forks", "idle"))) {
+      worker.finish();
+    }
+    assertThat(log).hasContent("valid");
+  }
+
+  /** Root may look at any process's descriptors, unless it gives that up. */
+  private static List<String> ordinary() throws Exception {
+    return Caller.ownUser() == 0 ? List.of("setpriv", "--bounding-set=-sys_ptrace") : List.of();
+  }
+
+  @ParameterizedTest(name = "the sidecar dies: {0}")
+  @ValueSource(booleans = {false, true})
+  void aFrozenWorkerThatIsNotDumpableWritesNothingLate(boolean dies, @TempDir Path files)
+      throws Exception {
+    int port = FreePorts.one();
+    List<String> hidden = new ArrayList<>(List.of("UNDUMPABLE=1"));
+    hidden.addAll(ordinary());
+    try (Child own = startSidecar(ordinary(), "hidden", port)) {
+      Fault fault = dies ? own::kill : () -> {};
+      freezeAndRevoke(hidden, "file", port, files, () -> bytesIn(files), fault);
+    }
+  }
+
   private interface Fault {
     void apply() throws Exception;
   }
@@ -315,12 +376,23 @@ class PythonIT {
   /** Returns what the workers' parent printed. */
   private static String freezeAndRevoke(
       String kind, int port, Object place, Callable<Long> landed, Fault fault) throws Exception {
+    return freezeAndRevoke(List.of(), kind, port, place, landed, fault);
+  }
+
+  private static String freezeAndRevoke(
+      List<String> environment,
+      String kind,
+      int port,
+      Object place,
+      Callable<Long> landed,
+      Fault fault)
+      throws Exception {
     String scope = kind + port;
     Object[] arguments = {
       kind, port, place, cluster.grant("warm", scope), cluster.grant("late", scope)
     };
     long before = landed.call();
-    try (Child workers = python(List.of(), "frozen.py", arguments)) {
+    try (Child workers = python(environment, "frozen.py", arguments)) {
       workers.awaitOutput("frozen ");
       fault.apply();
       Receipt receipt = cluster.revoke("late", scope);

@@ -218,6 +218,7 @@ public record ClusterFiles(Path directory) {
     members.put(node.name(), node.peer());
     ServerConfig config = configOf(node, members, true, others.getFirst().lease());
     writeNode(config, presentQuorum(others));
+    Restore.markKeysLike(others, config);
     writeProfile(Stream.concat(profile().nodes().stream(), Stream.of(node.api())).toList());
     return config;
   }

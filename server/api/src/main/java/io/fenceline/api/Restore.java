@@ -4,10 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.SYNC;
 
+import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.fenceline.log.Backups;
 import io.fenceline.protocol.Credential;
-import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +29,12 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
 
   /** Takes that file's place at the first start, so that the token key can be replaced later. */
   private static final String AUTHORITY_FILE = "restored-authority";
+
+  /**
+   * Beside the keys of a restored cluster. A node with those writes {@link #AUTHORITY_FILE} before
+   * it has a log, so a log without that file is a survivor of the lost cluster.
+   */
+  private static final String NEW_KEYS_FILE = "from-restore";
 
   /** Version 2 is this and the fingerprint. Version 1 was the fingerprint alone. */
   private static final String KEYS_HEADER = "fenceline restored-keys 2\n";
@@ -57,6 +63,7 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
     Path replaced = files.refound();
     List<ServerConfig> founders = files.configs();
     for (ServerConfig config : founders) {
+      markKeys(config);
       Path mark = Files.createDirectories(config.data()).resolve(KEYS_FILE);
       Files.writeString(mark, KEYS_HEADER + fingerprint(config), CREATE_NEW, SYNC);
       Backups.restore(backup, config.state());
@@ -67,17 +74,53 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
         Backups.lostFrom(founders.getFirst().state()).orElse(null));
   }
 
-  /** Refuses restored data that was copied to a node without its keys. */
+  /** Keys that are issued after a restore are as new as those that it made. */
+  static void markKeysLike(List<ServerConfig> others, ServerConfig issued) throws IOException {
+    for (ServerConfig other : others) {
+      if (hasNewKeys(other)) {
+        markKeys(issued);
+        return;
+      }
+    }
+  }
+
+  static void markKeys(ServerConfig config) throws IOException {
+    DataOwner.record(config.keys().resolve(NEW_KEYS_FILE), authorityOf(config));
+  }
+
+  /** A restore by release 0.3.0 replaces the keys, and leaves the mark of the former ones. */
+  private static boolean hasNewKeys(ServerConfig config) throws IOException {
+    Path mark = config.keys().resolve(NEW_KEYS_FILE);
+    return Files.exists(mark) && !DataOwner.namesAnother(mark, authorityOf(config));
+  }
+
+  private static HashCode authorityOf(ServerConfig config) throws IOException {
+    byte[] certificate = Files.readAllBytes(config.keys().resolve(Credential.AUTHORITY_FILE));
+    return Hashing.sha256().hashBytes(certificate);
+  }
+
+  /**
+   * Refuses restored data that was copied to a node without its keys, and the lost cluster's log
+   * under the new keys. That log is the longest, so it would be elected and undo the restore.
+   */
   static void checkKeys(ServerConfig config) throws IOException {
     Path mark = config.data().resolve(KEYS_FILE);
     Path authority = config.data().resolve(AUTHORITY_FILE);
-    byte[] certificate = Files.readAllBytes(config.keys().resolve(Credential.AUTHORITY_FILE));
-    String own = Hashing.sha256().hashBytes(certificate) + "\n";
+    boolean recorded = Files.exists(authority);
+    boolean another = recorded && DataOwner.namesAnother(authority, authorityOf(config));
+    boolean newKeys = hasNewKeys(config);
+    if (newKeys && Files.exists(config.raft()) && (another || !recorded)) {
+      throw new IOException(
+          "%s holds a log from before the restore that made this node's keys; move that directory away, and copy the node's directory again"
+              .formatted(config.data()));
+    }
     if (Files.notExists(mark)) {
-      String kept = Files.exists(authority) ? Files.readString(authority, ISO_8859_1) : "";
-      // It says the same twice, so that damage to it does not pass for other keys.
-      if (kept.matches("([0-9a-f]{64}\n)\\1") && !kept.startsWith(own)) {
+      if (another) {
         throw otherKeys(config);
+      }
+      if (newKeys && !recorded) {
+        Files.createDirectories(config.data());
+        DataOwner.record(authority, authorityOf(config));
       }
       return;
     }
@@ -89,7 +132,7 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
     if (!saved.group(1).equals(fingerprint(config))) {
       throw otherKeys(config);
     }
-    DurableFiles.replace(authority, own.repeat(2).getBytes(ISO_8859_1));
+    DataOwner.record(authority, authorityOf(config));
     Files.delete(mark);
   }
 

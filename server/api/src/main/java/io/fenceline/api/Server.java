@@ -48,6 +48,7 @@ public final class Server implements AutoCloseable {
               .formatted(config.keys(), keys.credential().name(), config.name()));
     }
     Restore.checkKeys(config);
+    boolean unclaimed = DataOwner.check(config, keys.credential());
     if (keys.signer().isFromBeforeQuorums()) {
       LOG.warn("this node's signing key makes a proof by itself; run 'fenceline key rotate'");
     }
@@ -64,6 +65,7 @@ public final class Server implements AutoCloseable {
         LogNode.start(
             new LogOptions(
                 config.state(),
+                unclaimed,
                 raft,
                 config.agentListen(),
                 config.lease(),
@@ -81,6 +83,9 @@ public final class Server implements AutoCloseable {
                         ::close,
                 stopped::completeExceptionally));
     try {
+      if (unclaimed) {
+        DataOwner.claim(config, keys.credential());
+      }
       HttpApi api = HttpApi.start(config, keys, node, node.history(), meters, ApiLimits.DEFAULT);
       return new Server(node, api, stopped);
     } catch (IOException | RuntimeException e) {

@@ -122,6 +122,11 @@ public final class Tokens {
     return new Token(parts[1], parts[2], roles, starts, ends, text);
   }
 
+  /** The name that a token claims, for a holder who has no key to check it with. */
+  public static String nameIn(String text) {
+    return text.split("~", -1)[2];
+  }
+
   private String sign(String claims) {
     return mac.hashString(claims, UTF_8).toString();
   }

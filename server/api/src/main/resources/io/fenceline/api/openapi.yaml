@@ -63,6 +63,12 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/case"
         - $ref: "#/components/parameters/only"
+        - name: key_owner
+          in: query
+          description: |
+            The name of the token to which the key belongs, for finishing its file. The key must begin with `file-`,
+            and the caller needs the role `audit` too.
+          schema: { $ref: "#/components/schemas/Text" }
       requestBody:
         required: true
         content:
@@ -232,8 +238,9 @@ paths:
   /v1/consent-records/read:
     post:
       operationId: readConsentRecords
-      summary: What fenceline-fhir remembers of Consents. Other programs have no use for it
-      security: [token: [grant]]
+      summary: What fenceline-fhir remembers of Consents, and revoke --file of its batches. Other programs have no use for it
+      description: The role revoke alone reaches only the keys that begin with `Revoke/`.
+      security: [token: [grant], token: [revoke]]
       requestBody:
         required: true
         content:
@@ -268,7 +275,8 @@ paths:
     post:
       operationId: writeConsentRecords
       summary: Replaces each of those records that is still at the revision given
-      security: [token: [grant, revoke]]
+      description: A key that does not begin with `Revoke/` needs the role grant as well.
+      security: [token: [revoke]]
       requestBody:
         required: true
         content:
@@ -836,6 +844,11 @@ paths:
       operationId: backUp
       summary: Have this node write a backup to its own disk
       security: [token: [admin]]
+      parameters:
+        - name: archive
+          in: query
+          description: Whether the backup gets copies of the archived files, as far as time and the disk's room allow.
+          schema: { type: boolean, default: true }
       responses:
         "200":
           description: Where the backup is, on the node.
@@ -1238,7 +1251,9 @@ components:
       type: object
       required: [components, declarations]
       properties:
-        components: { type: integer }
+        components:
+          type: integer
+          description: The sum of what the declarations lack, so one that is declared by name and by kind counts twice.
         declarations:
           description: Those that are not met. A receipt and the status have the first 32.
           type: array

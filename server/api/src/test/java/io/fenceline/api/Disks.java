@@ -52,9 +52,13 @@ final class Disks {
   /** Seals a backup over whatever its files now hold, as release 0.3.0 did. */
   static void reseal(Path backup) throws IOException {
     List<String> sums = new ArrayList<>();
-    for (String line : Files.readAllLines(backup.resolve("SHA256SUMS"))) {
-      String name = line.substring(line.indexOf("  ") + 2);
-      sums.add(MoreFiles.asByteSource(backup.resolve(name)).hash(Hashing.sha256()) + "  " + name);
+    try (Stream<Path> all = Files.walk(backup)) {
+      for (Path file : all.filter(Files::isRegularFile).sorted().toList()) {
+        if (!file.endsWith("SHA256SUMS")) {
+          sums.add(
+              MoreFiles.asByteSource(file).hash(Hashing.sha256()) + "  " + backup.relativize(file));
+        }
+      }
     }
     Files.write(backup.resolve("SHA256SUMS"), sums);
   }

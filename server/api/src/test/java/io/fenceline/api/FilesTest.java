@@ -1,6 +1,7 @@
 package io.fenceline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.hash.Hashing;
@@ -55,6 +56,19 @@ class FilesTest {
     }
     Files.writeString(mark, "fenceline restored-keys 3\n" + fingerprint);
     assertThatThrownBy(() -> Restore.checkKeys(config)).hasMessageContaining("later version");
+  }
+
+  /** Release 0.3.0 replaces the keys at a restore, and leaves the files that it does not know. */
+  @Test
+  void theMarkOfARestoresKeysCountsForThoseKeysAlone() throws IOException {
+    ServerConfig config = files.config("n1");
+    Restore.markKeys(config);
+    Files.createDirectories(config.raft());
+    assertThatThrownBy(() -> Restore.checkKeys(config)).hasMessageContaining("before the restore");
+
+    files.refound();
+
+    assertThatCode(() -> Restore.checkKeys(config)).doesNotThrowAnyException();
   }
 
   @Test

@@ -7,15 +7,19 @@ import io.fenceline.agent.Agent;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.log.CredentialRecord;
 import io.fenceline.log.CredentialRecords;
+import io.fenceline.log.LogNode;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.HostCertificates;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.SettingRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,15 +54,18 @@ class FullRecordsIT {
           .client(cluster.files.profile())
           .withdraw(cluster.files.issueToken("lost", Set.of(Role.AUDIT)).id())
           .join();
-      for (int first = 0; first < CredentialRecords.MOST_SETTINGS; first += 1_000) {
-        IntStream.range(first, first + 1_000)
-            .mapToObj(i ->
-                new CredentialRecord(
-                    "gone" + i, CredentialRecord.HOST, "host" + i, longAgo, 0, "key"))
-            .map(record -> log.submit(records.claim(record).build(), ""))
-            .toList()
-            .forEach(answer -> assertThat(answer.join().hasRejection()).isFalse());
-      }
+      fill(
+          log,
+          i ->
+              records.claim(
+                  new CredentialRecord(
+                      "gone" + i, CredentialRecord.HOST, "host" + i, longAgo, 0, "key")));
+      fill(
+          log,
+          i ->
+              Request.newBuilder()
+                  .setSetting(
+                      SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + i).setValue("admin")));
       String token =
           cluster
               .client(cluster.files.profile())
@@ -74,13 +81,23 @@ class FullRecordsIT {
           .as("a new host enrols")
           .isNull();
       assertThat(records.find("recent")).isPresent();
-      assertThat(CredentialRecords.withdrawnIds(log)).hasSize(1);
+      assertThat(CredentialRecords.withdrawnIds(log)).hasSize(1 + CredentialRecords.MOST_SETTINGS);
 
       assertThat(records.find(replaced.id())).isEmpty();
       Agent copy = cluster.startAgent("replaced", replaced);
       await().atMost(Cluster.START).until(() -> copy.status().trouble().contains("too long ago"));
       Agent back = cluster.startAgent("resting", resting);
       await().atMost(Cluster.START).until(() -> back.status().leaseMillisLeft() > 0);
+    }
+  }
+
+  /** Submits as many settings as there is room for records. */
+  private static void fill(Service log, IntFunction<Request.Builder> setting) {
+    for (int first = 0; first < CredentialRecords.MOST_SETTINGS; first += 1_000) {
+      IntStream.range(first, first + 1_000)
+          .mapToObj(i -> log.submit(setting.apply(i).build(), ""))
+          .toList()
+          .forEach(answer -> assertThat(answer.join().hasRejection()).isFalse());
     }
   }
 }

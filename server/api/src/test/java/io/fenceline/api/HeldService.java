@@ -87,6 +87,11 @@ final class HeldService implements Service {
   }
 
   @Override
+  public int limitedSettings() {
+    return 0;
+  }
+
+  @Override
   public Map<String, String> settings() {
     return settings;
   }
@@ -122,7 +127,7 @@ final class HeldService implements Service {
   }
 
   @Override
-  public CompletableFuture<Path> backUp() {
+  public CompletableFuture<Path> backUp(boolean withArchive) {
     return noLeader();
   }
 

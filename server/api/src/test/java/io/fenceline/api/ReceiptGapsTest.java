@@ -10,7 +10,6 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptText;
 import java.nio.file.Path;
@@ -54,7 +53,6 @@ class ReceiptGapsTest {
   }
 
   @Test
-  @KnownBug(name = "hand-over-leaves-components-out", failsWith = "components in the receipt")
   void aComponentIsListedWhileItsHostIsBetweenTwoAgents() throws Exception {
     Agent agent = cluster.startAgent("host");
     cluster.openGuards("host", "cache", "ops", List.of("cache-1"));

@@ -2,18 +2,30 @@ package io.fenceline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.log.Service;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Renewals;
+import java.io.File;
+import java.io.IOException;
 import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
+import org.apache.commons.io.FileUtils;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 
 /** What a cluster can do from the moment at which it has been restored. */
 class RestoredClusterIT extends OnOwnNodes {
@@ -43,6 +55,214 @@ class RestoredClusterIT extends OnOwnNodes {
     start("n3");
 
     assertStartsAndServes("n1", id);
+  }
+
+  @Test
+  void oneNodeWithTheRestoredDataIsEnough() throws Exception {
+    long id = client.revoke(Targets.patient("p")).await().id();
+    restore(backUp("n1"));
+    Disks.wipe(config("n1").data());
+    Disks.wipe(config("n2").data());
+    start("n2");
+    start("n3");
+
+    assertStartsAndServes("n1", id);
+
+    cluster.log.stop("n1");
+    assertStartsAndServes("n1", id);
+  }
+
+  @Test
+  void aNodeWhoseCopyOfTheBackupIsDamagedSaysHowToStartIt() throws Exception {
+    long id = client.revoke(Targets.patient("p")).await().id();
+    restore(backUp("n1"));
+    Disks.flip(Disks.largestTable(config("n1").state(), "ledger"), 0.1);
+    start("n2");
+    start("n3");
+
+    assertThatThrownBy(() -> start("n1")).hasMessageContainingAll("damaged", "move its data away");
+
+    Disks.wipe(config("n1").data());
+    assertStartsAndServes("n1", id);
+  }
+
+  @Test
+  void aSurvivorsOldLogAndAChangedCopyOfTheBackupAreRefused() throws Exception {
+    Path backup = backUp("n1");
+    cluster.log.stop("n3");
+    File old = directory.resolve("survivor").toFile();
+    FileUtils.copyDirectory(config("n3").data().toFile(), old);
+    restore(backup);
+
+    FileUtils.copyDirectory(old, config("n3").data().toFile());
+    assertThatThrownBy(() -> start("n3"), "under a copy of the restored directory")
+        .hasMessageContaining("from before the restore");
+
+    Disks.wipe(config("n3").data());
+    FileUtils.copyDirectory(old, config("n3").data().toFile());
+    assertThatThrownBy(() -> start("n3"), "with only the new keys")
+        .hasMessageContaining("from before the restore");
+
+    ServerConfig added = cluster.files.issueJoiningNode(Cluster.node("n4"));
+    FileUtils.copyDirectory(old, added.data().toFile());
+    assertThatThrownBy(() -> cluster.start(added), "with keys that were issued later")
+        .hasMessageContaining("from before the restore");
+
+    // An entry of the log that parses, and says that nothing was renewed.
+    LogEntry harmless =
+        LogEntry.newBuilder().setVersion(1).setRenewals(Renewals.getDefaultInstance()).build();
+    try (var seals = Files.newOutputStream(config("n1").state().resolve("restored/seals"))) {
+      harmless.writeDelimitedTo(seals);
+    }
+    assertThatThrownBy(() -> start("n1"), "with changed seals").hasMessageContaining("seals");
+  }
+
+  /** A member is not added again, so only the node itself can refuse. */
+  @Test
+  void aMemberDoesNotStartOnAnotherClustersDisk() throws Exception {
+    giveAnotherClustersDiskToN1(false);
+
+    assertThatThrownBy(() -> start("n1")).hasMessageContaining("belongs to another cluster");
+  }
+
+  /** Data that release 0.3.0 wrote has no file that names its owner. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norOnOneThatAnEarlierReleaseWrote(boolean withSnapshot) throws Exception {
+    giveAnotherClustersDiskToN1(withSnapshot);
+    Files.delete(owner("n1"));
+
+    assertThatThrownBy(() -> start("n1")).hasMessageContaining("belongs to another cluster");
+    assertThat(owner("n1")).doesNotExist();
+
+    compactAll();
+    cluster.log.stop("n2");
+    Files.delete(owner("n2"));
+    start("n2");
+    awaitReady(List.of("n2", "n3"));
+    assertThat(owner("n2")).hasSameTextualContentAs(owner("n3"));
+  }
+
+  @Test
+  void aDamagedRecordOfTheOwnerIsWrittenAgain() throws Exception {
+    cluster.log.stop("n1");
+    Disks.flip(owner("n1"), 0.1);
+
+    start("n1");
+
+    assertThat(owner("n1")).hasSameBinaryContentAs(owner("n2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMemberWhoseDiskPassesForItsOwnIsKeptOutByTheOthers(boolean withSnapshot) throws Exception {
+    long id = client.revoke(Targets.patient("p")).await().id();
+    giveAnotherClustersDiskToN1(withSnapshot);
+    Files.copy(owner("n2"), owner("n1"), StandardCopyOption.REPLACE_EXISTING);
+
+    start("n1");
+    awaitInStatusOf("n2", "different clusters' logs, so it does not count n2, n3");
+    assertThat(cluster.servers.get("n1").service().inTouch()).isFalse();
+
+    cluster.log.stopAll();
+    Files.delete(config("n2").restartMark());
+    Files.deleteIfExists(config("n2").raft().resolve("stopped"));
+    cluster.log.startAll();
+    awaitInStatusOf("n2", "different clusters' logs, so it does not count n1");
+
+    cluster.log.stop("n1");
+    Disks.wipe(config("n1").data());
+    assertStartsAndServes("n1", id);
+  }
+
+  /** Each of the two clusters has records under both authorities, or may have. */
+  @Test
+  @KnownBug(name = "member-starts-on-foreign-old-disk", failsWith = "the refusal of the disk")
+  void aLoneNodeDoesNotStartOnTheOldDiskOfARestoredCopyOfItsCluster() throws Exception {
+    try (Cluster lone = Cluster.start(directory.resolve("lone"), 1)) {
+      awaitOwnRecord(lone);
+      Path backup = directory.resolve("backup");
+      Files.move(Path.of(lone.client(lone.files.profile()).backUp("n1").join()), backup);
+      lone.log.stopAll();
+      ServerConfig original = lone.files.config("n1");
+      Disks.wipe(original.data());
+      File copied = directory.resolve("copy").toFile();
+      FileUtils.copyDirectory(lone.files.directory().toFile(), copied);
+      ClusterFiles copy = ClusterFiles.open(copied.toPath());
+      Restore.run(copy, backup);
+      ServerConfig restored = copy.config("n1");
+      Path mark = restored.restartMark();
+      lone.closing(() -> Files.deleteIfExists(mark));
+      Server server = lone.start(restored);
+      Awaitility.await().atMost(Cluster.START).until(server.service()::inTouch);
+      lone.log.stopAll();
+      FileUtils.copyDirectory(restored.raft().toFile(), original.raft().toFile());
+      FileUtils.copyDirectory(restored.state().toFile(), original.state().toFile());
+
+      assertThat(catchThrowable(() -> lone.start(original)))
+          .as("the refusal of the disk")
+          .isNotNull();
+    }
+  }
+
+  private Path owner(String node) throws IOException {
+    return config(node).data().resolve("owner");
+  }
+
+  private void awaitInStatusOf(String node, String trouble) {
+    Awaitility.await()
+        .atMost(Cluster.START)
+        .untilAsserted(() ->
+            assertThat(cluster.servers.get(node).service().status().join().getNodesList())
+                .anyMatch(each -> each.getTrouble().contains(trouble)));
+  }
+
+  /** A node records its certificate in its first seconds. */
+  private static void awaitOwnRecord(Cluster lone) {
+    Service service = lone.servers.get("n1").service();
+    Awaitility.await()
+        .atMost(Cluster.START)
+        .until(() ->
+            service.settings().keySet().stream().anyMatch(key -> key.startsWith("credential.")));
+  }
+
+  private void giveAnotherClustersDiskToN1(boolean withSnapshot) throws Exception {
+    cluster.log.stop("n1");
+    Disks.wipe(config("n1").data());
+    try (Cluster other = Cluster.start(directory.resolve("other"), 1)) {
+      awaitOwnRecord(other);
+      if (withSnapshot) {
+        other.client(other.files.profile()).compact("n1").join();
+      }
+      other.log.stopAll();
+      FileUtils.copyDirectory(
+          other.files.config("n1").data().toFile(), config("n1").data().toFile());
+    }
+  }
+
+  /** The leader refuses it even if the node itself takes the data for its own. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aNodeThatHoldsAnotherClustersLogIsNotAdded(boolean withSnapshot) throws Exception {
+    ServerConfig added = cluster.files.issueJoiningNode(Cluster.node("n4"));
+    try (Cluster other = Cluster.start(directory.resolve("other"), 1)) {
+      if (withSnapshot) {
+        other.client(other.files.profile()).compact("n1").join();
+      }
+      other.log.stopAll();
+      FileUtils.copyDirectory(other.files.config("n1").data().toFile(), added.data().toFile());
+    }
+    Files.copy(owner("n1"), added.data().resolve("owner"), StandardCopyOption.REPLACE_EXISTING);
+    cluster.start(added);
+
+    assertThatThrownBy(() -> client.addNode("n4", added.peerAddress()).join())
+        .hasMessageContaining("may be another cluster's");
+
+    cluster.log.stop("n4");
+    Disks.wipe(added.data());
+    cluster.start(added);
+    client.addNode("n4", added.peerAddress()).join();
+    awaitReady(List.of("n4"));
   }
 
   @Test
@@ -100,12 +320,24 @@ class RestoredClusterIT extends OnOwnNodes {
   }
 
   @Test
-  void anotherClustersBackupIsRefused() throws Exception {
+  void aBackupOfAnotherClusterOrOfALaterReleaseIsRefused() throws Exception {
     Path backup = backUp("n1");
     try (Cluster other = new Cluster(directory.resolve("other"), 3)) {
       assertThatThrownBy(() -> Restore.run(other.files, backup))
           .hasMessageContaining("another cluster's backup");
     }
+
+    Path later = directory.resolve("later");
+    FileUtils.copyDirectory(backup.toFile(), later.toFile());
+    try (RocksDB history = RocksDB.open(later.resolve("history/store").toString())) {
+      // The saved state begins with its format, as a zigzag number.
+      history.put(ByteBuffer.allocate(17).put(4, (byte) 'H').array(), new byte[] {2 * 60});
+    }
+    Disks.reseal(later);
+    String authority = Files.readString(cluster.files.authorityFile());
+
+    assertThatThrownBy(() -> restore(later)).hasMessageContaining("history format 60");
+    assertThat(cluster.files.authorityFile()).as("the keys after a refusal").hasContent(authority);
   }
 
   @Test

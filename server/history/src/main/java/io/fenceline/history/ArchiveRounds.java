@@ -1,7 +1,6 @@
 package io.fenceline.history;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,18 +122,20 @@ final class ArchiveRounds {
           .round(
               scrub,
               Stream.concat(trouble.stream(), archives.takeDoubted().stream()).toList(),
-              (era, digest) -> drop(store, era, digest),
+              (era, remnant) -> drop(store, era, remnant),
               thread::isShutdown);
     } finally {
       store.release();
     }
   }
 
-  private void drop(HistoryStore store, Era era, ByteString digest) throws RocksDBException {
+  private void drop(HistoryStore store, Era era, Remnant remnant) throws RocksDBException {
     if (!thread.isShutdown()) {
-      writer.drop(store, era.number(), digest).join();
-      store.reclaim(era.number());
-      LOG.info("{} is now in the archive alone", era.segmentName());
+      writer.drop(store, era.number(), remnant).join();
+      if (!era.archived()) {
+        store.reclaim(era.number());
+        LOG.info("{} is now in the archive alone", era.segmentName());
+      }
     }
   }
 }

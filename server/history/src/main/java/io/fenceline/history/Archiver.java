@@ -24,9 +24,9 @@ import org.slf4j.LoggerFactory;
  * disks, the era would vanish as nodes were replaced.
  */
 final class Archiver {
-  /** Has the store forget an era. */
+  /** Has the store keep only this of an era. */
   interface Dropper {
-    void drop(Era era, ByteString digest) throws RocksDBException;
+    void drop(Era era, Remnant remnant) throws RocksDBException;
   }
 
   static final int MIN_COPIES = 2;
@@ -108,7 +108,34 @@ final class Archiver {
         trouble.add(era.segmentName() + ": " + e.getMessage());
       }
     }
+    for (Era era : old) {
+      boolean troubled = trouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()));
+      try {
+        // One in each round, since an archive may be terabytes.
+        if (ended.getAsBoolean() || (era.archived() && !troubled && regainRemnant(era, dropper))) {
+          break;
+        }
+      } catch (RocksDBException | HistoryException e) {
+        trouble.add(era.segmentName() + ": " + e.getMessage());
+      }
+    }
     return trouble;
+  }
+
+  /** Returns whether the store lacked it. The next round repairs a copy that fails here. */
+  private boolean regainRemnant(Era era, Dropper dropper) throws RocksDBException {
+    try (Cursor hot = store.cursor()) {
+      if (directories.isEmpty() || Remnant.isIn(hot, era)) {
+        return false;
+      }
+    }
+    Path copy = copies(era).getFirst();
+    try (Cursor source = Segment.open(copy, era)) {
+      Remnant remnant = Remnant.of(era, source);
+      Segment.requireDigest(copy, remnant.digest(), era.archivedDigest());
+      dropper.drop(era, remnant);
+    }
+    return true;
   }
 
   private void archive(Era era, Dropper dropper) throws IOException, RocksDBException {
@@ -117,9 +144,10 @@ final class Archiver {
       throw new IOException(
           "kept on this node until another node has read it in each archive directory; are they shared?");
     }
-    ByteString digest;
+    Remnant remnant;
     try (Cursor hot = store.cursor()) {
-      digest = hot.scan(era.number(), (_, _) -> {});
+      remnant = Remnant.of(era, hot);
+      ByteString digest = remnant.digest();
       for (Path copy : copies(era)) {
         if (!Segment.isSound(copy, era, digest)) {
           Segment.write(hot, era, digest, copy, drafter);
@@ -128,7 +156,7 @@ final class Archiver {
       }
     }
     if (isVouchedByOthers(era)) {
-      dropper.drop(era, digest);
+      dropper.drop(era, remnant);
     }
   }
 

@@ -1,12 +1,19 @@
 package io.fenceline.history;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.DSYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +36,7 @@ import org.rocksdb.RocksDBException;
  */
 final class Archives {
   private static final long READ_MILLIS = 2_000;
+  private static final int PIECE_BYTES = 1 << 20;
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(
@@ -114,6 +122,32 @@ final class Archives {
             }
           },
           records::get);
+    }
+
+    long size() {
+      return read(_ -> era.fileIn(directory).toFile().length());
+    }
+
+    /**
+     * Copies its bytes unchecked. They reach the disk piece by piece, so that a sync of the log
+     * never finds a whole file ahead of it. A reader that has been given up finds the file closed.
+     */
+    void writeTo(Path target) throws IOException {
+      try (OutputStream out = Files.newOutputStream(target, CREATE_NEW, WRITE, DSYNC)) {
+        var _ = read(_ -> transfer(out), target.toFile()::length);
+      }
+    }
+
+    private boolean transfer(OutputStream out) {
+      try (InputStream in = Files.newInputStream(era.fileIn(directory))) {
+        byte[] piece = new byte[PIECE_BYTES];
+        for (int count = in.read(piece); count >= 0; count = in.read(piece)) {
+          out.write(piece, 0, count);
+        }
+        return true;
+      } catch (IOException e) {
+        throw new HistoryException("cannot copy from " + directory, e);
+      }
     }
 
     private <T> T read(Function<Cursor, T> read, LongSupplier progress) {

@@ -97,6 +97,10 @@ final class Cursor implements AutoCloseable {
     return current(bytes);
   }
 
+  Optional<Entry> exactly(Key wanted) {
+    return ceiling(wanted).filter(entry -> entry.number == wanted.number());
+  }
+
   /** The last record at or before the key, of those that differ from it in number only. */
   Optional<Entry> floor(Key wanted) {
     byte[] bytes = wanted.bytes();

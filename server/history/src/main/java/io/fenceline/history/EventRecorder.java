@@ -78,8 +78,7 @@ final class EventRecorder {
 
   /** In the oldest format that can say it, so that a node can go back until a new entry comes. */
   byte[] save() {
-    int format =
-        lost.isEmpty() ? eras.stream().mapToInt(Era::format).reduce(2, Math::max) : Key.FORMAT;
+    int format = eras.stream().mapToInt(Era::format).reduce(lost.isEmpty() ? 2 : 4, Math::max);
     Packer out = new Packer().number(format).number(eraLeaves);
     out.list(open.asRanges(), r -> out.number(r.lowerEndpoint()).number(r.upperEndpoint()));
     out.list(eras, era -> era.pack(out.number(era.format())));

@@ -165,7 +165,12 @@ public final class History implements AutoCloseable {
 
   /** The files that alone hold some receipts. Slow: it looks for an intact copy of each. */
   public List<ArchivedFile> checkArchive() {
-    return ArchivedFile.check(writer.head().eras(), archives);
+    return new ArchiveCheck(archives).run(writer.head().eras());
+  }
+
+  /** The same, and copies them into a directory, as far as time and its free bytes allow. */
+  public List<ArchivedFile> copyArchive(Path into, long freeBytes) {
+    return new ArchiveCheck(archives, into, freeBytes).run(writer.head().eras());
   }
 
   /** The directories that are silent, and what kept the last round of archiving from its work. */

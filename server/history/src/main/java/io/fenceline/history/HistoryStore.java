@@ -131,7 +131,7 @@ final class HistoryStore {
                 throw new CancellationException();
               }
               // A replay writes what is beyond the saved state again.
-              if (era >= 1 && era <= eras.size() && !eras.get(era - 1).archived()) {
+              if (era >= 1 && era <= eras.size() && isKept(eras.get(era - 1), key)) {
                 db.put(StoreOptions.WRITE, key, value);
               }
             });
@@ -143,6 +143,10 @@ final class HistoryStore {
       db.write(StoreOptions.WRITE, batch);
     }
     head = recorder.head();
+  }
+
+  private static boolean isKept(Era era, byte[] key) {
+    return !era.archived() || Remnant.has(era, key);
   }
 
   /** Reads every table. Slow. */
@@ -203,10 +207,14 @@ final class HistoryStore {
   }
 
   /** For the writer thread. Readers must learn that the era is archived before its records go. */
-  void drop(int era, ByteString digest) throws RocksDBException {
-    recorder.archived(era, digest);
-    head = recorder.head();
-    db.deleteRange(StoreOptions.WRITE, Key.startOf(era), Key.startOf(era + 1));
+  void drop(int era, Remnant remnant) throws RocksDBException {
+    try (WriteBatch batch = new WriteBatch()) {
+      batch.deleteRange(Key.startOf(era), Key.startOf(era + 1));
+      remnant.records().forEach((key, value) -> put(batch, key, value));
+      recorder.archived(era, remnant.digest());
+      head = recorder.head();
+      db.write(StoreOptions.WRITE, batch);
+    }
   }
 
   /** Frees the disk space of a dropped era. Slow. */

@@ -85,7 +85,7 @@ final class HistoryView implements AutoCloseable {
             tiles.clear();
           }
           return tiles.computeIfAbsent(
-              tile, _ -> records.get(tile.key(head.eraOfLeaf(tile.lastLeaf()).number())).value);
+              tile, _ -> records.tile(head.eraOfLeaf(tile.lastLeaf()), tile));
         });
   }
 

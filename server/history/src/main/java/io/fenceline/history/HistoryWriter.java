@@ -1,6 +1,5 @@
 package io.fenceline.history;
 
-import com.google.protobuf.ByteString;
 import io.fenceline.protocol.pb.Event;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -211,10 +210,10 @@ final class HistoryWriter {
    * Drops an era, unless the store has been replaced or a save is under way: that save's state has
    * the era as not archived, so its checkpoint must have the records.
    */
-  CompletableFuture<Void> drop(HistoryStore from, int era, ByteString digest) {
+  CompletableFuture<Void> drop(HistoryStore from, int era, Remnant remnant) {
     return submit(() -> {
       if (from == store && saving.get() == 0) {
-        orStop(() -> from.drop(era, digest));
+        orStop(() -> from.drop(era, remnant));
       }
     });
   }

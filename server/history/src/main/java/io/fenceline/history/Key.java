@@ -10,7 +10,7 @@ import java.util.Arrays;
  */
 record Key(int era, Kind kind, int group, long number) {
   /** Each format only adds to what a record can say, so the same code reads them all. */
-  static final int FORMAT = 4;
+  static final int FORMAT = 5;
 
   static final int BYTES = 17;
 
@@ -37,7 +37,9 @@ record Key(int era, Kind kind, int group, long number) {
     /** A {@link PositionSpan} of about a thousand revokes, under its last position. */
     ZONE('Z'),
     /** One bucket of {@link Postings}, under the last position that they reach. */
-    INDEX('I');
+    INDEX('I'),
+    /** The terms of an archived era's cases, under their bucket. Only a {@link Remnant} has it. */
+    CASES('K');
 
     private final byte tag;
 

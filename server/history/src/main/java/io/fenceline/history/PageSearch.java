@@ -87,6 +87,7 @@ final class PageSearch {
   private long done;
 
   private int steps;
+  private int checkedEra;
 
   PageSearch(HistoryView view, Query query, BiConsumer<Chunk, Revoke> finds) {
     this.view = view;
@@ -143,7 +144,7 @@ final class PageSearch {
 
   private void step(Era era, long end) {
     PositionSpan revokes = era.revokes();
-    if (!revokes.mayMatch(query)) {
+    if (!revokes.mayMatch(query) || lacksCase(era)) {
       done = revokes.last();
       return;
     }
@@ -161,6 +162,12 @@ final class PageSearch {
     } else {
       done = zone.last();
     }
+  }
+
+  private boolean lacksCase(Era era) {
+    boolean entering = era.number() != checkedEra;
+    checkedEra = era.number();
+    return entering && view.records.lacksCase(era, query.caseReference());
   }
 
   /** Moves on only the terms that the search has passed, since there may be thousands. */

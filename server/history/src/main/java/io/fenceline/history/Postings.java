@@ -193,7 +193,7 @@ final class Postings {
     return hash("w" + target.app());
   }
 
-  private static int ofCase(String reference) {
+  static int ofCase(String reference) {
     return hash("c" + reference);
   }
 

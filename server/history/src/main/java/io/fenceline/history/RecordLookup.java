@@ -56,6 +56,21 @@ final class RecordLookup implements AutoCloseable {
     return ceiling(key).filter(entry -> entry.number == key.number()).orElseThrow(() -> lacks(key));
   }
 
+  /** A full tile. An archived era's {@link Remnant} has a few. */
+  byte[] tile(Era era, Tree.Tile tile) {
+    Key key = tile.key(era.number());
+    Optional<Cursor.Entry> kept =
+        era.archived() && Remnant.sharedTileKeys(era).contains(key)
+            ? hot().exactly(key)
+            : Optional.empty();
+    return kept.orElseGet(() -> get(key)).value;
+  }
+
+  /** Whether the era is known, without reading the archive, to have no revoke of the case. */
+  boolean lacksCase(Era era, @Nullable String reference) {
+    return reference != null && era.archived() && Remnant.lacksCase(hot(), era, reference);
+  }
+
   static HistoryException lacks(Key key) {
     return new HistoryException("the history is damaged: it lacks " + key);
   }
@@ -81,7 +96,7 @@ final class RecordLookup implements AutoCloseable {
       case SEAL -> StoredSeal.firstOf(entry.number, entry.value);
       case ROLL_CALL -> StoredRollCall.unpack(entry.number, entry.unpacker()).statement().first();
       case ZONE -> PositionSpan.unpack(entry.unpacker()).first();
-      case HEADER, MANIFEST, EXCEPTIONS, REGISTRY, TILE, INDEX -> entry.number;
+      case HEADER, MANIFEST, EXCEPTIONS, REGISTRY, TILE, INDEX, CASES -> entry.number;
     };
   }
 
@@ -95,11 +110,16 @@ final class RecordLookup implements AutoCloseable {
 
   private <T> T read(int number, Function<Cursor, T> read) {
     // The cursor comes first: if the era is not archived after that, the cursor has all of it.
+    Cursor stored = hot();
+    Era era = store.head().era(number);
+    return era.archived() ? readArchive(era, read) : read.apply(stored);
+  }
+
+  private Cursor hot() {
     if (hot == null) {
       hot = store.cursor();
     }
-    Era era = store.head().era(number);
-    return era.archived() ? readArchive(era, read) : read.apply(hot);
+    return hot;
   }
 
   private <T> T readArchive(Era era, Function<Cursor, T> read) {

@@ -38,9 +38,13 @@ final class Segment {
   /** Reads every record, and throws unless they have this digest. */
   static void check(Path file, Era era, ByteString digest) throws RocksDBException {
     try (Cursor cursor = open(file, era)) {
-      if (!cursor.scan(era.number(), (_, _) -> {}).equals(digest)) {
-        throw new HistoryException("the segment " + file + " differs from this node's history");
-      }
+      requireDigest(file, cursor.scan(era.number(), (_, _) -> {}), digest);
+    }
+  }
+
+  static void requireDigest(Path file, ByteString found, ByteString expected) {
+    if (!found.equals(expected)) {
+      throw new HistoryException("the segment " + file + " differs from this node's history");
     }
   }
 

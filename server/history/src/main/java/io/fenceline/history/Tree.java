@@ -56,19 +56,21 @@ final class Tree {
     return size;
   }
 
-  /** The stored tiles that a leaf's proof reads. */
-  List<Tile> tilesAbove(long leaf) {
+  /** For each level, the tile that covers a leaf. */
+  static List<Tile> tilesOf(long leaf) {
     return IntStream.range(0, LEVELS)
         .mapToObj(level -> new Tile(level, leaf >> (HEIGHT * (level + 1))))
-        .filter(tile -> tile.lastLeaf() < size)
         .toList();
+  }
+
+  /** The stored tiles that a leaf's proof reads. */
+  List<Tile> tilesAbove(long leaf) {
+    return tilesOf(leaf).stream().filter(tile -> tile.lastLeaf() < size).toList();
   }
 
   /** For each level, the first tile that is not stored. */
   List<Tile> unfinishedTiles() {
-    return IntStream.range(0, LEVELS)
-        .mapToObj(level -> new Tile(level, size >> (HEIGHT * (level + 1))))
-        .toList();
+    return tilesOf(size);
   }
 
   /** The tree as it is now, for other threads to read. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.EpochRecord;
+import io.fenceline.receipt.Manifest.Selection;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.Target;
@@ -28,6 +29,9 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
 
 class ArchiveTest extends Nodes {
   private static final long NO_SCRUB = -1;
@@ -124,6 +128,11 @@ class ArchiveTest extends Nodes {
       assertThat(CompletableFuture.supplyAsync(fresh::checkArchive).get(30, SECONDS))
           .isNotEmpty()
           .allMatch(ArchivedFile::sound);
+      Path backup = Files.createDirectory(temp.resolve("backup"));
+      assertThat(
+              CompletableFuture.supplyAsync(() -> fresh.copyArchive(backup, Long.MAX_VALUE))
+                  .get(30, SECONDS))
+          .hasSameSizeAs(files(backup, ".seg"));
       Path replacement = Files.createDirectory(temp.resolve("c"));
       fresh.archiveTo(List.of(archives.getLast(), replacement));
       fresh.archiveSoon();
@@ -244,6 +253,35 @@ class ArchiveTest extends Nodes {
   }
 
   @Test
+  void aBackupsCopyOutlivesTheLossOfTheArchive() throws Exception {
+    archiveBoth();
+    Path rotten = files(archives.getFirst(), ".seg").getFirst();
+    flip(rotten, (int) Files.size(rotten) / 2);
+    Path backup = Files.createDirectory(temp.resolve("backup"));
+
+    assertThat(first.copyArchive(backup, Long.MAX_VALUE)).allMatch(ArchivedFile::sound);
+
+    History fresh = restoredFrom(first);
+    fresh.archiveTo(List.of(backup));
+    script.assertHeldBy(fresh, 29);
+  }
+
+  @Test
+  void aBackupLeavesTheNodeRoomOnItsDisk() throws Exception {
+    archiveBoth();
+    Path backup = Files.createDirectory(temp.resolve("backup"));
+    long roomForAllButOne = -1;
+    for (Path segment : files(archives.getFirst(), ".seg")) {
+      roomForAllButOne += Files.size(segment);
+    }
+
+    List<ArchivedFile> needed = first.copyArchive(backup, (5L << 30) + roomForAllButOne);
+
+    assertThat(needed).hasSizeGreaterThan(1).allMatch(ArchivedFile::sound);
+    assertThat(files(backup, "")).hasSize(needed.size() - 1);
+  }
+
+  @Test
   @KnownBug(name = "archive-is-the-only-copy", failsWith = "a receipt after the archive's loss")
   void aSavedStateOutlivesTheLossOfTheArchive() throws Exception {
     archiveBoth();
@@ -256,6 +294,72 @@ class ArchiveTest extends Nodes {
     assertThat(catchThrowable(() -> fresh.compact(1)))
         .as("a receipt after the archive's loss")
         .isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostFileTakesNoProofOfAnEarlierEra(boolean droppedByRelease030) throws Exception {
+    Script quiet = new Script();
+    for (int i = 0; i < 3 * ERA_LEAVES; i++) {
+      long id = quiet.revoke(List.of(Script.grant("p" + i, "app")));
+      quiet.seal(Script.range(id, id));
+    }
+    quiet.events.replaceAll(event -> event.toBuilder().setEntryVersion(4).build());
+    first = open("n3", quiet);
+    second = open("n4", quiet);
+    archiveBoth();
+    List<ArchivedFile> eras = first.checkArchive();
+    if (droppedByRelease030) {
+      first = withoutRemnants(first, eras.size());
+      first.archiveTo(archives);
+      eras.forEach(_ -> first.archiveRound(NO_SCRUB));
+    }
+    for (Path archive : archives) {
+      Files.delete(archive.resolve(eras.get(1).name()));
+    }
+    History fresh = restoredFrom(first);
+    fresh.archiveTo(archives);
+
+    // The last one's seal may be in the lost era.
+    for (long id : List.of(1L, eras.getFirst().last() - 1)) {
+      Receipt receipt = fresh.full(id, Script.SIGNER).orElseThrow();
+      assertThat(Script.VERIFIER.verify(ReceiptJson.write(receipt))).isEqualTo(receipt);
+    }
+  }
+
+  @Test
+  void aBundleNeedsOnlyTheFilesThatHaveItsCase() throws Exception {
+    Incident incident = new Incident(new Script());
+    Script quiet = incident.script();
+    for (int i = 0; i < 3 * ERA_LEAVES; i++) {
+      long id = incident.revoke("case " + i, List.of(Script.grant("p" + i, "app")));
+      quiet.seal(Script.range(id, id));
+    }
+    quiet.events.replaceAll(event -> event.toBuilder().setEntryVersion(4).build());
+    first = open("n3", quiet);
+    second = open("n4", quiet);
+    archiveBoth();
+    ArchivedFile lost = first.checkArchive().get(1);
+    for (Path archive : archives) {
+      Files.delete(archive.resolve(lost.name()));
+    }
+    History fresh = restoredFrom(first);
+    fresh.archiveTo(archives);
+
+    for (long id : List.of(1L, quiet.position)) {
+      assertThat(incident.export(fresh, caseOf(id)).evidence().requests())
+          .singleElement()
+          .matches(request -> request.first() == id);
+    }
+    for (long id = lost.first(); id <= lost.last(); id++) {
+      Selection inLostFile = caseOf(id);
+      assertThatThrownBy(() -> incident.export(fresh, inLostFile))
+          .hasMessageContaining(lost.name());
+    }
+  }
+
+  private static Selection caseOf(long id) {
+    return new Selection("case " + (id - 1), null, null);
   }
 
   @Test
@@ -418,6 +522,17 @@ class ArchiveTest extends Nodes {
   private History restoredFrom(History source) throws IOException {
     Path snapshot = Files.createTempDirectory(temp, "snapshot");
     source.save(snapshot).join();
+    History fresh = open("n3");
+    fresh.load(snapshot);
+    return fresh;
+  }
+
+  private History withoutRemnants(History source, int archivedEras) throws Exception {
+    Path snapshot = Files.createTempDirectory(temp, "snapshot");
+    source.save(snapshot).join();
+    try (RocksDB store = StoreOptions.openStore(snapshot.resolve("store"))) {
+      store.deleteRange(Key.startOf(1), Key.startOf(archivedEras + 1));
+    }
     History fresh = open("n3");
     fresh.load(snapshot);
     return fresh;

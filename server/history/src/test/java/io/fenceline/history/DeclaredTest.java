@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Declaration;
 import io.fenceline.receipt.Absent;
 import io.fenceline.receipt.Receipt;
@@ -82,6 +83,30 @@ class DeclaredTest extends Nodes {
         .contains("declared components are absent", "80.", "kind-31", "more in the full receipt")
         .doesNotContain("nothing to stop", "kind-32");
     assertThat(ReceiptText.render(history.full(id, SIGNER).orElseThrow())).contains("kind-39");
+  }
+
+  @Test
+  void aComponentThatIsDeclaredByNameAndByKindIsNotSaidToBeTwo() throws Exception {
+    incident.declare(kind("cache", 1), Declaration.newBuilder().setName("the-cache").setCount(1));
+    long id = sealedRevoke();
+    Receipt receipt = open("n1", script).full(id, SIGNER).orElseThrow();
+    Files.write(temp.resolve("r.json"), ReceiptJson.write(receipt));
+
+    assertThat(ReceiptText.render(receipt).replaceAll("\\s+", " ")).contains("speak for: up to 2.");
+    assertThat(SecondVerifier.run(temp, "r.json")).contains("declared components absent: up to 2");
+  }
+
+  @Test
+  @KnownBug(name = "absent-component-counts-twice", failsWith = "the signed number")
+  void norIsItCountedTwiceInTheSignedNumber() throws Exception {
+    incident.declare(kind("cache", 1), Declaration.newBuilder().setName("the-cache").setCount(1));
+    long id = sealedRevoke();
+    Receipt receipt = open("n1", script).full(id, SIGNER).orElseThrow();
+
+    assertThat(receipt.absent())
+        .extracting(Absent::components)
+        .as("the signed number")
+        .isEqualTo(1);
   }
 
   @Test

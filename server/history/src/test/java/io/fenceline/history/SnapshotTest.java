@@ -105,8 +105,8 @@ class SnapshotTest extends Nodes {
 
   @Test
   void anotherFormatIsRefusedByName() {
-    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(5).finish()))
-        .hasMessageContaining("history format 5");
+    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(6).finish()))
+        .hasMessageContaining("history format 6");
   }
 
   @Test

@@ -9,13 +9,18 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
-/** The archive's files that a backup needs and does not contain, and where they were then. */
+/** The archive's files that a backup needs, and where they were then. */
 public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
   private static final String FILE = "ARCHIVE";
   private static final String HEADING = "fenceline archive-list 1";
   private static final String DIRECTORY = "directory ";
   private static final String UNSOUND = " unsound";
+  private static final int OPEN_SECONDS = 10;
 
   /** Empty for a backup from 0.1.0, which does not say. */
   public static ArchiveList read(Path backup) throws IOException {
@@ -67,10 +72,31 @@ public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
             "no archive directory had a sound copy of " + String.join("; nor of ", unsound));
   }
 
-  /** The files that none of these places has, or has only cut short. */
+  /** Where a backup has its own copies of those files, unless they were left out. */
+  public static Path copiesIn(Path backup) {
+    return backup.resolve("archive");
+  }
+
+  /** The files that none of these places has, or has only cut short. A hung place has no more. */
   public List<ArchivedFile> missingFrom(List<Path> places) {
-    return files.stream()
-        .filter(each -> places.stream().noneMatch(at -> TableFiles.opens(at.resolve(each.name()))))
-        .toList();
+    List<ArchivedFile> missing = new ArrayList<>(files);
+    for (Path place : places) {
+      try {
+        missing.removeIf(each -> opensInTime(place.resolve(each.name())));
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof TimeoutException)) {
+          throw e;
+        }
+      }
+    }
+    return List.copyOf(missing);
+  }
+
+  /** A thread that reads a hung mount cannot be interrupted, so it is left behind. */
+  private static boolean opensInTime(Path file) {
+    return CompletableFuture.supplyAsync(
+            () -> TableFiles.opens(file), Thread.ofPlatform().daemon()::start)
+        .orTimeout(OPEN_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 }

@@ -1,9 +1,12 @@
 package io.fenceline.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.fenceline.history.History;
+import io.fenceline.history.HistoryException;
 import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.storage.CorruptionException;
 import java.io.IOException;
@@ -54,14 +57,18 @@ public final class Backups {
 
   /**
    * Reads a backup's tables against their own checksums, since releases up to 0.3.0 sealed whatever
-   * was on the disk. It refuses one that is damaged beyond the history's records.
+   * was on the disk. It refuses one that is damaged beyond the history's records, or is of a later
+   * release.
    */
   public static void checkTables(Path backup) throws IOException {
     WorkingState.loadRocksDb();
     try {
       SavedStates.checkState(backup, SavedStates.damagedTables(backup));
+      History.check(backup.resolve(SavedStates.HISTORY), true);
     } catch (CorruptionException e) {
       throw new IOException("the backup was taken from a damaged disk: " + e.getMessage(), e);
+    } catch (HistoryException e) {
+      throw new IOException("this release cannot read " + backup + ": " + e.getMessage(), e);
     }
   }
 
@@ -104,9 +111,27 @@ public final class Backups {
       Files.copy(file, target);
     }
     checkSums(copy, Files.readAllLines(backup.resolve(SUMS)));
+    Files.copy(backup.resolve(SUMS), copy.resolve(SUMS));
     sync(staged);
     Files.move(staged, directory);
     DurableFiles.sync(parent(directory));
+  }
+
+  /**
+   * Refuses a node's copy of a backup if this file, which has no checksums of its own, has changed
+   * on its way. Earlier releases gave the copy no checksums.
+   */
+  static void checkFile(Path copy, String name) throws IOException {
+    if (Files.exists(copy.resolve(SUMS))) {
+      List<String> expected =
+          Files.readAllLines(copy.resolve(SUMS), ISO_8859_1).stream()
+              .filter(line -> line.endsWith("  " + name))
+              .toList();
+      Path file = copy.resolve(name);
+      if (!expected.equals(Files.exists(file) ? List.of(sum(copy, file)) : List.of())) {
+        throw new IOException(file + " is changed or missing; copy the node's directory again");
+      }
+    }
   }
 
   /** Writes the checksums last, so that an unfinished backup has none. */
@@ -138,15 +163,20 @@ public final class Backups {
   private static List<String> sums(Path directory) throws IOException {
     List<String> lines = new ArrayList<>();
     for (Path file : files(directory)) {
-      lines.add(
-          MoreFiles.asByteSource(file).hash(Hashing.sha256()) + "  " + directory.relativize(file));
+      lines.add(sum(directory, file));
     }
     return lines;
   }
 
+  private static String sum(Path directory, Path file) throws IOException {
+    return MoreFiles.asByteSource(file).hash(Hashing.sha256()) + "  " + directory.relativize(file);
+  }
+
+  /** Copies of the archive are sealed apart: no node is given them, and a bad one stops nothing. */
   private static List<Path> files(Path directory) throws IOException {
     try (Stream<Path> all = Files.walk(directory)) {
       return all.filter(path -> Files.isRegularFile(path) && !path.endsWith(SUMS))
+          .filter(path -> !path.startsWith(ArchiveList.copiesIn(directory)))
           .sorted()
           .toList();
     }

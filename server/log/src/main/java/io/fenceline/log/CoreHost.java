@@ -48,6 +48,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   private final WorkingState state;
   private final LoggedWithdrawals withdrawals;
+  private final DataOrigin origin;
   private final LogOptions.StandIn standIn;
   private final AppendedEntries appended;
   private final CoreThread thread;
@@ -64,11 +65,13 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   CoreHost(
       WorkingState state,
       LoggedWithdrawals withdrawals,
+      DataOrigin origin,
       LogOptions.StandIn standIn,
       Consumer<Core> afterStep,
       Consumer<Throwable> onFatal) {
     this.state = state;
     this.withdrawals = withdrawals;
+    this.origin = origin;
     this.standIn = standIn;
     this.afterStep = afterStep;
     appended = new AppendedEntries(state::readAhead, state.readers());
@@ -111,6 +114,12 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   @Override
   public void found(long index, ByteBuffer data) {
     withdrawals.note(index, data);
+    origin.note(data);
+  }
+
+  @Override
+  public void checkOrigin() throws IOException {
+    origin.check(state.ledger());
   }
 
   /** The log prepares its next entries while these are applied, and no further ahead. */
@@ -182,7 +191,10 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   public boolean begin() throws IOException {
     boolean restored = state.hasBackup();
     if (restored) {
-      replace("cannot load the restored backup", state::loadBackup);
+      replace(
+          "cannot load this node's copy of the restored backup (move its data away and start it"
+              + " again, and it takes another node's)",
+          state::loadBackup);
     }
     return restored;
   }
@@ -228,6 +240,12 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   @Override
   public boolean mayBeWithdrawn(String credential) {
     return withdrawals.contains(credential);
+  }
+
+  @Override
+  public long cluster() {
+    long applied = state.cluster();
+    return applied != 0 ? applied : origin.cluster();
   }
 
   @Override

@@ -20,13 +20,15 @@ import java.util.stream.Stream;
 
 /** The {@link CredentialRecord}s among the replicated settings. Any thread may call. */
 public final class CredentialRecords {
-  /** The other half of the settings is kept for withdrawals. */
+  /** The other half is kept for the rest, which under older leaders includes withdrawals. */
   public static final int MOST_SETTINGS = Limits.SETTINGS / 2;
 
   /** A whole fleet may be new to the log at once, and must not crowd out revokes. */
   private static final int MOST_WRITES = 32;
 
   private static final Duration COPY_NOTED_EVERY = Duration.ofHours(1);
+
+  private static final String RECORD = "credential.";
 
   private record Withdrawn(Map<String, String> settings, Set<String> nodes) {}
 
@@ -41,11 +43,23 @@ public final class CredentialRecords {
   /** A restore keeps the settings and replaces the authority, so the keys name the authority. */
   public CredentialRecords(Service service, Credential node) {
     this.service = service;
-    String authority = node.authority().getSerialNumber().toString(16);
-    prefix = "credential." + authority + ".";
+    String authority = authorityOf(node);
+    prefix = RECORD + authority + ".";
     copyPrefix = "copied." + authority + ".";
     tokenEndPrefix = "token-end." + authority + ".";
     pruner = new RecordPruner(service, "pruned." + authority, this::endedBefore);
+  }
+
+  static String authorityOf(Credential node) {
+    return node.authority().getSerialNumber().toString(16);
+  }
+
+  /** The authority that a setting's key names, if it is that of a record. */
+  static Optional<String> authorityIn(String key) {
+    int end = key.indexOf('.', RECORD.length());
+    return key.startsWith(RECORD) && end > 0
+        ? Optional.of(key.substring(RECORD.length(), end))
+        : Optional.empty();
   }
 
   /** Completes once old records have been dropped, if the room for new ones is running out. */
@@ -170,8 +184,7 @@ public final class CredentialRecords {
 
   private boolean hasRoomFor(String key) {
     var _ = makeRoom();
-    Map<String, String> settings = service.settings();
-    return settings.size() < MOST_SETTINGS || settings.containsKey(key);
+    return service.limitedSettings() < MOST_SETTINGS || service.settings().containsKey(key);
   }
 
   private void write(String key, String value, BooleanSupplier needed) {

@@ -57,6 +57,11 @@ record HeldUpService(ReplicatedLog.NodeView self) implements Service {
   }
 
   @Override
+  public int limitedSettings() {
+    return 0;
+  }
+
+  @Override
   public Map<String, String> settings() {
     return Map.of();
   }
@@ -82,7 +87,7 @@ record HeldUpService(ReplicatedLog.NodeView self) implements Service {
   }
 
   @Override
-  public CompletableFuture<Path> backUp() {
+  public CompletableFuture<Path> backUp(boolean withArchive) {
     return refused();
   }
 

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The seals and roll calls that were pending when a backup was taken. Without them a restored
@@ -27,7 +28,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class LateSeals {
   /** A receipt completes within seconds while there is a leader. */
-  static final int TIMEOUT_SECONDS = 30;
+  private static final int TIMEOUT_SECONDS = 30;
 
   private static final String FILE = "seals";
 
@@ -77,6 +78,22 @@ final class LateSeals {
     return gathered.isDone();
   }
 
+  /** The ledger is being replaced, so the events that it waits for may never come. */
+  void abandon() {
+    gathered.completeExceptionally(
+        new IOException("this node fell behind the others meanwhile; try again"));
+  }
+
+  /** Why they were not gathered, or null. */
+  @Nullable IOException failure() {
+    if (!gathered.isCompletedExceptionally()) {
+      return null;
+    }
+    return gathered.exceptionNow() instanceof IOException cause
+        ? cause
+        : new IOException("its receipts did not complete within " + TIMEOUT_SECONDS + " s");
+  }
+
   private void completeIfWhole() {
     if (open.isEmpty() && calledThrough >= through) {
       gathered.complete(null);
@@ -94,6 +111,7 @@ final class LateSeals {
 
   /** Applies a backup's seals to the ledger that was loaded from it. One from 0.1.0 has none. */
   static void apply(Path backup, Ledger ledger) throws IOException {
+    Backups.checkFile(backup, FILE);
     if (Files.exists(backup.resolve(FILE))) {
       try (InputStream in = new BufferedInputStream(Files.newInputStream(backup.resolve(FILE)))) {
         for (LogEntry entry; (entry = LogEntry.parseDelimitedFrom(in)) != null; ) {

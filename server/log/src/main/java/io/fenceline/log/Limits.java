@@ -135,6 +135,9 @@ public final class Limits {
     if (!revoke.getIdempotencyKey().isEmpty()) {
       Texts.check("the idempotency key", revoke.getIdempotencyKey());
     }
+    if (!revoke.getKeyOwner().isEmpty()) {
+      Texts.check("the key's owner", revoke.getKeyOwner());
+    }
     if (!revoke.getOnlyTicket().isEmpty()) {
       Texts.check("the ticket in 'only'", revoke.getOnlyTicket());
     }

@@ -117,7 +117,8 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(state::close);
     parts.register(
         ClockSampleFile.keep(options.directory().resolve("witnesses"), hostClocks, clock)::close);
-    host = new CoreHost(state, loggedWithdrawals, options.standIn(), this::chores, onFatal);
+    DataOrigin origin = new DataOrigin(options.unclaimed() ? raft.credential() : null);
+    host = new CoreHost(state, loggedWithdrawals, origin, options.standIn(), this::chores, onFatal);
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);
@@ -220,6 +221,11 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
+  public int limitedSettings() {
+    return settings().size() - state.ledger().withdrawals();
+  }
+
+  @Override
   public boolean inTouch() {
     return !stopped.get() && log.leader().isPresent() && catchUp.isDone() && !host.isStalled();
   }
@@ -245,11 +251,11 @@ public final class LogNode implements Service, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Path> backUp() {
+  public CompletableFuture<Path> backUp(boolean withArchive) {
     return repair
         .sought()
         .thenCompose(_ -> mark())
-        .thenComposeAsync(_ -> state.backUp(publicKey), host.thread());
+        .thenComposeAsync(_ -> state.backUp(publicKey, withArchive), host.thread());
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  *
  * @param directory the node's working state, which it rebuilds at each start. It must be on the
  *     same file system as the Raft directory, since snapshots are made of hard links.
+ * @param unclaimed whether it has a log that may be of another authority than its credential's
  * @param raft the node sets its {@code withdrawn} and {@code onFatal}
  * @param agentAddress where to listen for agents, as {@code host:port}
  * @param terms used only if this node founds the cluster
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
  */
 public record LogOptions(
     Path directory,
+    boolean unclaimed,
     RaftOptions.Builder raft,
     String agentAddress,
     LeaseTerms terms,

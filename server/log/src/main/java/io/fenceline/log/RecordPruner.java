@@ -48,7 +48,7 @@ final class RecordPruner {
   synchronized CompletableFuture<Void> prune() {
     if (pruning.isDone()) {
       boolean due =
-          service.settings().size() >= FROM_SETTINGS && System.nanoTime() - readyNanos >= 0;
+          service.limitedSettings() >= FROM_SETTINGS && System.nanoTime() - readyNanos >= 0;
       pruning =
           due
               ? service.catchUp().thenComposeAsync(_ -> dropOldest())

@@ -47,6 +47,9 @@ public interface Service {
   /** The replicated settings as this node has them now. It is another object after each change. */
   Map<String, String> settings();
 
+  /** How many of the {@link #settings} are not withdrawals, for which there is always room. */
+  int limitedSettings();
+
   /** The node has caught up, and leads or hears from the leader. */
   boolean inTouch();
 
@@ -68,11 +71,12 @@ public interface Service {
 
   /**
    * Writes a backup on this node that holds every request accepted before the call, and the seal of
-   * every revoke in it. Fails if the archive lacks receipts that the backup leaves to it.
+   * every revoke in it.
    *
+   * @param withArchive whether it also gets copies of the archived files, as far as they fit
    * @return its directory, for the operator to copy away
    */
-  CompletableFuture<Path> backUp();
+  CompletableFuture<Path> backUp(boolean withArchive);
 
   /**
    * Has the leader add a running node that was started to join.

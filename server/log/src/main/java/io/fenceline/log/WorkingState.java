@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fenceline.history.ArchivedFile;
 import io.fenceline.history.History;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -61,6 +63,7 @@ final class WorkingState implements AutoCloseable {
   private RocksStore store;
   private WriteBehind writes;
   private volatile Ledger ledger;
+  private volatile long cluster;
 
   /** Whether the store is closed, and the lock under which that changes. */
   private boolean closed;
@@ -100,7 +103,13 @@ final class WorkingState implements AutoCloseable {
     replaceWith(restored, !damaged.isEmpty());
     LateSeals.apply(restored, ledger);
     ledger.restore(Math.max(0, history.lastAcceptedMicros().orElse(0) - ACCEPTANCE_SLACK_MICROS));
+    cluster = 0;
     needsSnapshot.set(true);
+  }
+
+  /** The id of the cluster whose state this is, or 0 until it is founded. Any thread may call. */
+  long cluster() {
+    return cluster;
   }
 
   /** Set while the log's latest snapshot, if any, is a worse start than a new one would be. */
@@ -175,7 +184,7 @@ final class WorkingState implements AutoCloseable {
    * Saves into a new directory that stays, and returns it. A restore replays no log over the parts,
    * so each is taken as of this call. Only the seals of its pending revokes come later.
    */
-  CompletableFuture<Path> backUp(String publicKey) {
+  CompletableFuture<Path> backUp(String publicKey, boolean withArchive) {
     try {
       String name = "at-" + ledger.position() + "-";
       Path backup = Files.createTempDirectory(Files.createDirectories(backups), name);
@@ -188,25 +197,24 @@ final class WorkingState implements AutoCloseable {
       LateSeals seals = new LateSeals(ledger);
       awaitedSeals.add(seals);
       return CompletableFuture.allOf(track(parts), seals.gathered())
-          .handleAsync((_, failure) -> finish(backup, seals, failure), FINISHER);
+          .handleAsync((_, failure) -> finish(backup, seals, withArchive, failure), FINISHER);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
   /** Leaves nothing of a backup that is not whole. */
-  private Path finish(Path backup, LateSeals seals, @Nullable Throwable failure) {
+  private Path finish(
+      Path backup, LateSeals seals, boolean withArchive, @Nullable Throwable failure) {
     try {
       if (failure != null) {
-        throw seals.gathered().isCompletedExceptionally()
-            ? new IOException(
-                "its receipts did not complete within " + LateSeals.TIMEOUT_SECONDS + " s")
-            : new IOException(failure);
+        throw Objects.requireNonNullElse(seals.failure(), new IOException(failure));
       }
       requireSound(backup);
       seals.writeTo(backup);
       List<String> directories = history.archiveDirectories().stream().map(Path::toString).toList();
-      new ArchiveList(directories, history.checkArchive()).writeTo(backup);
+      new ArchiveList(directories, withArchive ? copyArchive(backup) : history.checkArchive())
+          .writeTo(backup);
       return Backups.seal(backup);
     } catch (IOException | RuntimeException e) {
       try {
@@ -216,6 +224,17 @@ final class WorkingState implements AutoCloseable {
       }
       throw new CompletionException(e);
     }
+  }
+
+  private List<ArchivedFile> copyArchive(Path backup) throws IOException {
+    Path copies = Files.createDirectory(ArchiveList.copiesIn(backup));
+    List<ArchivedFile> files = history.copyArchive(copies, copies.toFile().getUsableSpace());
+    if (files.isEmpty()) {
+      Files.delete(copies);
+    } else {
+      Backups.seal(copies);
+    }
+    return files;
   }
 
   /** Its tables are the node's own, so damage to them is dealt with here too. */
@@ -262,6 +281,8 @@ final class WorkingState implements AutoCloseable {
   }
 
   private void replaceWith(Path snapshot, boolean salvage) throws IOException {
+    awaitedSeals.forEach(LateSeals::abandon);
+    awaitedSeals.clear();
     saving.join();
     setClosed(true);
     writes.close();
@@ -276,6 +297,7 @@ final class WorkingState implements AutoCloseable {
       needsSnapshot.set(true);
     }
     ledger = openLedger();
+    cluster = ledger.founded() ? ledger.cluster() : 0;
     setClosed(false);
   }
 
@@ -300,6 +322,9 @@ final class WorkingState implements AutoCloseable {
   }
 
   private void record(Event event) {
+    if (event.hasFounded()) {
+      cluster = event.getFounded().getCluster();
+    }
     history.append(List.of(event));
     if (!awaitedSeals.isEmpty()) {
       awaitedSeals.removeIf(seals -> seals.take(event));

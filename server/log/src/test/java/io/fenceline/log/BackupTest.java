@@ -1,6 +1,7 @@
 package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.log.ledger.Ledger;
@@ -13,6 +14,7 @@ import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -54,6 +56,35 @@ class BackupTest extends OnOneNode {
     }
   }
 
+  @Test
+  void aBackupFailsIfItsNodeSkipsTheEntriesThatItWaitsFor() throws Exception {
+    Path snapshot = Files.createDirectory(directory.resolve("snapshot"));
+    try (WorkingState lagging = open(directory.resolve("lagging"));
+        WorkingState leader = open(directory.resolve("leader"))) {
+      var seal = Sealed.newBuilder().addSeals(Seal.newBuilder().setFirst(1).setLast(1));
+      for (LogEntry entry :
+          List.of(founding(), revoking(LABS), founding().toBuilder().setSeals(seal).build())) {
+        apply(lagging, entry);
+        apply(leader, entry);
+      }
+      CompletableFuture<Path> backup = lagging.backUp("", true);
+      apply(leader, rollCall(1));
+      apply(leader, revoking(NOTES));
+      leader.save(snapshot).join();
+
+      lagging.load(snapshot);
+      apply(lagging, rollCall(2));
+
+      assertThatThrownBy(backup::join).hasMessageContaining("fell behind");
+      assertThat(directory.resolve("lagging").resolve(Backups.TAKEN)).isEmptyDirectory();
+    }
+  }
+
+  private LogEntry rollCall(long position) throws IOException {
+    var call = RollCall.newBuilder().setFirst(position).setLast(position);
+    return founding().toBuilder().setRollCall(call).build();
+  }
+
   private Path backUpWhileRevoking() throws IOException {
     List<LogEntry> later = List.of(revoking(LABS), revoking(NOTES));
     try (WorkingState state = open(directory.resolve("lost"))) {
@@ -62,7 +93,7 @@ class BackupTest extends OnOneNode {
       for (int i = 0; i < BEFORE; i++) {
         apply(state, later.getFirst());
       }
-      CompletableFuture<Path> backup = state.backUp("");
+      CompletableFuture<Path> backup = state.backUp("", true);
       later.forEach(entry -> apply(state, entry));
       var seal = Seal.newBuilder().setFirst(1).setLast(BEFORE + 1);
       apply(state, founding().toBuilder().setSeals(Sealed.newBuilder().addSeals(seal)).build());

@@ -4,6 +4,7 @@ import static io.fenceline.protocol.pb.LogEntry.KindCase.EXPIRY;
 import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.log.core.Committed;
 import io.fenceline.protocol.pb.ClockAnswer;
@@ -232,11 +233,30 @@ class EndDatesTest extends OnOneNode {
   void anotherRevokeOfAnAnnouncedGrantLeavesHostsAndLedgerAlike(
       String patient, String app, String scope) {
     OneNode.Agent agent = overdueMass(50_000);
-    node.revoke(OneNode.target(patient, app, scope));
-    node.pass(200);
+    var reply = node.offer(OneNode.revoking("", OneNode.target(patient, app, scope)));
+    node.pass(201);
+    assertThat(reply.resultNow().getAnswer().getFirstPosition()).isPositive();
     assertThat(events().stream().flatMap(event -> event.getItemsList().stream()))
         .filteredOn(item -> item.getEnded() > 0)
         .hasSize(50_000);
+    assertHasTheLedgersCells(agent);
+  }
+
+  @Test
+  void soDoesTheRevokeOfAnAppThatWasOrderedJustBeforeTheAnnouncementCommitted() {
+    OneNode.Agent agent = subscribed();
+    grantAMass(20_000);
+    passUntil(499);
+    node.commits = false;
+    passUntil(511);
+    var reply = node.offer(OneNode.revoking("", OneNode.target("", "diary", "")));
+    node.pass(1);
+
+    node.commits = true;
+    node.pass(1);
+
+    assertThat(reply.resultNow().getAnswer().getFirstPosition()).isEqualTo(20_001);
+    node.pass(200);
     assertHasTheLedgersCells(agent);
   }
 
@@ -460,17 +480,40 @@ class EndDatesTest extends OnOneNode {
   }
 
   @Test
-  @KnownBug(name = "mass-of-ends-pauses-work", failsWith = "revokes that renewals queue behind")
-  void theRevokeOfAnotherAppDoesNotMakeAllTheRevokesOfAMass() {
-    announceAMass(10_000);
-    long before = node.ledger.position();
-    node.offer(OneNode.revoking("", OneNode.target("", "coach", ""))).cancel(false);
-    node.core.step();
+  void theRevokeOfAnAppDoesNotPutAllTheRevokesOfAMassInOneEntry() {
+    grant(item(OneNode.target("p", "coach", "labs"), 0, 0));
+    announceAMass(20_000);
 
-    node.apply(node.entries.getLast());
+    var reply = node.offer(OneNode.revoking("", OneNode.target("", "coach", "")));
+    var ofPatient = node.offer(OneNode.revoking("", OneNode.target("other", "", "")));
+    long most = 0;
+    for (int step = 0; step < 1_000 && !reply.isDone(); step++) {
+      long before = node.ledger.position();
+      node.passOneEntry();
+      most = Math.max(most, node.ledger.position() - before);
+    }
 
-    assertThat(node.ledger.position() - before).isPositive();
-    assertThat(node.ledger.position() - before).as("revokes that renewals queue behind").isOne();
+    assertThat(most).as("revokes that renewals queue behind").isEqualTo(5_000);
+    assertThat(reply.resultNow().getAnswer().getTally().getEnded()).isOne();
+    assertThat(ofPatient.resultNow().getAnswer().getFirstPosition())
+        .as("the place of a revoke that need not wait")
+        .isLessThan(15_000);
+    assertThat(node.ledger.apps().liveGrants()).isZero();
+  }
+
+  @Test
+  @KnownBug(name = "mass-of-ends-pauses-work", failsWith = "the ends that a renewal waits for")
+  void oneEntryTellsTheHostsOfAWholeMass() {
+    grantAMass(70_000);
+    passUntil(499);
+    node.commits = false;
+    passUntil(511);
+
+    node.passOneEntry();
+
+    assertThat(node.ledger.endDates().fedBeforeMicros())
+        .as("the ends that a renewal waits for")
+        .isGreaterThan(500_000);
   }
 
   @Test
@@ -486,21 +529,28 @@ class EndDatesTest extends OnOneNode {
 
   /** Applies the first entry of its ends, and returns a grant that is only announced. */
   private Target announceAMass(int size) {
+    Target last = grantAMass(size);
+    passUntil(499);
+    node.commits = false;
+    passUntil(511);
+
+    node.passOneEntry();
+
+    assertThat(node.ledger.endDates().fedBeforeMicros()).isGreaterThan(500_000);
+    return last;
+  }
+
+  /** Grants that all end at 500 ms. Returns the last. */
+  private Target grantAMass(int size) {
     List<Target> mass =
         IntStream.range(0, size)
             .mapToObj(i -> OneNode.target("mass" + i, "diary", "labs"))
             .toList();
-    GrantRequest.Builder grants = GrantRequest.newBuilder();
-    mass.forEach(target -> grants.addItems(item(target, 0, 500)));
-    node.ask(Request.newBuilder().setGrant(grants).build());
-    passUntil(499);
-    int before = node.entries.size();
-    node.commits = false;
-    passUntil(511);
-
-    node.apply(node.entries.get(before));
-
-    assertThat(node.ledger.endDates().fedBeforeMicros()).isGreaterThan(500_000);
+    for (List<Target> batch : Lists.partition(mass, Limits.BATCH_ITEMS)) {
+      GrantRequest.Builder grants = GrantRequest.newBuilder();
+      batch.forEach(target -> grants.addItems(item(target, 0, 500)));
+      node.ask(Request.newBuilder().setGrant(grants).build());
+    }
     return mass.getLast();
   }
 

@@ -257,7 +257,7 @@ class EndingsTest extends OnOneNode {
         .setLast(state.ledger().position());
     apply(call.build());
     Path copy = directory.resolve("restored-" + cluster);
-    Backups.restore(state.backUp("").join(), copy);
+    Backups.restore(state.backUp("", true).join(), copy);
     state.close();
     state = open(copy);
     state.loadBackup();

@@ -2,7 +2,6 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Join;
@@ -27,13 +26,30 @@ class HostTroubleTest extends OnOneNode {
   }
 
   @Test
-  @KnownBug(name = "status-omits-unknown-table", failsWith = "the hosts in the status")
   void theStatusNamesItAlsoIfTheRegistryLacksIt() {
     Hello.Builder hello = Hello.newBuilder().setVersion(2).setGeneration(7).setIncarnation(1);
 
     node.new Agent("h1").say(FromAgent.newBuilder().setHello(hello.setCluster(2)));
 
     assertThat(node.core.ownStatus().getHostsList()).as("the hosts in the status").hasSize(1);
+    assertThat(node.core.ownStatus().getHosts(0).getHost()).isEqualTo("h1");
+    assertThat(node.core.ownStatus().getHosts(0).getTrouble()).contains("remove the table");
+
+    node.connect("h1", 8, 1).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    assertThat(node.core.ownStatus().getHostsList())
+        .singleElement()
+        .matches(host -> host.getTrouble().isEmpty());
+  }
+
+  @Test
+  void suchAHostLeavesTheStatusOnceItsAgentHasStopped() {
+    Hello.Builder hello = Hello.newBuilder().setVersion(2).setGeneration(7).setIncarnation(1);
+    node.new Agent("h1").say(FromAgent.newBuilder().setHello(hello.setCluster(2)));
+
+    node.pass(59_000);
+    assertThat(node.core.ownStatus().getHostsList()).hasSize(1);
+    node.pass(2_000);
+    assertThat(node.core.ownStatus().getHostsList()).isEmpty();
   }
 
   @Test

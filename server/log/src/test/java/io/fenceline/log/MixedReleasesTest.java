@@ -7,6 +7,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.Registry;
+import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Enrolment;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
@@ -23,10 +27,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** This release's node, n1, among nodes that may still run the one before. */
 class MixedReleasesTest {
-  private static final int OLD = Ledger.FORMAT_VERSION - 1;
+  /** That of release 0.3.0. */
+  private static final int OLD = 3;
 
   private final List<byte[]> sent = new ArrayList<>();
   private OneNode node;
@@ -134,6 +141,50 @@ class MixedReleasesTest {
   }
 
   @Test
+  void aLeaderOfVersion4IsPassedCallsWhole() throws InvalidProtocolBufferException {
+    node.leader = "n2";
+    hear("n2", 4);
+    Request.Builder grant = OneNode.granting(OneNode.target("p", "a", "s"), 0).toBuilder();
+
+    var reply = node.offer(grant.setCallKey(ByteString.copyFromUtf8("key")).build());
+
+    assertThat(reply).isNotDone();
+    PeerMessage passed = PeerMessage.parseFrom(sent.getLast());
+    assertThat(passed.getCall().getRequest()).isEqualTo(grant.build());
+    assertThat(passed.getSenderVersion()).isEqualTo(4);
+  }
+
+  /** The older nodes apply the next amendment, so a node that did not would fork the history. */
+  @ParameterizedTest
+  @ValueSource(ints = {OLD, 4})
+  void anOlderLeadersLeaveWithMembersLeftDoesNotEndTheIncarnation(int version) {
+    Registry registry = node.ledger.registry();
+    applyFromAgent(version, FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    for (int slot = 1; slot <= 2; slot++) {
+      Amend.Builder amend = Amend.newBuilder().setRosterVersion(registry.version());
+      amend.setLeave(slot == 1).addEnrol(Enrolment.newBuilder().setSlot(slot));
+      applyFromAgent(version, FromAgent.newBuilder().setAmend(amend));
+    }
+
+    assertThat(registry.version()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {OLD, 4})
+  void anOlderLeadersWithdrawalCountsTowardsTheLimitOfSettings(int version) {
+    Answer last = Answer.getDefaultInstance();
+    for (int i = 0; i <= Limits.SETTINGS; i++) {
+      LogEntry.Builder entry = LogEntry.newBuilder().setVersion(version);
+      var setting = entry.getRequestBuilder().getRequestBuilder().getSettingBuilder();
+      setting.setKey(Ledger.WITHDRAWN + i).setValue("admin");
+      last = node.ledger.apply(0, entry.build(), ReadAhead.NONE, true);
+    }
+
+    assertThat(last.hasRejection()).isTrue();
+    assertThat(node.ledger.withdrawals()).isEqualTo(Limits.SETTINGS);
+  }
+
+  @Test
   @KnownBug(name = "upgrade-cannot-be-undone", failsWith = "what the last release can still read")
   void aClusterThatHasJustBeenUpgradedCanGoBack() {
     hear("n2", Ledger.FORMAT_VERSION);
@@ -163,10 +214,28 @@ class MixedReleasesTest {
     }
   }
 
+  @Test
+  void noOlderLeaderIsPassedAKeyThatItWouldTakeForTheRequestersOwn() {
+    node.leader = "n2";
+    Request.Builder request = OneNode.revoking("file-1", OneNode.target("p", "", "")).toBuilder();
+    request.getRevokeBuilder().setKeyOwner("another");
+    for (int version = 3; version < Ledger.FORMAT_VERSION; version++) {
+      hear("n2", version);
+      assertThat(node.offer(request.build()).resultNow().getRejection().getReason())
+          .contains("newer than its leader");
+    }
+  }
+
   private void assertThatTheVersionRisesWithin(int millis) {
     node.pass(millis);
     node.revoke(OneNode.target("p", "", ""));
     assertThat(node.ledger.entryVersion()).isEqualTo(Ledger.FORMAT_VERSION);
+  }
+
+  private void applyFromAgent(int version, FromAgent.Builder message) {
+    LogEntry.Builder entry = LogEntry.newBuilder().setVersion(version);
+    entry.getRegistryBuilder().setHost("h1").setGeneration(1).setIncarnation(1).setMessage(message);
+    node.ledger.apply(0, entry.build(), ReadAhead.NONE, false);
   }
 
   private void hear(String from, int version) {

@@ -148,11 +148,23 @@ final class OneNode implements ReplicatedLog, Clock {
       nanos += 1_000_000;
       core.step();
       while (commits && applied < entries.size()) {
-        Replica.Entry entry = entries.get(applied++);
-        apply(new Replica.Entry(entry.index(), entry.data().duplicate(), entry.proposal()));
-        core.step();
+        applyNext();
       }
     }
+  }
+
+  /** While commits are off, passes a millisecond in which the oldest entry commits. */
+  void passOneEntry() {
+    pass(1);
+    if (applied < entries.size()) {
+      applyNext();
+    }
+  }
+
+  private void applyNext() {
+    Replica.Entry entry = entries.get(applied++);
+    apply(new Replica.Entry(entry.index(), entry.data().duplicate(), entry.proposal()));
+    core.step();
   }
 
   void apply(Replica.Entry entry) {

@@ -6,6 +6,7 @@ import static io.fenceline.log.OneNode.target;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
@@ -42,6 +43,22 @@ class WeightsTest extends OnOneNode {
 
     assertThat(node.entries).hasSize(entries);
     assertThat(node.ask(revoking("", times(49, WHOLE))).getTally().getEnded()).isEqualTo(10_000);
+  }
+
+  /** Raising a million cells takes the thread that renews leases about a second of processor. */
+  @Test
+  @KnownBug(name = "heavy-load-costs-leases", failsWith = "the cells that a renewal waits for")
+  void aRenewalWaitsForNoMoreThanATenthOfASecondOfOneRequest() {
+    node.grantAll(grants("big", 0, 10_000));
+    node.commits = false;
+    var reply = node.offer(revoking("", times(49, WHOLE)));
+
+    node.passOneEntry();
+
+    assertThat(reply.isDone() && reply.resultNow().hasRejection()).isFalse();
+    assertThat(node.ledger.position() * 10_000)
+        .as("the cells that a renewal waits for")
+        .isLessThanOrEqualTo(100_000);
   }
 
   @Test

@@ -8,11 +8,13 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.fenceline.raft.election.Election;
+import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.jraft.OutboundRpc;
@@ -37,6 +39,7 @@ import org.slf4j.LoggerFactory;
  * Raft library: its admin calls have no kind of frame.
  */
 record InboundRpc(
+    LocalNode self,
     RaftServerService raft,
     Supplier<Membership> membership,
     StartGate gate,
@@ -145,7 +148,7 @@ record InboundRpc(
           call,
           later -> {
             if (request.getPreVote()) {
-              return raft.handlePreVoteRequest(request);
+              return preVote(request);
             }
             // The start gate asks the members, so it could miss a leader that none of them knows.
             if (!membership.get().all().contains(Member.parse(request.getServerId()))) {
@@ -155,6 +158,17 @@ record InboundRpc(
             return raft.handleRequestVoteRequest(request);
           });
     }
+  }
+
+  /**
+   * The library knows no members until it has a log, and then supports nobody. Restored nodes that
+   * have no data may be needed to elect the one that has it.
+   */
+  private Message preVote(RequestVoteRequest request) {
+    return self.isUnaddedJoiner(probes.ownReport().last())
+            && membership.get().all().contains(Member.parse(request.getServerId()))
+        ? RequestVoteResponse.newBuilder().setTerm(request.getTerm() - 1).setGranted(true).build()
+        : raft.handlePreVoteRequest(request);
   }
 
   private static boolean admit(Call call, String sender, boolean gateAllows) {

@@ -21,10 +21,13 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Adds and removes members, one at a time, and refuses changes that would stop the log. */
-record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
+record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica replica) {
   private static final int READY_TRIES = 50;
   private static final int READY_PAUSE_MILLIS = 100;
   private static final String OVERTAKEN = "a later request about %s has overtaken this one";
+
+  private static final String FOREIGN =
+      "it holds a log that may be another cluster's, or from before a restore; move its data away";
 
   /** A lone node elects itself without asking, so the start gate could not hold its old disk. */
   private static final String NOT_ONE =
@@ -97,6 +100,12 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
         new ReplyHandler(
             body -> {
               ProbeReply probe = ProbeReply.parseFrom(body);
+              // Raft tells logs apart by terms and indexes, which two clusters can share. A node
+              // that is being added already shows this cluster as soon as it applies its entries.
+              if (probe.getSyncedIndex() > 0 && probe.getCluster() != replica.cluster()) {
+                obstacle.complete(FOREIGN);
+                return;
+              }
               boolean linked = peers.link(member, Peers.Lane.ENTRIES).connection() != null;
               obstacle.complete(
                   !probe.getLearned() ? probe.getTrouble() : linked ? "" : "not connected");
@@ -110,6 +119,7 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes) {
         return CompletableFuture.completedFuture(null);
       }
       if (tries == 1) {
+        checkArgument(!reason.equals(FOREIGN), "cannot add %s: %s", member, reason);
         throw new IllegalStateException(
             "cannot add %s: %s. Start it first, as a joining node".formatted(member, reason));
       }

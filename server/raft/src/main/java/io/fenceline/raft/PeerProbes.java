@@ -219,6 +219,7 @@ final class PeerProbes {
         .setSyncedTerm(synced.term())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
         .addAllWarnings(replica.warnings())
+        .setCluster(replica.cluster())
         .build();
   }
 

@@ -161,7 +161,11 @@ public final class RaftLog implements ReplicatedLog {
     TrustRequest trust = TrustRequest.listen(options.directory(), self.incarnation());
     StartupRecovery recovery =
         new StartupRecovery(
-            self, gate, mark, new RecoveryNode(jraft, peers, directory, timeout, trust), millis);
+            self,
+            gate,
+            mark,
+            new RecoveryNode(jraft, peers, directory, timeout, trust, replica),
+            millis);
     probes =
         new PeerProbes(self, options.clock(), jraft, peers, gate, mark, disk, timeout, replica);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
@@ -169,12 +173,13 @@ public final class RaftLog implements ReplicatedLog {
         new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
     compactor = new Compactor(options, jraft, driver, sender);
     leaderTransfer = new LeaderTransfer(self.member(), jraft, probes);
-    changes = new MemberChanges(jraft, peers, probes);
+    changes = new MemberChanges(jraft, peers, probes, replica);
     parts.push(compactor::stop);
     parts.push(() -> jraft.stop().get(10, SECONDS));
     OutboundRpc outbound = new OutboundRpc(self.member(), peers, gate, sender, jraft::membership);
     jraft.start(
         driver, outbound, directory.snapshots(), election::isLeaderless, peers::hears, timeout);
+    replica.checkOrigin();
     mark.check(jraft.term(), jraft.syncedLogEnd());
 
     Executor workers = pool("raft-worker", MAX_WORKERS, new SynchronousQueue<>());
@@ -182,6 +187,7 @@ public final class RaftLog implements ReplicatedLog {
     Executor fileReader = pool("raft-files", 1, new ArrayBlockingQueue<>(MAX_WORKERS));
     InboundRpc inbound =
         new InboundRpc(
+            self,
             jraft.node(),
             jraft::membership,
             gate,

@@ -24,7 +24,8 @@ record RecoveryNode(
     Peers peers,
     DataDirectory directory,
     AdaptiveTimeout timeout,
-    TrustRequest trust)
+    TrustRequest trust,
+    Replica replica)
     implements StartupRecovery.Node {
 
   @Override
@@ -55,6 +56,11 @@ record RecoveryNode(
   @Override
   public boolean isRepairing() {
     return directory.isRepairing();
+  }
+
+  @Override
+  public long cluster() {
+    return replica.cluster();
   }
 
   @Override

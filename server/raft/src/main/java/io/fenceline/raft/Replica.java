@@ -34,6 +34,12 @@ public interface Replica extends StateChecks {
   /** This entry is on the disk at the start, and may never commit. No link is open yet. */
   default void found(long index, ByteBuffer data) {}
 
+  /**
+   * Refuses a disk that is not this node's. Called once its entries are found and its snapshot is
+   * loaded, and before the node answers any other.
+   */
+  default void checkOrigin() throws IOException {}
+
   /** Whether followers should hear at once that this proposal's entry is committed. */
   default boolean isUrgent(Object proposal) {
     return false;
@@ -94,6 +100,11 @@ public interface Replica extends StateChecks {
    */
   default boolean mayBeWithdrawn(String credential) {
     return false;
+  }
+
+  /** Tells its state from every other cluster's, or is 0 if it has none. Any thread may call. */
+  default long cluster() {
+    return 0;
   }
 
   /** Whether it is blocked, as by a disk, and so cannot lead. Any thread may call. */

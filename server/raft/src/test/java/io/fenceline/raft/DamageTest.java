@@ -19,8 +19,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -82,9 +84,16 @@ class DamageTest {
   void aWriteCutShortIsNotDamage() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       List<String> accepted = cluster.commit(50);
-      cluster.commit(1);
+      cluster.assertAgree(cluster.nodes, accepted);
+      // A write that is cut short has not returned, so it has not been noted as synced.
+      Map<Node, byte[]> notes = new HashMap<>();
+      for (Node node : cluster.nodes) {
+        notes.put(node, Files.readAllBytes(file(node, "synced")));
+      }
+      cluster.assertAgree(cluster.nodes, cluster.commit(1));
       cluster.nodes.forEach(Node::stop);
       for (Node node : cluster.nodes) {
+        Files.write(file(node, "synced"), notes.get(node));
         Path log = file(node, "\\d+\\.log");
         byte[] bytes = Files.readAllBytes(log);
         Files.write(log, Arrays.copyOf(bytes, bytes.length - 5));

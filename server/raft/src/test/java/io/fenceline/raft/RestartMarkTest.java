@@ -1,6 +1,7 @@
 package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -116,11 +117,14 @@ class RestartMarkTest {
     }
   }
 
-  /** Each node has seen that the others have passed their gates, with entries in their logs. */
   private TestCluster settled(int size) throws Exception {
-    TestCluster cluster = new TestCluster(root, size, 0).start();
-    cluster.assertAgree(cluster.nodes, cluster.commit(10));
-    for (Node node : cluster.nodes) {
+    return settled(new TestCluster(root, size, 0));
+  }
+
+  /** Each node has seen that the others have passed their gates, with entries in their logs. */
+  private static TestCluster settled(TestCluster cluster) throws Exception {
+    cluster.start().assertAgree(cluster.running(), cluster.commit(10));
+    for (Node node : cluster.running()) {
       await()
           .until(() ->
               node.log.nodes().stream()
@@ -203,6 +207,114 @@ class RestartMarkTest {
         cluster.assertAgree(cluster.running(), cluster.commit(1));
         assertThat(putBack.replica.texts())
             .as("the entries after a trusted start")
+            .containsAll(accepted);
+      }
+    }
+  }
+
+  @Test
+  void aNodeThatMissedAChangeOfMembersCanUseItsMark() throws Exception {
+    try (TestCluster cluster = settled(5)) {
+      Node removed = cluster.nodes.get(4);
+      Node stopped = cluster.nodes.get(3);
+      removed.stop();
+      stopped.stop();
+      cluster.commit(1);
+      cluster.leader().log.removeNode(removed.name).get(20, SECONDS);
+      List<String> accepted = new ArrayList<>(cluster.commit(1));
+      cluster.assertAgree(cluster.running(), accepted);
+
+      startBesideALoss(cluster, stopped);
+
+      assertThat(stopped.log.leader()).as("three of four members resume").isPresent();
+      accepted.addAll(cluster.commit(1));
+      cluster.assertAgree(cluster.running(), accepted);
+    }
+  }
+
+  @Test
+  @KnownBug(name = "member-change-voids-restart-mark", failsWith = "three of four members resume")
+  void aNodeThatWasAddedMeanwhileCanConfirmAMark() throws Exception {
+    try (TestCluster cluster = settled(new TestCluster(root, 3, 1))) {
+      Node stopped = cluster.nodes.get(2);
+      Node added = cluster.nodes.get(3);
+      stopped.stop();
+      cluster.commit(1);
+      added.start();
+      cluster.leader().log.addNode(added.name, added.address()).get(20, SECONDS);
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+
+      startBesideALoss(cluster, stopped);
+
+      assertThat(stopped.log.leader()).as("three of four members resume").isPresent();
+    }
+  }
+
+  /** The cut holds open the moment after an add in which a member has not yet heard the node. */
+  @Test
+  @KnownBug(name = "added-node-cannot-restart", failsWith = "three of four members resume")
+  void aNodeThatHasJustBeenAddedCanUseItsMark() throws Exception {
+    try (TestCluster cluster = settled(new TestCluster(root, 3, 1))) {
+      Node unaware = cluster.nodes.get(2);
+      Node added = cluster.nodes.get(3);
+      unaware.stop();
+      cluster.commit(1);
+      added.start();
+      cluster.leader().log.addNode(added.name, added.address()).get(20, SECONDS);
+      cluster.awaitOpen();
+      cluster.proxy(unaware, added).drop();
+      unaware.start();
+      cluster.awaitOpen();
+      added.stop();
+      cluster.heal();
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+
+      startBesideALoss(cluster, added);
+
+      assertThat(added.log.leader()).as("three of four members resume").isPresent();
+    }
+  }
+
+  /** Loses the first node, and returns once the other has a leader or has said why it waits. */
+  private static void startBesideALoss(TestCluster cluster, Node stopped) throws IOException {
+    cluster.nodes.getFirst().stop();
+    await().until(() -> cluster.running().stream().noneMatch(Node::leads));
+    stopped.start();
+    await()
+        .until(() ->
+            stopped.log.leader().isPresent()
+                || stopped.trouble().contains("too few nodes can confirm"));
+  }
+
+  /** An image of a machine holds its disk and its mark, as they were at one moment. */
+  @Test
+  @KnownBug(name = "restored-memory-skips-the-gate", failsWith = "the entries beside an old image")
+  void aNodeThatIsResumedFromAnOldImageLosesNothing() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node resumed = cluster.nodes.get(0);
+      Node lagging = cluster.nodes.get(1);
+      Node lost = cluster.nodes.get(2);
+      cluster.isolate(lagging);
+      resumed.stop();
+      Path disk = root.resolve("image");
+      FileUtils.copyDirectory(resumed.directory.toFile(), disk.toFile());
+      byte[] memory = Files.readAllBytes(resumed.memoryFile());
+      resumed.start();
+      List<String> accepted = cluster.commitAmong(List.of(resumed, lost), 1);
+      lost.stop();
+      resumed.stop();
+
+      resumed.replaceDisk(disk);
+      Files.write(resumed.memoryFile(), memory);
+      cluster.heal();
+      resumed.start();
+
+      // A node that waited would lose nothing.
+      await().until(() -> resumed.log.leader().isPresent() || resumed.trouble().contains("disk"));
+      if (resumed.log.leader().isPresent()) {
+        cluster.assertAgree(cluster.running(), cluster.commit(1));
+        assertThat(resumed.replica.texts())
+            .as("the entries beside an old image")
             .containsAll(accepted);
       }
     }

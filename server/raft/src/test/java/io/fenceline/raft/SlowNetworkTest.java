@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.transport.AdaptiveTimeout;
@@ -15,9 +16,11 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,16 +94,24 @@ class SlowNetworkTest {
     }
   }
 
+  /** One connection needs 30 s for the message. */
+  @Test
+  void aBacklogFromBeforeTheSpareConnectionsOpenedIsSpreadOverThem() throws Exception {
+    assertLargeMessagesArrive(1, 60, proxy -> proxy.limit(200_000));
+  }
+
+  /** At a piece for each round trip, the second message would take 32 s. */
+  @Test
+  void aPathThatAdmitsOnlyOneSpareConnectionIsNotThrottled() throws Exception {
+    assertLargeMessagesArrive(2, 250, proxy -> proxy.admitOnly(1));
+  }
+
   @Test
   void messagesKeepTheirOrderWhileAPathTurnsSlowAndGoodAgain() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       Node from = cluster.others(cluster.leader()).getFirst();
       Node to = cluster.others(cluster.leader()).getLast();
-      await()
-          .until(() -> {
-            from.log.send(to.name, new byte[0]);
-            return !to.replica.messages.isEmpty();
-          });
+      connect(from, to);
       List<String> sent = new ArrayList<>();
       for (Latency lag : List.of(Latency.NONE, new Latency(25, 90, 0), Latency.NONE)) {
         cluster.slow(List.of(from), List.of(to), lag);
@@ -130,6 +141,39 @@ class SlowNetworkTest {
     RoundTrip roundTrip = steady(RoundTrip.UNKNOWN, 1, 100).with(MILLISECONDS.toNanos(60_000));
 
     assertThat(steady(roundTrip, 1, 25).longMillis()).isLessThan(60);
+  }
+
+  /** The first message is what opens the spare connections. */
+  private void assertLargeMessagesArrive(int count, int oneWayMillis, Consumer<FaultProxy> fault)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node from = cluster.others(cluster.leader()).getFirst();
+      Node to = cluster.others(cluster.leader()).getLast();
+      connect(from, to);
+      cluster.slow(List.of(from), List.of(to), new Latency(oneWayMillis, oneWayMillis, 0));
+      fault.accept(cluster.proxy(from, to));
+      for (int i = 0; i < count; i++) {
+        // Time for the probes to show that the path is slow, or for a spare to open.
+        Thread.sleep(3_000);
+        byte[] noise = new byte[6_000_000];
+        new Random(i + 1).nextBytes(noise);
+        String backlog = Base64.getEncoder().encodeToString(noise);
+
+        from.log.send(to.name, backlog.getBytes(UTF_8));
+
+        await()
+            .atMost(Duration.ofSeconds(25))
+            .until(() -> to.replica.messages.contains(from.name + ":" + backlog));
+      }
+    }
+  }
+
+  private static void connect(Node from, Node to) {
+    await()
+        .until(() -> {
+          from.log.send(to.name, new byte[0]);
+          return !to.replica.messages.isEmpty();
+        });
   }
 
   private static int extraMillis(int... roundTripMillis) {

@@ -2,12 +2,15 @@ package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.raft.TestCluster.Node;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +21,49 @@ class StartGateTest {
   private static final Duration A_WHILE = Duration.ofSeconds(2);
 
   @TempDir Path root;
+
+  /** A replay that is held stands for one that is short of processor time. */
+  @Test
+  @KnownBug(name = "unexplained-stalls", failsWith = "a leader serves during its replay")
+  void aSlowReplayDoesNotKeepTheLogFromAccepting() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      for (Node node : cluster.nodes) {
+        node.settings = options -> options.snapshotInterval(Duration.ofDays(1));
+      }
+      cluster.start().commit(10);
+      cluster.nodes.forEach(Node::stop);
+      CompletableFuture<Void> replaying = new CompletableFuture<>();
+      CompletableFuture<Void> released = new CompletableFuture<>();
+      try {
+        for (Node node : cluster.nodes) {
+          node.replicas =
+              () ->
+                  new ListReplica() {
+                    @Override
+                    public void apply(List<Entry> entries) {
+                      replaying.complete(null);
+                      released.join();
+                      super.apply(entries);
+                    }
+                  };
+          node.start();
+        }
+
+        // Only a new leader's first commit begins a replay.
+        await().until(replaying::isDone);
+
+        assertThat(catchThrowable(() -> await().atMost(A_WHILE).until(() -> leads(cluster))))
+            .as("a leader serves during its replay")
+            .isNull();
+      } finally {
+        released.complete(null);
+      }
+    }
+  }
+
+  private static boolean leads(TestCluster cluster) {
+    return cluster.nodes.stream().anyMatch(Node::leads);
+  }
 
   @ParameterizedTest(name = "empty disk: {0}")
   @ValueSource(booleans = {true, false})

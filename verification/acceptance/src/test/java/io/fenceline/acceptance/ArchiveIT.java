@@ -52,8 +52,10 @@ class ArchiveIT extends OnSite {
     site.startNodes(List.of("n1"));
     assertServed(oldest, List.of("n1"));
 
-    // A backup accounts for what it leaves to the archive.
+    // A backup holds the archive, or accounts for what it leaves there.
     Path backup = recovery.backUp();
+    assertThat(backup.resolve("archive")).isDirectoryContaining("glob:**/era-000001-*.seg");
+    assertThat(site.ok("backup n2 --without-archive").get("archive_files")).hasSize(1);
     assertThat(Files.readString(backup.resolve("ARCHIVE"))).containsPattern("era-000001-.* 1 20");
     Path away = Files.move(second, site.shared("away"));
     Files.move(first, site.file("also-away"));
@@ -66,6 +68,17 @@ class ArchiveIT extends OnSite {
       }
       String said = site.run(where.isEmpty() ? 4 : 0, "restore " + backup + where);
       assertThat(said.contains("receipts 1 to 20")).isEqualTo(where.isEmpty());
+      assertThat(said.contains("which holds 1 of those 1")).isEqualTo(where.isEmpty());
     }
+
+    // The backup is enough, once its copies are back in one directory.
+    Files.createDirectory(second);
+    try (Stream<Path> files = Files.list(backup.resolve("archive"))) {
+      Path segment = files.filter(file -> file.toString().endsWith(".seg")).findAny().orElseThrow();
+      Files.copy(segment, Files.createDirectory(first).resolve(segment.getFileName()));
+    }
+    site.startNodes(FOUNDERS);
+    openClient();
+    assertServed(oldest, FOUNDERS);
   }
 }

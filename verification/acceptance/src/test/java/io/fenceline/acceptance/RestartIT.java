@@ -2,9 +2,6 @@ package io.fenceline.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.TreeRangeSet;
 import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
 import java.nio.file.Files;
@@ -28,21 +25,16 @@ class RestartIT extends OnSite {
       traffic.awaitProgress();
       site.startNodes(List.of(node));
     }
-    RangeSet<Long> handOvers = TreeRangeSet.create();
     for (String host : List.of("h1", "h2")) {
-      long before = client.status().get().position();
       site.handOver(host);
       Wait.until(
           "both components", Site.PATIENCE, () -> client.status().get().countComponents() == 2);
-      handOvers.add(Range.openClosed(before, client.status().get().position()));
       traffic.awaitProgress();
     }
 
     List<Receipt> receipts = traffic.finish();
-    // Between two agents a component holds no lease, and is not in the registry.
     assertThat(receipts)
-        .allMatch(
-            r -> r.counts().total() == 2 || (r.counts().total() == 1 && handOvers.contains(r.id())))
+        .allMatch(r -> r.counts().total() == 2)
         .allMatch(r -> r.expiredHosts().isEmpty());
     assertServed(receipts, FOUNDERS);
     assertThat(signingKeys()).doesNotContainAnyElementsOf(oldKeys);

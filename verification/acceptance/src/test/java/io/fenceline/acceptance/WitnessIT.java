@@ -1,12 +1,23 @@
 package io.fenceline.acceptance;
 
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.fenceline.cli.witness.WitnessClient;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.Witness;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -55,6 +66,43 @@ class WitnessIT extends OnSite {
     }
     assertThat(site.run(1, "receipt export 1" + witness)).contains("history has FORKED");
     assertThat(site.file("receipt-1.json")).doesNotExist();
+  }
+
+  @Test
+  @KnownBug(name = "busy-witness-cosigns-no-bundle", failsWith = "the bundle's command")
+  void aBundleIsCosignedAlthoughOthersKeepShowingTheWitnessNewerCheckpoints() throws Exception {
+    startWitness("");
+    site.ok("grant --patient ada --app tracker --scope labs");
+    site.ok("revoke --patient ada --app tracker --scope labs --case breach");
+    HttpServer front =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::overtake);
+    front.start();
+    try {
+      String busy = " --witness http://127.0.0.1:" + front.getAddress().getPort();
+      Child command = site.fenceline("bundle", "bundle breach.bundle --case breach" + busy);
+      command.process().waitFor();
+      assertThat(command.output()).containsAnyOf("Saved", "kept showing the witness");
+
+      assertThat(site.file("breach.bundle")).as("the bundle's command").exists();
+    } finally {
+      front.stop(0);
+    }
+  }
+
+  /**
+   * Has the witness cosign a newer checkpoint, and gives the answer that an older one then gets.
+   */
+  private void overtake(HttpExchange exchange) throws IOException {
+    revoke("other");
+    Checkpoint.Signed newer = await(client.checkpoint());
+    long size = newer.unverified().size();
+    new WitnessClient(URI.create("http://" + address))
+        .cosign(newer, from -> await(client.consistency(from, size)).path());
+    try (exchange) {
+      exchange.sendResponseHeaders(Witness.CONFLICT, 0);
+      exchange.getResponseBody().write((size + "\n").getBytes(UTF_8));
+    }
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.fenceline.sim;
 
+import static io.fenceline.protocol.pb.Cause.CAUSE_BLOCKED_AT_HOST;
+import static io.fenceline.protocol.pb.Cause.CAUSE_LEASE_EXPIRED;
+import static io.fenceline.protocol.pb.Cause.CAUSE_UNSPECIFIED;
 import static io.fenceline.sim.Timeline.MILLIS;
 import static io.fenceline.sim.Timeline.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,11 +30,12 @@ class LeavingTest {
   void noReceiptWaitsAndTheHostStartsNothingMore() {
     agent.stopFor(FOR_GOOD);
     assertThatNoReceiptWaitsFor(SECONDS);
-    assertThatTheHostHasLeft();
+    assertThatItGaveItsLeaseBack(2);
     assertThat(scene.keepTrying(4 * SECONDS))
         .startsWith(Outcome.NOT_YET)
         .endsWith(Outcome.LEASE_EXPIRED)
         .doesNotContain(Outcome.STARTED);
+    assertThatTheHostLeaves();
   }
 
   @Test
@@ -39,10 +43,11 @@ class LeavingTest {
     scene.worker.program.pause(SECONDS);
     agent.stopFor(FOR_GOOD);
     scene.time.pass(200 * MILLIS);
-    assertThatTheHostHasLeft();
+    assertThatItGaveItsLeaseBack(2);
     scene.revoke(Scene.GRANT);
     scene.time.pass(900 * MILLIS);
     assertThat(scene.attempt(scene.worker, scene.job)).isEqualTo(Outcome.NOT_YET);
+    assertThatTheHostLeaves();
   }
 
   @Test
@@ -53,7 +58,8 @@ class LeavingTest {
     assertThatNoReceiptWaitsFor(3 * SECONDS);
     assertThat(agent.program.alive()).isTrue();
     assertThatNoReceiptWaitsFor(3 * SECONDS);
-    assertThatTheHostHasLeft();
+    assertThatItGaveItsLeaseBack(1);
+    assertThatTheHostLeaves();
   }
 
   @Test
@@ -64,7 +70,8 @@ class LeavingTest {
     assertThatNoReceiptWaitsFor(3_600 * MILLIS);
     scene.attempt(scene.host.workers.getLast(), scene.job, Effect.Kind.STUBBORN, 3 * SECONDS);
     assertThatNoReceiptWaitsFor(4 * SECONDS);
-    assertThatTheHostHasLeft();
+    assertThatItGaveItsLeaseBack(1);
+    assertThatTheHostLeaves();
   }
 
   @Test
@@ -77,7 +84,8 @@ class LeavingTest {
       each.replaceAfter(FOR_GOOD);
     }
     assertThatNoReceiptWaitsFor(6 * SECONDS);
-    assertThatTheHostHasLeft();
+    assertThatItGaveItsLeaseBack(0);
+    assertThatTheHostLeaves();
   }
 
   @Test
@@ -90,7 +98,8 @@ class LeavingTest {
     assertThat(ofItsGrant.complete()).isFalse();
     assertThatNoReceiptWaitsFor(2 * SECONDS);
     assertThat(ofItsGrant.complete()).isTrue();
-    assertThatTheHostHasLeft();
+    assertThatItGaveItsLeaseBack(2);
+    assertThatTheHostLeaves();
   }
 
   @Test
@@ -121,14 +130,69 @@ class LeavingTest {
     assertThat(agent.program.alive()).isFalse();
   }
 
-  private void assertThatTheHostHasLeft() {
+  @Test
+  void componentsAreListedUnderTheirNumbersAllThroughAHandOver() {
+    Receipt before = scene.revoke(Scene.OTHER);
+    agent.stopFor(2 * SECONDS);
+
+    List<Receipt> receipts = assertThatNoReceiptWaitsFor(4 * SECONDS);
+
+    assertThat(receipts).allMatch(each -> each.members.equals(before.members));
+    assertThat(receipts).noneMatch(each -> each.members.stream().anyMatch(each::lacksReportOn));
+    assertThat(Scene.causes(receipts.get(50), scene.host)).containsOnly(CAUSE_LEASE_EXPIRED);
+    assertThat(Scene.causes(receipts.getLast(), scene.host)).containsOnly(CAUSE_BLOCKED_AT_HOST);
+  }
+
+  @Test
+  void noRollCallWaitsForAHostThatGaveItsLeaseBack() {
+    agent.stopFor(FOR_GOOD);
+    scene.time.pass(2 * SECONDS);
+    Receipt receipt = scene.revoke(Scene.OTHER);
+    scene.time.pass(600 * MILLIS);
+
+    assertThat(receipt.members.stream().map(receipt::silence))
+        .containsExactlyInAnyOrder(
+            CAUSE_UNSPECIFIED, CAUSE_UNSPECIFIED, CAUSE_LEASE_EXPIRED, CAUSE_LEASE_EXPIRED);
+  }
+
+  @Test
+  void aComponentThatEndsBetweenTwoAgentsHoldsNoReceipt() {
+    agent.stopFor(SECONDS);
+    scene.time.pass(200 * MILLIS);
+    scene.worker.replaceAfter(FOR_GOOD);
+
+    assertThat(assertThatNoReceiptWaitsFor(3 * SECONDS).getLast().members).hasSize(3);
+  }
+
+  @Test
+  void aLogThatIsRestartedBetweenTwoAgentsStillListsTheComponents() {
+    agent.stopFor(FOR_GOOD);
+    scene.time.pass(SECONDS);
+    scene.restartLog(100 * MILLIS);
+    scene.time.pass(2 * SECONDS);
+
+    assertThat(assertThatNoReceiptWaitsFor(SECONDS)).allMatch(each -> each.members.size() == 4);
+  }
+
+  /** Only then does a receipt complete at once without the agent. */
+  private void assertThatItGaveItsLeaseBack(int componentsLeft) {
     assertThat(agent.program.alive()).isFalse();
+    Receipt receipt = scene.revoke(Scene.OTHER);
+    scene.time.pass(50 * MILLIS);
+    assertThat(receipt.complete()).isTrue();
+    assertThat(Scene.causes(receipt, scene.host))
+        .hasSize(componentsLeft)
+        .allMatch(CAUSE_LEASE_EXPIRED::equals);
+  }
+
+  private void assertThatTheHostLeaves() {
+    scene.time.pass(62 * SECONDS);
     assertThat(scene.revoke(Scene.OTHER).members)
         .hasSize(2)
         .noneMatch(member -> member.name().startsWith(scene.host + "w"));
   }
 
-  private void assertThatNoReceiptWaitsFor(long nanos) {
+  private List<Receipt> assertThatNoReceiptWaitsFor(long nanos) {
     List<Receipt> receipts = new ArrayList<>();
     for (long until = scene.time.now() + nanos; scene.time.now() < until; ) {
       receipts.add(scene.revoke(Scene.OTHER));
@@ -136,5 +200,6 @@ class LeavingTest {
     }
     scene.time.pass(100 * MILLIS);
     assertThat(receipts).allMatch(each -> each.sealedNanos - each.acceptedNanos < 100 * MILLIS);
+    return receipts;
   }
 }

@@ -22,19 +22,6 @@ class SlowLogTest {
     scene.time.pass(10 * SECONDS);
     scene.world.consensus.slownessNanos = 0;
     scene.time.pass(Math.max(commitMillis * MILLIS, 2 * SECONDS));
-    for (int i = 0; i < 30; i++) {
-      var now = primaries(scene);
-      System.out.print(
-          +commitMillis
-              + ":"
-              + i
-              + "="
-              + java.util.stream.IntStream.range(0, 40)
-                  .filter(h -> !now.get(h).equals(before.get(h)))
-                  .count()
-              + " ");
-      scene.time.pass(SECONDS);
-    }
     assertThat(primaries(scene)).isEqualTo(before);
   }
 

@@ -47,12 +47,13 @@ public final class TestKafka implements AutoCloseable {
    *
    * @param clockErrors how far each broker's wall clock is ahead, in whole seconds
    */
-  public TestKafka(Path directory, List<Duration> clockErrors) throws Exception {
+  public TestKafka(Path directory, List<Duration> clockErrors, String... javaOptions)
+      throws Exception {
     int controllerPort = FreePorts.one();
     for (Duration error : clockErrors) {
       int id = brokers.size() + 1;
       Path own = id == 1 ? directory : directory.resolve("broker-" + id);
-      brokers.add(new Broker(Files.createDirectories(own), id, controllerPort, error));
+      brokers.add(new Broker(Files.createDirectories(own), id, controllerPort, error, javaOptions));
     }
     startAll();
   }
@@ -100,11 +101,14 @@ public final class TestKafka implements AutoCloseable {
     final int port = Fixtures.port();
     final Path config;
     final Duration clockError;
+    final List<String> javaOptions;
 
     @SuppressWarnings("NullAway.Init") // TestKafka's constructor starts it.
     Child child;
 
-    Broker(Path directory, int id, int controllerPort, Duration clockError) throws Exception {
+    Broker(Path directory, int id, int controllerPort, Duration clockError, String... javaOptions)
+        throws Exception {
+      this.javaOptions = List.of(javaOptions);
       this.clockError = clockError;
       config = directory.resolve("server.properties");
       String roles = "broker";
@@ -131,7 +135,9 @@ public final class TestKafka implements AutoCloseable {
         command.add("FAKETIME=%+d".formatted(clockError.toSeconds()));
         command.addAll(List.of("FAKETIME_DONT_FAKE_MONOTONIC=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"));
       }
+      int java = command.size();
       command.addAll(Child.javaCommand("kafka.Kafka", config));
+      command.addAll(java + 1, javaOptions);
       child = Child.start(config.resolveSibling("broker.log"), command);
     }
 

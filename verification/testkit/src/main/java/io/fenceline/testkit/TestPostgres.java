@@ -115,17 +115,22 @@ public final class TestPostgres implements AutoCloseable {
    * role that is not yet connected. It needs {@code fenceline-jdbc} on the class path.
    */
   public void protect(String role, String... tables) throws IOException, SQLException {
-    try (var script = TestPostgres.class.getResourceAsStream("/io/fenceline/jdbc/protect.sql")) {
-      execute(new String(Objects.requireNonNull(script).readAllBytes(), UTF_8));
-    }
+    runProtectScript();
     execute("SELECT fenceline_guard.hide_values('" + role + "')");
     for (String table : tables) {
       execute("SELECT fenceline_guard.protect('" + table + "')");
     }
   }
 
+  /** Runs protect.sql. It needs {@code fenceline-jdbc} on the class path. */
+  public void runProtectScript() throws IOException, SQLException {
+    try (var script = TestPostgres.class.getResourceAsStream("/io/fenceline/jdbc/protect.sql")) {
+      execute(new String(Objects.requireNonNull(script).readAllBytes(), UTF_8));
+    }
+  }
+
   /**
-   * Lets these tables without tickets take writes under a ticket. Call it after {@link #protect}.
+   * Lets these tables without tickets take writes under a ticket, once protect.sql has been run.
    */
   public void declareNoPatientData(String... tables) throws SQLException {
     for (String table : tables) {
@@ -200,11 +205,13 @@ public final class TestPostgres implements AutoCloseable {
   }
 
   private Child launch() throws Exception {
-    String settings = "--track_commit_timestamp=on";
+    String times = "--track_commit_timestamp=on";
+    // Tests look at revoked rows. A role's or a session's own setting turns the purge on again.
+    String purge = "--fenceline.purge=off";
     Child child =
         run(
             programs.resolve("postgres"),
-            List.of("-D", "data", "-p", "" + port, "-k", "", settings));
+            List.of("-D", "data", "-p", "" + port, "-k", "", times, purge));
     child.await("PostgreSQL to accept connections", this::answers);
     return child;
   }

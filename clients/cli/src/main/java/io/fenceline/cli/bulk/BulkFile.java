@@ -84,6 +84,17 @@ public final class BulkFile {
     return hasEnds;
   }
 
+  /** Without its directory. */
+  String name() {
+    return String.valueOf(source.path().getFileName());
+  }
+
+  /** A rename keeps this, and a copy or a write does not. No file's name can look like it. */
+  String identity() throws IOException {
+    Path path = source.path();
+    return Files.getAttribute(path, "unix:ino") + "/" + Files.getLastModifiedTime(path);
+  }
+
   /** Depends on the rows and their order alone, so saving the file another way keeps it. */
   String digest() {
     return Hashing.sha256().hashString(String.join("", batchDigests), UTF_8).toString();

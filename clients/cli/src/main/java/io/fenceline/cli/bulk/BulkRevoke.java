@@ -6,6 +6,8 @@ import com.google.common.collect.Lists;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.fenceline.base.Texts;
+import io.fenceline.cli.bulk.SentBatches.Fate;
+import io.fenceline.cli.bulk.SentBatches.Turn;
 import io.fenceline.client.Accepted;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
@@ -41,7 +43,6 @@ public final class BulkRevoke {
   private final FencelineClient client;
   private final BulkFile file;
   private final RowReport rowReport;
-  private final @Nullable String caseReference;
 
   private final List<BulkSummary.Ids> ids = new ArrayList<>();
   private long ended;
@@ -56,19 +57,17 @@ public final class BulkRevoke {
 
   private record Uncovered(Row row, RowStatus status, int liveGrants) {}
 
-  public BulkRevoke(
-      FencelineClient client, BulkFile file, RowReport rowReport, @Nullable String caseReference) {
-    this.caseReference = caseReference;
+  public BulkRevoke(FencelineClient client, BulkFile file, RowReport rowReport) {
     this.client = client;
     this.file = file;
     this.rowReport = rowReport;
   }
 
-  public BulkSummary send(ProgressFile progress) throws IOException {
+  public BulkSummary send(ProgressFile progress, SentBatches sent) throws IOException {
     BatchPipeline.run(
         file,
         WINDOW,
-        (batch, rows) -> start("" + batch, rows, progress),
+        (batch, rows) -> start("" + batch, rows, progress, sent),
         (_, parts) -> {
           for (Done part : parts) {
             count(part);
@@ -82,37 +81,70 @@ public final class BulkRevoke {
             ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced, mostAbsent));
   }
 
-  private CompletableFuture<List<Done>> start(String batch, List<Row> rows, ProgressFile progress)
-      throws IOException {
+  private CompletableFuture<List<Done>> start(
+      String batch, List<Row> rows, ProgressFile progress, SentBatches sent) throws IOException {
     OptionalLong earlier = progress.firstReceipt(batch);
     if (earlier.isPresent()) {
-      fromEarlierRun += rows.size();
-      return recall(earlier.getAsLong(), rows).thenApply(List::of);
+      return fromEarlierRun(earlier.getAsLong(), rows);
     }
     if (!progress.isSplit(batch)) {
-      try {
-        return revoke(batch, rows, progress).thenApply(List::of);
-      } catch (FencelineException refusal) {
-        if (!BatchSplitter.shouldSplit(rows, refusal)) {
-          // Any other answer leaves it open whether the batch took effect.
-          if (refusal.problem().status() < 500) {
-            progress.discardIfUnused();
-          }
-          throw refusal;
-        }
-        progress.split(batch);
+      Turn turn = begin(batch, rows, progress, sent);
+      if (turn.entry().fate() == Fate.ACCEPTED) {
+        return fromEarlierRun(turn.entry().receipt(), rows);
+      }
+      Revocation<Accepted> revocation =
+          turn.entry().fate() == Fate.SPLIT ? null : revoke(turn, rows, progress, sent);
+      if (revocation != null) {
+        return follow(revocation, rows).thenApply(List::of);
       }
     }
-    return start(batch + "a", BatchSplitter.first(rows), progress)
-        .thenCombine(start(batch + "b", BatchSplitter.second(rows), progress), BatchSplitter::join);
+    return start(batch + "a", BatchSplitter.first(rows), progress, sent)
+        .thenCombine(
+            start(batch + "b", BatchSplitter.second(rows), progress, sent), BatchSplitter::join);
   }
 
-  private CompletableFuture<Done> revoke(String batch, List<Row> rows, ProgressFile progress)
+  private static Turn begin(String batch, List<Row> rows, ProgressFile progress, SentBatches sent)
       throws IOException {
-    Revocation<Accepted> revocation =
-        client.revokeBatch(targets(rows), progress.idempotencyKey(batch), caseReference);
+    try {
+      return sent.begin(batch, targets(rows));
+    } catch (FencelineException nothingSent) {
+      progress.discardIfUnused();
+      throw nothingSent;
+    }
+  }
+
+  private CompletableFuture<List<Done>> fromEarlierRun(long firstReceipt, List<Row> rows) {
+    fromEarlierRun += rows.size();
+    return recall(firstReceipt, rows).thenApply(List::of);
+  }
+
+  /** Returns once the batch is accepted, or with null if it must be sent in halves. */
+  private @Nullable Revocation<Accepted> revoke(
+      Turn turn, List<Row> rows, ProgressFile progress, SentBatches sent) throws IOException {
+    Revocation<Accepted> revocation = sent.send(turn, targets(rows));
+    long first;
+    try {
+      first = FencelineClient.await(revocation.accepted()).first();
+    } catch (FencelineException refusal) {
+      if (BatchSplitter.shouldSplit(rows, refusal)) {
+        sent.split(turn);
+        progress.split(turn.batch());
+        return null;
+      }
+      // Any other answer leaves it open whether the batch took effect.
+      if (refusal.problem().status() < 500) {
+        progress.discardIfUnused();
+        sent.refused(turn);
+      }
+      throw refusal;
+    }
+    sent.accepted(turn, first);
+    progress.accepted(turn.batch(), first);
+    return revocation;
+  }
+
+  private CompletableFuture<Done> follow(Revocation<Accepted> revocation, List<Row> rows) {
     Accepted accepted = FencelineClient.await(revocation.accepted());
-    progress.accepted(batch, accepted.first());
     if (accepted.repeated()) {
       fromEarlierRun += rows.size();
     }
@@ -199,7 +231,7 @@ public final class BulkRevoke {
   }
 
   /** As the log spells it, whatever the order of its scope's words. */
-  private static Target canonical(Target target) {
+  static Target canonical(Target target) {
     return new Target(
         Texts.canonical(target.patient()),
         Texts.canonical(target.app()),

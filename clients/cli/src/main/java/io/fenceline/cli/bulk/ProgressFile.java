@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.base.Splitter;
 import com.google.common.hash.Hashing;
+import io.fenceline.client.ApiProtocol;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -30,8 +31,8 @@ import org.jspecify.annotations.Nullable;
  * patient.
  *
  * <p>A batch's idempotency key holds the run's id, so the log knows the batch even if a crash came
- * before its line here. Only a run that is meant to revoke anew has an id of its own, so the log
- * also knows the batch if this file is lost, or was deleted when the run finished.
+ * before its line here. Only a run that is meant to revoke anew has an id of its own. What other
+ * runs of the same file have sent is in {@link SentBatches}.
  *
  * <p>A batch is named by its number. Since format 2, one that was too large has halves, such as 3a
  * and 3b. The split is noted first: once a half is revoked, the whole might be let through.
@@ -42,30 +43,38 @@ public final class ProgressFile implements AutoCloseable {
       Pattern.compile(MAGIC + "[12] cluster=(\\S+) rows=(\\S+) run=(\\S+)");
   private static final Pattern BATCH =
       Pattern.compile("batch=(\\d{1,9}[ab]*) (?:first=(\\d{1,18})|split)");
+  private static final String USUAL_RUN = "on-";
   private static final int MAX_BYTES = 64 << 20;
 
   private final Path path;
   private final FileChannel channel;
   private final String rows;
+  private final String usualRun;
+  private final String identity;
   private final Map<String, Long> firstReceipts = new HashMap<>();
   private final Set<String> splits = new HashSet<>();
   private String run = "";
   private boolean resumed;
 
-  private ProgressFile(Path path, FileChannel channel, String rows) {
+  private ProgressFile(
+      Path path, FileChannel channel, String rows, String usualRun, String identity) {
     this.path = path;
     this.channel = channel;
     this.rows = rows;
+    this.usualRun = usualRun;
+    this.identity = identity;
   }
 
   /**
    * Resumes the run that the file records, or begins one.
    *
-   * @param again revoke every row anew, whatever an earlier run did
+   * @param again revoke every row anew, whatever an earlier run did, unless this is that run's
+   *     retry
    */
   public static ProgressFile open(
       Path path, BulkFile file, String cluster, @Nullable String caseReference, boolean again)
       throws IOException {
+    String identity = runOf(file.identity(), cluster);
     FileChannel channel;
     try {
       channel = FileChannel.open(path, CREATE, READ, WRITE);
@@ -76,7 +85,9 @@ public final class ProgressFile implements AutoCloseable {
       if (channel.tryLock() == null) {
         throw new IllegalStateException("another run of this file is under way: it holds " + path);
       }
-      ProgressFile progress = new ProgressFile(path, channel, digest(file, caseReference));
+      ProgressFile progress =
+          new ProgressFile(
+              path, channel, digest(file, caseReference), runOf(file.name(), cluster), identity);
       progress.load(cluster, again);
       return progress;
     } catch (IOException | RuntimeException e) {
@@ -92,22 +103,40 @@ public final class ProgressFile implements AutoCloseable {
         : Hashing.sha256().hashString(file.digest() + caseReference, UTF_8).toString();
   }
 
+  /**
+   * Another file is another request, though it may list the same patients. A restored cluster still
+   * has its original's keys and records, but all its grants are newer.
+   */
+  private static String runOf(String file, String cluster) {
+    String both = Hashing.sha256().hashString(cluster + "/" + file, UTF_8).toString();
+    return USUAL_RUN + both.substring(0, 32);
+  }
+
   private void load(String cluster, boolean again) throws IOException {
     String text = new String(Channels.newInputStream(channel).readNBytes(MAX_BYTES), ISO_8859_1);
     if (!text.isEmpty() && !text.startsWith(MAGIC)) {
       throw new IllegalArgumentException(path + " is not a progress file; see --progress");
     }
     // A last line without its end was cut short by a crash.
-    String whole = again ? "" : text.substring(0, text.lastIndexOf('\n') + 1);
-    if (whole.isEmpty()) {
-      // A restored cluster still has its original's keys, but all its grants are newer.
-      run = again ? UUID.randomUUID().toString() : "on-" + cluster;
+    String whole = text.substring(0, text.lastIndexOf('\n') + 1);
+    List<String> lines = Splitter.on('\n').omitEmptyStrings().splitToList(whole);
+    if (lines.isEmpty() || (again && !isOfTheSameCommand(lines.getFirst(), cluster))) {
+      run = again ? UUID.randomUUID().toString() : usualRun;
       channel.truncate(0);
       append(MAGIC + "2 cluster=" + cluster + " rows=" + rows + " run=" + run);
     } else {
-      resume(Splitter.on('\n').omitEmptyStrings().splitToList(whole), cluster);
+      resume(lines, cluster);
       channel.truncate(whole.length());
     }
+  }
+
+  /** Whether the unfinished run was revoking these very rows anew too. */
+  private boolean isOfTheSameCommand(String firstLine, String cluster) {
+    Matcher header = HEADER.matcher(firstLine);
+    return header.matches()
+        && header.group(1).equals(cluster)
+        && header.group(2).equals(rows)
+        && !header.group(3).startsWith(USUAL_RUN);
   }
 
   private void resume(List<String> lines, String cluster) {
@@ -130,7 +159,8 @@ public final class ProgressFile implements AutoCloseable {
     for (String line : lines.subList(1, lines.size())) {
       Matcher batch = BATCH.matcher(line);
       if (!batch.matches()) {
-        throw new IllegalArgumentException(path + " is damaged; --again starts afresh");
+        throw new IllegalArgumentException(
+            path + " is damaged; delete it, and run the file without --again");
       }
       if (batch.group(2) == null) {
         splits.add(batch.group(1));
@@ -152,8 +182,26 @@ public final class ProgressFile implements AutoCloseable {
     }
   }
 
-  String idempotencyKey(String batch) {
-    return "file-" + rows + "-" + run + "-" + batch;
+  /** What the runs on this cluster have in common whose files have this name, rows and case. */
+  String byName() {
+    return usualRun + "/" + rows;
+  }
+
+  /** The same for the runs of this very file, under any name. */
+  String byIdentity() {
+    return identity + "/" + rows;
+  }
+
+  String run() {
+    return run;
+  }
+
+  boolean revokesAnew() {
+    return !run.startsWith(USUAL_RUN);
+  }
+
+  String idempotencyKey(String ofRun, String batch) {
+    return ApiProtocol.KEY_OF_FILES + rows + "-" + ofRun + "-" + batch;
   }
 
   OptionalLong firstReceipt(String batch) {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(name = "backup", description = "Has a running log node write a backup on its own disk.")
@@ -16,13 +17,20 @@ public final class BackupCommand extends ClientCommand {
   @Parameters(paramLabel = "NODE", description = "The node's name.")
   String node = "";
 
+  @Option(
+      names = "--without-archive",
+      description = "Leaves the archive's files out, for an archive that you back up yourself.")
+  boolean withoutArchive;
+
   BackupCommand() {
     timeoutSeconds = 600;
   }
 
   @Override
   protected Exit run() throws IOException {
-    Backup backup = FencelineClient.await(client().takeBackup(node));
+    Backup backup =
+        FencelineClient.await(
+            withoutArchive ? client().takeBackupWithoutArchive(node) : client().takeBackup(node));
     List<String> archived = Objects.requireNonNullElse(backup.archiveFiles(), List.of());
     print(
         Map.of("node", node, "directory", backup.directory(), "archive_files", archived),
@@ -39,8 +47,16 @@ public final class BackupCommand extends ClientCommand {
               + ". No running node has them, so the backup lacks them too. Keep your earlier backups.");
     }
     if (backup.archiveLoss() != null) {
-      note("The backup is whole, but " + backup.archiveLoss() + ". Put a copy back.");
+      note("The backup is written, but " + backup.archiveLoss() + ". Put a copy back.");
     }
-    return backup.lost() == null && backup.archiveLoss() == null ? Exit.DONE : Exit.LOOK_AGAIN;
+    boolean lacksArchive = !withoutArchive && !archived.isEmpty();
+    if (lacksArchive && backup.archiveLoss() == null) {
+      note(
+          "The node did not copy all of the archive into the backup, as when it lacks the room or the time."
+              + " Back the archive up yourself, and say so with --without-archive.");
+    }
+    return backup.lost() == null && backup.archiveLoss() == null && !lacksArchive
+        ? Exit.DONE
+        : Exit.LOOK_AGAIN;
   }
 }

@@ -1,5 +1,7 @@
 package io.fenceline.cli.cluster;
 
+import static java.util.function.Predicate.not;
+
 import io.fenceline.api.Restore;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
@@ -43,7 +45,8 @@ public final class RestoreCommand extends BaseCommand {
         () ->
             """
             Restored %s, with new keys. The former keys and hosts are in %s.
-            1. Copy each %s/nodes/NAME whole to its machine, and start them all.
+            1. On each node's machine, move the old data away. Copy each %s/nodes/NAME whole to
+               its machine, and start them all.
             2. Issue a new credential for each host, and a new token for each caller.
             3. On each host, stop the agent, remove its table and start it.
             4. Grant again from your record of consent.
@@ -69,9 +72,18 @@ public final class RestoreCommand extends BaseCommand {
       note("Missing: " + file.describe());
     }
     if (!missing.isEmpty()) {
+      Path copies = ArchiveList.copiesIn(backup);
+      long held =
+          missing.stream().filter(not(needed.missingFrom(List.of(copies))::contains)).count();
       note(
-          "The backup does not hold those receipts, and this machine finds no such files in %s. The nodes cannot serve them until the files are in %s."
-              .formatted(places, needed.directories()));
+          "This machine finds no such files in %s. The nodes cannot serve those receipts until the files are in %s. %s"
+              .formatted(
+                  places,
+                  needed.directories(),
+                  held == 0
+                      ? "The backup does not hold them."
+                      : "Copy them there from %s, which holds %d of those %d."
+                          .formatted(copies, held, missing.size())));
     }
     Optional<String> unsound = needed.describeUnsound();
     unsound.ifPresent(files -> note("When the backup was taken, " + files + "."));

@@ -62,8 +62,8 @@ public final class StatusCommand extends ClientCommand {
             status.leaseMillis(),
             status.absent() == null
                 ? ""
-                : "\nDeclared components that are ABSENT: %,d. 'fenceline declare' names them."
-                    .formatted(status.absent().components()));
+                : "\nDeclared components that are ABSENT: %s. 'fenceline declare' names them."
+                    .formatted(status.absent().inWords()));
   }
 
   /** The status stands without the registry, which some roles may not read. */

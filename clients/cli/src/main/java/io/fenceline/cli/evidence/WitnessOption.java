@@ -15,6 +15,8 @@ import picocli.CommandLine.Option;
 /** The witnesses that are to cosign what a command saves. */
 final class WitnessOption {
   private static final int FETCHES = 5;
+  private static final String OVERTAKEN =
+      "other callers kept showing the witness a newer checkpoint first; try again without them";
 
   /**
    * Shows an auditor that the cluster has kept one history. It is off because someone outside must
@@ -41,15 +43,17 @@ final class WitnessOption {
 
   /**
    * Fetches again if someone has meanwhile shown a witness a newer checkpoint, since a witness
-   * never goes back.
+   * never goes back. History has shrunk only if the last fetch lacks what it knew at the first.
    */
   static <T extends @Nullable Object> T fresh(Supplier<T> fetchAndCosign) {
+    WitnessClient.Ahead first = null;
     for (int fetch = 1; ; fetch++) {
       try {
         return fetchAndCosign.get();
       } catch (WitnessClient.Ahead ahead) {
+        first = first == null ? ahead : first;
         if (fetch == FETCHES) {
-          throw ahead;
+          throw ahead.confirms(first) ? ahead : new IllegalStateException(OVERTAKEN);
         }
       }
     }

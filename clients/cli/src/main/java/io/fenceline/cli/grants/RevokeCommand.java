@@ -3,6 +3,7 @@ package io.fenceline.cli.grants;
 import static io.fenceline.cli.bulk.BulkSummary.liveGrants;
 import static io.fenceline.client.FencelineClient.await;
 
+import io.fenceline.api.Tokens;
 import io.fenceline.base.Texts;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkRevoke;
@@ -11,6 +12,7 @@ import io.fenceline.cli.bulk.OtherSpelling;
 import io.fenceline.cli.bulk.OverlappingScopes;
 import io.fenceline.cli.bulk.ProgressFile;
 import io.fenceline.cli.bulk.RowReport;
+import io.fenceline.cli.bulk.SentBatches;
 import io.fenceline.cli.bulk.TargetKind;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.Accepted;
@@ -19,6 +21,7 @@ import io.fenceline.client.FencelineException;
 import io.fenceline.client.LiveAgain;
 import io.fenceline.client.Preview;
 import io.fenceline.client.Revocation;
+import io.fenceline.client.Status;
 import io.fenceline.client.StillLive;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
@@ -185,16 +188,19 @@ public final class RevokeCommand extends TargetCommand {
     if (file.dryRun) {
       BulkSummary preview;
       try (RowReport rowReport = rowReport(path, rows)) {
-        preview = new BulkRevoke(client, rows, rowReport, caseReference).dryRun();
+        preview = new BulkRevoke(client, rows, rowReport).dryRun();
       }
       return finish(preview);
     }
     // A restored cluster has another name than its original.
-    String cluster = await(client.status()).cluster();
-    try (ProgressFile progress = ProgressFile.open(notes, rows, cluster, caseReference, again)) {
+    Status status = await(client.status());
+    try (ProgressFile progress =
+        ProgressFile.open(notes, rows, status.cluster(), caseReference, again)) {
+      String sender = Tokens.nameIn(profile().token());
+      SentBatches sent = new SentBatches(client, progress, status, sender, caseReference);
       BulkSummary outcome;
       try (RowReport rowReport = rowReport(path, rows, progress)) {
-        outcome = new BulkRevoke(client, rows, rowReport, caseReference).send(progress);
+        outcome = new BulkRevoke(client, rows, rowReport).send(progress, sent);
       }
       // The run stays unfinished until nothing is left that could fail, and have it repeated.
       Exit exit = finish(outcome);

@@ -27,8 +27,20 @@ public record WitnessClient(URI prefix) {
   public static final class Ahead extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
-    Ahead(String message) {
-      super(message);
+    private final long seen;
+    private final long shown;
+
+    public Ahead(URI witness, long seen, long shown) {
+      super(
+          "history has SHRUNK: the witness %s has seen %,d entries, and the cluster shows %,d"
+              .formatted(witness, seen, shown));
+      this.seen = seen;
+      this.shown = shown;
+    }
+
+    /** Whether the cluster still lacks entries that a witness had seen before it was asked. */
+    public boolean confirms(Ahead earlier) {
+      return shown < earlier.seen;
     }
   }
 
@@ -68,9 +80,7 @@ public record WitnessClient(URI prefix) {
         }
         known = Long.parseLong(answer.body().strip());
         if (known > size) {
-          throw new Ahead(
-              "history has SHRUNK: the witness %s has seen %,d entries, and the cluster shows %,d"
-                  .formatted(prefix, known, size));
+          throw new Ahead(prefix, known, size);
         }
       }
     }

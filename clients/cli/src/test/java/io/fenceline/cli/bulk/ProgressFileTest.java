@@ -25,7 +25,7 @@ class ProgressFileTest {
     rows = rowsOf("ada");
     try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, false)) {
       progress.accepted("0", 41);
-      firstKey = progress.idempotencyKey("0");
+      firstKey = progress.idempotencyKey(progress.run(), "0");
     }
   }
 
@@ -45,12 +45,28 @@ class ProgressFileTest {
     String key;
     try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, true)) {
       assertThat(progress.firstReceipt("0")).isEmpty();
-      key = progress.idempotencyKey("999999" + "ab".repeat(7));
+      key = progress.idempotencyKey(progress.run(), "999999" + "ab".repeat(7));
       assertThat(ApiProtocol.isIdempotencyKey(key)).isTrue();
-      assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
+      assertThat(progress.idempotencyKey(progress.run(), "0")).isNotEqualTo(firstKey);
     }
     try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, false)) {
-      assertThat(progress.idempotencyKey("999999" + "ab".repeat(7))).isEqualTo(key);
+      assertThat(progress.idempotencyKey(progress.run(), "999999" + "ab".repeat(7))).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void anUnfinishedRunThatRevokesAnewIsResumedByTheSameCommand() throws IOException {
+    String run;
+    try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, true)) {
+      progress.accepted("0", 99);
+      run = progress.run();
+    }
+    try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, true)) {
+      assertThat(progress.firstReceipt("0")).hasValue(99);
+      assertThat(progress.run()).isEqualTo(run);
+    }
+    try (ProgressFile progress = ProgressFile.open(path, rowsOf("bo"), "c1", null, true)) {
+      assertThat(progress.firstReceipt("0")).isEmpty();
     }
   }
 
@@ -61,7 +77,8 @@ class ProgressFileTest {
         path, "fenceline-progress 1 cluster=c1 rows=" + digest + " run=first\nbatch=0 first=7\n");
     try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, false)) {
       assertThat(progress.firstReceipt("0")).hasValue(7);
-      assertThat(progress.idempotencyKey("1")).isEqualTo("file-" + digest + "-first-1");
+      assertThat(progress.idempotencyKey(progress.run(), "1"))
+          .isEqualTo("file-" + digest + "-first-1");
       progress.split("1");
       progress.accepted("1a", 5007);
     }
@@ -82,11 +99,11 @@ class ProgressFileTest {
     }
     try (ProgressFile progress = ProgressFile.open(path, rows, "c1", null, false)) {
       assertThat(progress.firstReceipt("0")).isEmpty();
-      assertThat(progress.idempotencyKey("0")).isEqualTo(firstKey);
+      assertThat(progress.idempotencyKey(progress.run(), "0")).isEqualTo(firstKey);
       progress.finish();
     }
     try (ProgressFile progress = ProgressFile.open(path, rows, "restored", null, false)) {
-      assertThat(progress.idempotencyKey("0")).isNotEqualTo(firstKey);
+      assertThat(progress.idempotencyKey(progress.run(), "0")).isNotEqualTo(firstKey);
     }
   }
 

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.Threads;
@@ -15,8 +18,10 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -40,6 +45,8 @@ class BareJdbcIT extends OnCluster {
   static void startDatabase() throws Exception {
     postgres = new TestPostgres();
     postgres.execute("CREATE TABLE notes (body text)");
+    postgres.runProtectScript();
+    postgres.declareNoPatientData("notes");
   }
 
   @AfterAll
@@ -113,6 +120,17 @@ class BareJdbcIT extends OnCluster {
     }
   }
 
+  @Test
+  void soDoesOneInAPreparedStatementsBatch() throws Exception {
+    connection.setAutoCommit(false);
+    write(ticket);
+    revoke();
+    try (PreparedStatement commit = connection.prepareStatement("COMMIT")) {
+      commit.addBatch();
+      assertRefused(() -> guard.run(othersTicket, permit -> commit.executeBatch()));
+    }
+  }
+
   /** The test kit declares the server's own port to the gate, and not a proxy's. */
   @Test
   void refusalHasItsOwnStateWhereTheGateWatchesTheSocket() throws Exception {
@@ -134,8 +152,15 @@ class BareJdbcIT extends OnCluster {
     }
   }
 
-  @Test
-  void validCommitOutlastsAStall() throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "autosave=never",
+        "autosave=conservative",
+        "autosave=always",
+        "prepareThreshold=-1"
+      })
+  void validCommitOutlastsAStall(String setting) throws Exception {
     try (var proxy = new FaultProxy(postgres.port())) {
       proxy.holdAfter("COMM");
       Threads.start(() -> {
@@ -147,7 +172,8 @@ class BareJdbcIT extends OnCluster {
           ticket,
           permit -> {
             try (Connection remote =
-                DriverManager.getConnection(TestPostgres.url(proxy.port(), "postgres"))) {
+                DriverManager.getConnection(
+                    TestPostgres.url(proxy.port(), "postgres") + "&" + setting)) {
               remote.setAutoCommit(false);
               remote.createStatement().execute("INSERT INTO notes VALUES ('a note')");
               remote.commit();
@@ -205,6 +231,59 @@ class BareJdbcIT extends OnCluster {
       connection.commit();
     }
     assertThat(rows()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NOTIFY jobs", "INSERT INTO far VALUES ('a note')"})
+  void refusedCommitFailsAlthoughItsWorkTookNoTransactionId(String sql) throws Exception {
+    postgres.execute(
+        """
+        DROP EXTENSION IF EXISTS postgres_fdw CASCADE; CREATE EXTENSION postgres_fdw;
+        CREATE SERVER self FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host '127.0.0.1', port '%d');
+        CREATE USER MAPPING FOR postgres SERVER self; CREATE FOREIGN TABLE far (body text) SERVER self OPTIONS (table_name 'notes')
+        """
+            .formatted(postgres.port()));
+    connection.setAutoCommit(false);
+    try (Statement plain = connection.createStatement()) {
+      guard.run(othersTicket, permit -> plain.execute(sql));
+      guard.run(ticket, permit -> plain.execute("SELECT 1"));
+    }
+    revoke();
+    assertRefused(connection::commit);
+  }
+
+  @Test
+  void soDoesOneWithNoLeaseWhateverItSeemsToHaveDone() throws Exception {
+    postgres.execute("CREATE FUNCTION ping() RETURNS void LANGUAGE sql AS 'NOTIFY jobs'");
+    connection.setAutoCommit(false);
+    try (Statement plain = connection.createStatement()) {
+      guard.run(ticket, permit -> plain.execute("SELECT ping()"));
+    }
+    host.cutOff();
+    try {
+      await().until(() -> !guard.hasLease());
+      assertThatThrownBy(connection::commit).hasMessageStartingWith("lease expired");
+    } finally {
+      host.heal();
+      guard.awaitLease(PATIENCE);
+    }
+  }
+
+  @Test
+  void commitMayHaveMoreThanHalfOfTheTicketsThatAGuardCanHold() throws Exception {
+    List<Ticket> many = new ArrayList<>();
+    for (int part = 0; part < 17; part++) {
+      String patient = "many-" + part;
+      IntStream.range(0, 500)
+          .mapToObj(n ->
+              cluster.client().grant(new Grant(Targets.grant(patient + "-" + n, "app", "labs"), 0)))
+          .toList()
+          .forEach(granted -> many.add(Ticket.parse(FencelineClient.await(granted))));
+    }
+    connection.setAutoCommit(false);
+    guard.call(many, EffectOptions.DEFAULT, permit -> insert.executeUpdate());
+    connection.commit();
+    assertThat(rows()).isOne();
   }
 
   @Test

@@ -75,7 +75,10 @@ class ChainedStreamsIT extends OnCluster {
   enum Bottom {
     CHANNEL,
     GUARDED_FILE,
-    GUARDED_SOCKET
+    GUARDED_SOCKET,
+    TEE_OF_FILES,
+    TEE_TO_SOCKET,
+    TEE_TO_GUARDED_FILE
   }
 
   private record Destination(OutputStream out, Callable<byte[]> content) {}
@@ -95,12 +98,20 @@ class ChainedStreamsIT extends OnCluster {
     }
   }
 
+  private Destination teeTo(Destination last) throws IOException {
+    OutputStream copy = Files.newOutputStream(directory.resolve("copy"));
+    return new Destination(new Tee(copy, last.out()), last.content());
+  }
+
   private Destination open(Bottom bottom, Peer peer) throws IOException {
     Path path = directory.resolve("shared");
     return switch (bottom) {
       case CHANNEL -> new Destination(Files.newOutputStream(path), () -> Files.readAllBytes(path));
       case GUARDED_FILE ->
           new Destination(GuardedFile.append(path), () -> Files.readAllBytes(path));
+      case TEE_OF_FILES -> teeTo(open(Bottom.CHANNEL, peer));
+      case TEE_TO_GUARDED_FILE -> teeTo(open(Bottom.GUARDED_FILE, peer));
+      case TEE_TO_SOCKET -> teeTo(open(Bottom.GUARDED_SOCKET, peer));
       case GUARDED_SOCKET ->
           new Destination(new GuardedSocketStream(peer.connect()), () -> peer.in().readAllBytes());
     };
@@ -162,6 +173,10 @@ class ChainedStreamsIT extends OnCluster {
   @CsvSource({
     "GZIP,GUARDED_FILE",
     "GZIP,GUARDED_SOCKET",
+    "GZIP,TEE_OF_FILES",
+    "GZIP,TEE_TO_SOCKET",
+    "GZIP,TEE_TO_GUARDED_FILE",
+    "CIPHER,TEE_OF_FILES",
     "CIPHER,GUARDED_FILE",
     "OBJECTS,GUARDED_FILE"
   })

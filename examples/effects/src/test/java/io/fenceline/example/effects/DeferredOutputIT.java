@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpServer;
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
@@ -32,14 +33,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import javax.crypto.Cipher;
 import javax.crypto.CipherOutputStream;
 import javax.crypto.KeyGenerator;
 import javax.crypto.SecretKey;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -379,9 +383,10 @@ class DeferredOutputIT extends OnCluster {
   }
 
   @Test
-  void newEntryThatMustGiveWayToAStoredOneIsCounted() throws Exception {
+  void newEntryAndTheStoredOneWhoseNameItTookAreBothSaved() throws Exception {
     try (FileSystem earlier = zip("shared.zip")) {
       guard.run(othersTicket, permit -> Files.writeString(earlier.getPath("log"), "stored"));
+      guard.run(othersTicket, permit -> Files.writeString(earlier.getPath("log.displaced"), "old"));
     }
     FileSystem zip = zip("shared.zip");
     guard.run(ticket, permit -> Files.move(zip.getPath("log"), zip.getPath("ann")));
@@ -389,8 +394,103 @@ class DeferredOutputIT extends OnCluster {
 
     revoke();
 
-    assertThatThrownBy(zip::close).hasMessageContaining("without 2 of");
-    assertThat(contents("shared.zip")).isEqualTo(Map.of("log", "stored"));
+    assertThatThrownBy(zip::close).hasMessageContainingAll("without 1 of", ".displaced");
+    assertThat(contents("shared.zip"))
+        .isEqualTo(
+            Map.of("log", "new", "log.displaced", "old", "log.displaced.displaced", "stored"));
+  }
+
+  @Test
+  void revokeDuringASlowCloseLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
+    SlowZip slow = new SlowZip();
+    Throwable failure = slow.revokeDuring(slow.zip::close);
+    assertThat(contents("shared.zip")).isEqualTo(SlowZip.VALID);
+    assertThat(failure).hasMessageContaining("without 1 of").satisfies(OnCluster::assertRevoked);
+    assertThat(directory.toFile().list()).containsExactly("shared.zip");
+  }
+
+  @Test
+  void zipsCloseTellsOfARevokeEvenIfASecondThreadFinishesIt() throws Exception {
+    SlowZip slow = new SlowZip();
+    Callable<Throwable> second =
+        () -> {
+          Wait.until("the revoke", PATIENCE, () -> guard.isKnownRevoked(ticket));
+          return catchThrowable(slow.zip::close);
+        };
+    Future<Throwable> other = inBackground(second);
+    assertThat(slow.revokeDuring(slow.zip::close)).hasMessageContaining("without 1 of");
+    var unused = other.get();
+    assertThat(contents("shared.zip")).isEqualTo(SlowZip.VALID);
+  }
+
+  @Test
+  void zipWhoseCloseWasStoppedWithItsOwnEffectCanBeClosedAgain() throws Exception {
+    SlowZip slow = new SlowZip();
+    List<Ticket> both = List.of(ticket, othersTicket);
+    assertRevoked(
+        slow.revokeDuring(
+            () -> guard.run(both, EffectOptions.DEFAULT, permit -> slow.zip.close())));
+    assertThat(slow.zip.isOpen()).isTrue();
+    assertThatThrownBy(slow.zip::close).hasMessageContaining("without 1 of");
+    assertThat(contents("shared.zip")).isEqualTo(SlowZip.VALID);
+  }
+
+  /**
+   * A zip file system with every kind of entry before and after Ann's. Hers waits in a temporary
+   * file, and a pipe in its place holds the close up, as a slow disk would.
+   */
+  private final class SlowZip {
+    static final Map<String, String> VALID =
+        Map.of("kept", "old", "copy", "old", "bytes", "1", "file", "2", "last", "3");
+
+    final FileSystem zip;
+    private final Path pipe;
+
+    SlowZip() throws Exception {
+      try (FileSystem earlier = zip("shared.zip")) {
+        guard.run(othersTicket, permit -> Files.writeString(earlier.getPath("kept"), "old"));
+      }
+      zip = zip("shared.zip");
+      guard.run(
+          othersTicket,
+          permit -> {
+            Files.copy(zip.getPath("kept"), zip.getPath("copy"));
+            Files.writeString(zip.getPath("bytes"), "1");
+            writeByFile("file", "2");
+          });
+      List<Path> others = temporaries();
+      guard.run(ticket, permit -> writeByFile("ann", ""));
+      guard.run(othersTicket, permit -> Files.writeString(zip.getPath("last"), "3"));
+      pipe = temporaries().stream().filter(file -> !others.contains(file)).findAny().orElseThrow();
+      Files.delete(pipe);
+      try (Permit.Scope own = Permit.outside()) {
+        assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      }
+    }
+
+    private void writeByFile(String name, String text) throws IOException {
+      try (FileChannel entry = FileChannel.open(zip.getPath(name), CREATE, WRITE)) {
+        entry.write(UTF_8.encode(text));
+      }
+    }
+
+    private List<Path> temporaries() throws IOException {
+      try (Stream<Path> files = Files.list(directory)) {
+        return files.filter(file -> !file.endsWith("shared.zip")).toList();
+      }
+    }
+
+    /** Revokes Ann while the close waits at her entry, and returns what it threw. */
+    Throwable revokeDuring(ThrowingCallable closing) throws Exception {
+      Future<Throwable> failure = inBackground(() -> catchThrowable(closing));
+      try (OutputStream held = Files.newOutputStream(pipe)) {
+        var unused = inBackground(DeferredOutputIT.this::revoke);
+        Wait.until("the revoke", PATIENCE, () -> guard.isKnownRevoked(ticket));
+        // Past the time for which an aborted effect may go on writing.
+        Thread.sleep(1_000);
+      }
+      return failure.get();
+    }
   }
 
   private Map<String, String> contents(String name) throws IOException {

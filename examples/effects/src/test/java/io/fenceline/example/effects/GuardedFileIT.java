@@ -16,7 +16,9 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.GuardedFile;
 import java.io.BufferedOutputStream;
 import java.io.BufferedWriter;
+import java.io.FilterWriter;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.RandomAccessFile;
@@ -24,7 +26,9 @@ import java.io.Writer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -61,6 +65,64 @@ class GuardedFileIT extends OnCluster {
               return true;
             })
         .get();
+  }
+
+  private OutputStream teeToTheFile() throws IOException {
+    return new Tee(Files.newOutputStream(directory.resolve("copy")), file);
+  }
+
+  @Test
+  void bufferOverATeeKeepsTheJobsPiecesApart() throws Exception {
+    OutputStream out = new BufferedOutputStream(teeToTheFile());
+    Guard.Effect<IOException> failing =
+        other -> {
+          out.write("bob ".getBytes(UTF_8));
+          throw new IOException("bad input");
+        };
+    guard.<Exception>run(
+        ticket,
+        permit -> {
+          out.write("ann ".getBytes(UTF_8));
+          assertThatThrownBy(() -> runOthers(failing)).hasMessageContaining("bad input");
+          assertThat(path).as("the file before the job has ended").isEmptyFile();
+        });
+    assertThat(path).hasContent("ann ");
+  }
+
+  @Test
+  void gzipOverATeeKeepsItsOrder() throws Exception {
+    OutputStream tee = teeToTheFile();
+    OutputStream out =
+        guard.call(List.of(ticket), EffectOptions.DEFAULT, permit -> new GZIPOutputStream(tee));
+    byte[] noise = new byte[100_000];
+    new Random(1).nextBytes(noise);
+    guard.<Exception>run(
+        ticket,
+        permit -> {
+          out.write(noise);
+          runOthers(other -> out.write(noise));
+        });
+    guard.run(ticket, permit -> out.close());
+    assertThat(new GZIPInputStream(Files.newInputStream(path)).readAllBytes())
+        .hasSize(2 * noise.length);
+  }
+
+  @Test
+  void bufferThatIsPassedByStillLetsOneWriterInAtATime() throws Exception {
+    Writer real = new OutputStreamWriter(file, UTF_8);
+    List<Boolean> locked = new ArrayList<>();
+    Writer unsafe =
+        new FilterWriter(real) {
+          @Override
+          public void write(String text, int offset, int length) throws IOException {
+            // A BufferedWriter locks the writer beneath it.
+            locked.add(Thread.holdsLock(this));
+            super.write(text, offset, length);
+          }
+        };
+    Writer out = new BufferedWriter(unsafe) {};
+    guard.run(ticket, permit -> out.write("ann"));
+    assertThat(locked).containsExactly(true);
   }
 
   @Test

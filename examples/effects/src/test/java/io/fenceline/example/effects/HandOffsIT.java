@@ -52,6 +52,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -384,6 +385,25 @@ class HandOffsIT extends OnCluster {
         catchThrowable(() -> guard.<Exception>run(ticket, permit -> guava.submit(task).get()));
     guava.shutdown();
     assertThat(failure).as("the valid task").isNull();
+  }
+
+  @Test
+  void taskInOneOfTheJdksAdaptersIsStillTheEffects() throws Exception {
+    List<Boolean> covered = new CopyOnWriteArrayList<>();
+    Runnable task = () -> covered.add(Permit.current() != null);
+    Consumer<String> step = unused -> task.run();
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    guard.<Exception>run(
+        ticket,
+        permit -> {
+          pool.submit(Executors.callable(task)).get();
+          pool.invokeAll(List.of(Executors.callable(task, "result")));
+          ForkJoinPool.commonPool().submit(Executors.callable(task));
+          CompletableFuture.completedFuture("").thenAcceptAsync(step.andThen(step), pool).get();
+        });
+    pool.shutdown();
+    Wait.until("the tasks", PATIENCE, () -> covered.size() == 5);
+    assertThat(covered).containsOnly(true);
   }
 
   @Test

@@ -1,7 +1,6 @@
 package io.fenceline.example.effects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
@@ -18,7 +19,6 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
-import io.fenceline.harness.Wait;
 import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -27,20 +27,15 @@ import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.logging.FileHandler;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
-import java.util.zip.ZipFile;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the README's known issues. */
@@ -56,6 +51,17 @@ class OpenBugsIT extends OnCluster {
     revoke();
     var unused = catchThrowable(() -> guard.run(othersTicket, permit -> json.close()));
     assertThat(path).content().as("the shared file").doesNotContain(SECRET);
+  }
+
+  @Test
+  @KnownBug(name = "library-cache-serves-revoked", failsWith = "the other patient's file")
+  void librarysCacheGivesNothingAfterTheReceipt() throws Exception {
+    Path path = fixture(directory.resolve("other"), new byte[0]);
+    Cache<String, String> cache = CacheBuilder.newBuilder().build();
+    guard.run(ticket, permit -> cache.put("row", SECRET));
+    revoke();
+    guard.run(othersTicket, permit -> Files.writeString(path, "" + cache.getIfPresent("row")));
+    assertThat(path).content().as("the other patient's file").doesNotContain(SECRET);
   }
 
   @Test
@@ -139,36 +145,6 @@ class OpenBugsIT extends OnCluster {
   }
 
   @Test
-  @KnownBug(name = "revoke-empties-shared-zip", failsWith = "the other patient's entry")
-  void revokeDuringASlowCloseLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
-    Path path = directory.resolve("shared.zip");
-    FileSystem zip = FileSystems.newFileSystem(path, Map.of("create", "true"));
-    guard.run(ticket, permit -> FileChannel.open(zip.getPath("ann"), CREATE, WRITE).close());
-    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
-    // Her entry waits in a temporary file. A pipe in its place holds the close up, as a slow disk
-    // would.
-    Path temporary;
-    try (var files = Files.newDirectoryStream(directory, "zipfstmp*")) {
-      temporary = files.iterator().next();
-    }
-    Files.delete(temporary);
-    Future<Throwable> closing;
-    try (Permit.Scope own = Permit.outside()) {
-      assertThat(new ProcessBuilder("mkfifo", temporary.toString()).start().waitFor()).isZero();
-      closing = inBackground(() -> catchThrowable(zip::close));
-      try (OutputStream pipe = Files.newOutputStream(temporary)) {
-        var unused = inBackground(this::revoke);
-        Wait.until("the revoke", PATIENCE, () -> guard.isKnownRevoked(ticket));
-        Thread.sleep(1_000);
-      }
-    }
-    var unused = closing.get();
-    try (ZipFile file = new ZipFile(path.toFile())) {
-      assertThat(file.getEntry("bob")).as("the other patient's entry").isNotNull();
-    }
-  }
-
-  @Test
   @KnownBug(name = "deaf-effect-ends-process", failsWith = "the component's status")
   void effectThatOnlyComputesDoesNotEndOtherPatientsWork() throws Exception {
     try (Child component = startBusy()) {
@@ -187,6 +163,26 @@ class OpenBugsIT extends OnCluster {
       component.signal("CONT");
       component.process().getOutputStream().close();
       assertThat(component.process().waitFor()).as("the component's status").isZero();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "starved-crowd-is-killed", failsWith = "what the crowd said")
+  void starvedComponentWhoseEffectsObeyTheirAbortsSurvives() throws Exception {
+    try (Child crowd =
+        Child.interactive(
+            Child.javaCommand(Crowd.class.getName(), host.directory(), "virtual", 1))) {
+      assertThat(crowd.ask("SLEEP " + ticket)).isEqualTo("open");
+      // It shares one processor with a loop, and gets a few thousandths of it.
+      String starve =
+          "cpu=$(cut -d' ' -f39 /proc/self/stat); taskset -acp $cpu $0; chrt -aip 0 $0;"
+              + " echo starving; ulimit -t 30; exec taskset -c $cpu sh -c 'while :; do :; done'";
+      List<String> command = List.of("sh", "-c", starve, "" + crowd.process().pid());
+      try (Child loop = Child.start(directory.resolve("log"), command)) {
+        loop.awaitOutput("starving");
+        revoke();
+      }
+      assertThat(crowd.reply()).as("what the crowd said").isNotNull();
     }
   }
 

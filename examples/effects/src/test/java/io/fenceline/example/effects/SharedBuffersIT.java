@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -17,6 +18,7 @@ import java.io.BufferedWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;
@@ -30,18 +32,26 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.UnaryOperator;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.apache.hc.core5.http.impl.io.IdentityOutputStream;
+import org.apache.hc.core5.http.impl.io.SessionOutputBufferImpl;
+import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A job that returns has its bytes in the output, and one that fails leaves none for later. */
 @Tag("java17")
@@ -344,9 +354,13 @@ class SharedBuffersIT extends OnCluster {
 
   @Test
   void bytesThatAnotherJobFlushesThroughTheApplicationsOwnStreamStayHeld() throws Exception {
+    assertFlushedBytesStayHeld(SharedBuffersIT::passingOn);
+  }
+
+  private void assertFlushedBytesStayHeld(UnaryOperator<OutputStream> layer) throws Exception {
     try (Peer peer = new Peer()) {
       Socket socket = peer.connect();
-      var out = new BufferedOutputStream(passingOn(socket.getOutputStream()), 2 * Peer.BYTES);
+      var out = new BufferedOutputStream(layer.apply(socket.getOutputStream()), 2 * Peer.BYTES);
       Callable<Throwable> other =
           () -> catchThrowable(() -> guard.run(othersTicket, next -> out.write(1)));
       guard.<Exception>run(
@@ -358,6 +372,181 @@ class SharedBuffersIT extends OnCluster {
       revoke();
       peer.assertNothingMoreArrives();
       assertThatIOException().as("the other job's byte was dropped too").isThrownBy(socket::close);
+    }
+  }
+
+  /** Its first branch needs no permit. */
+  private static OutputStream tee(OutputStream second) {
+    OutputStream first = new FileOutputStream(FileDescriptor.err);
+    return new OutputStream() {
+      @Override
+      public void write(int b) throws IOException {
+        write(new byte[] {(byte) b}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        first.write(bytes, offset, 0);
+        second.write(bytes, offset, length);
+      }
+    };
+  }
+
+  private static OutputStream filteringTee(OutputStream branch) {
+    return new FilterOutputStream(new FileOutputStream(FileDescriptor.err)) {
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        branch.write(bytes, offset, length);
+      }
+    };
+  }
+
+  /** It has its targets in whichever of those is not empty. */
+  private static OutputStream fanOut(
+      List<? extends OutputStream> listed, Map<String, OutputStream> named, OutputStream... more) {
+    return new OutputStream() {
+      private final List<? extends OutputStream> list = listed;
+      private final Map<String, OutputStream> map = named;
+      private final OutputStream[] array = more;
+
+      @Override
+      public void write(int b) throws IOException {
+        write(new byte[] {(byte) b}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] bytes, int offset, int length) throws IOException {
+        for (var targets : List.of(list, map.values(), List.of(array))) {
+          for (OutputStream target : targets) {
+            target.write(bytes, offset, length);
+          }
+        }
+      }
+    };
+  }
+
+  /** Ways down that the guard cannot be sure of. */
+  static List<Named<UnaryOperator<OutputStream>>> sideWays() {
+    return List.of(
+        Named.of("a tee", SharedBuffersIT::tee),
+        Named.of("a list of targets", real -> fanOut(List.of(real), Map.of())),
+        Named.of("a map of targets", real -> fanOut(List.of(), Map.of("only", real))),
+        Named.of("an array of targets", real -> fanOut(List.of(), Map.of(), real)),
+        Named.of("a filter with a branch", SharedBuffersIT::filteringTee),
+        Named.of(
+            "a library's stream",
+            real -> new IdentityOutputStream(new SessionOutputBufferImpl(8), real)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("sideWays")
+  void bufferAboveAnUnknownStreamKeepsNothingOfAUnits(UnaryOperator<OutputStream> layer)
+      throws Exception {
+    Path path = directory.resolve("shared");
+    try (OutputStream file = new FileOutputStream(path.toFile())) {
+      Writer out = new BufferedWriter(new OutputStreamWriter(layer.apply(file), UTF_8));
+      try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+        out.write("early ");
+        revoke();
+        assertThat(path).as("the file at the receipt").hasContent("early ");
+        assertRevoked(catchThrowable(() -> out.write("late ")));
+      }
+      guard.run(othersTicket, permit -> out.write("valid"));
+    }
+    assertThat(path).hasContent("early valid");
+  }
+
+  @ParameterizedTest
+  @MethodSource("sideWays")
+  void bytesThatAnotherJobFlushesThroughAnUnknownStreamStayHeld(UnaryOperator<OutputStream> layer)
+      throws Exception {
+    assertFlushedBytesStayHeld(layer);
+  }
+
+  @ParameterizedTest
+  @MethodSource("sideWays")
+  void bytesThatAUnitSendsThroughAnUnknownStreamStayHeld(UnaryOperator<OutputStream> layer)
+      throws Exception {
+    for (boolean prints : List.of(false, true)) {
+      grant();
+      try (Peer peer = new Peer();
+          Socket socket = peer.connect();
+          Permit.Scope unit = enterUnit(List.of(ticket))) {
+        OutputStream out = layer.apply(socket.getOutputStream());
+        if (prints) {
+          new PrintStream(out, false, UTF_8).print("x".repeat(Peer.BYTES));
+        } else {
+          new BufferedOutputStream(out).write(new byte[Peer.BYTES]);
+        }
+        revoke();
+        peer.assertNothingMoreArrives();
+      }
+    }
+  }
+
+  /** Writes to one of its targets at a time. */
+  private static final class Router extends OutputStream {
+    final List<OutputStream> targets = new ArrayList<>();
+    int chosen;
+
+    @Override
+    public void write(int b) throws IOException {
+      write(new byte[] {(byte) b}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      targets.get(chosen).write(bytes, offset, length);
+    }
+
+    @Override
+    public void flush() throws IOException {
+      targets.get(chosen).flush();
+    }
+  }
+
+  @Test
+  void unitLeavesAloneTheOutputsThatItsBytesDoNotReach() throws Exception {
+    Path copy = directory.resolve("copy");
+    var cat = new ProcessBuilder("cat").redirectOutput(copy.toFile());
+    Process child = guard.call(List.of(othersTicket), EffectOptions.DEFAULT, permit -> cat.start());
+    try (Peer bobs = new Peer();
+        Socket socket = bobs.connect();
+        OutputStream anns = Files.newOutputStream(directory.resolve("ann"))) {
+      var router = new Router();
+      router.targets.addAll(List.of(socket.getOutputStream(), anns, child.getOutputStream()));
+      OutputStream out = new BufferedOutputStream(router);
+      for (Ticket writer : List.of(othersTicket, ticket, othersTicket)) {
+        try (Permit.Scope unit = enterUnit(List.of(writer))) {
+          out.write(new byte[Peer.BYTES]);
+        }
+        router.chosen++;
+      }
+      revoke();
+      assertThat(bobs.in().readNBytes(Peer.BYTES)).hasSize(Peer.BYTES);
+    } finally {
+      child.getOutputStream().close();
+    }
+    child.waitFor();
+    assertThat(copy).hasSize(Peer.BYTES);
+  }
+
+  @Test
+  void unitReachesNoOutsideChildThroughABuffer() throws Exception {
+    Path copy = directory.resolve("copy");
+    for (UnaryOperator<OutputStream> layer :
+        List.<UnaryOperator<OutputStream>>of(pipe -> pipe, SharedBuffersIT::tee)) {
+      Process outside;
+      try (Permit.Scope noPatientData = Gate.exempt()) {
+        outside = new ProcessBuilder("cat").redirectOutput(copy.toFile()).start();
+      }
+      Writer out = new OutputStreamWriter(layer.apply(outside.getOutputStream()), UTF_8);
+      try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+        assertThat(catchThrowable(() -> out.write("secret")))
+            .isInstanceOf(UnsupportedOperationException.class);
+      }
+      outside.waitFor();
+      assertThat(copy).isEmptyFile();
     }
   }
 

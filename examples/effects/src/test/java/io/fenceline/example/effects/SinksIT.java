@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
@@ -17,6 +18,7 @@ import io.fenceline.guard.sink.HandOff;
 import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -79,6 +81,52 @@ class SinksIT extends OnCluster {
       assertThat(unit.abortedBy()).isNotNull();
     }
     assertThat(path).hasContent("before");
+  }
+
+  @Test
+  void effectCannotWriteWhatItsUnitReadMeanwhileOnceThatIsRevoked() throws Exception {
+    Path path = directory.resolve("plain");
+    UnitOfWork unit = new UnitOfWork(guard);
+    // It is read a second time inside the effect.
+    unit.add(List.of(ticket));
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect();
+        OutputStream file = Files.newOutputStream(path);
+        Permit.Scope unused = unit.makeCurrent()) {
+      guard.run(
+          othersTicket,
+          permit -> {
+            unit.add(List.of(ticket));
+            file.write('a');
+            socket.getOutputStream().write(new byte[Peer.BYTES]);
+            inBackground(this::revoke).get();
+            peer.assertNothingMoreArrives();
+            assertThatIOException()
+                .isThrownBy(() -> file.write('b'))
+                .satisfies(OnCluster::assertRevoked);
+            assertThatThrownBy(() -> guard.run(othersTicket, inner -> file.write('c')))
+                .satisfies(OnCluster::assertRevoked);
+          });
+    }
+    assertThat(path).hasContent("a");
+  }
+
+  @Test
+  void effectIsNotHeldToWhatItsUnitReadForAnEarlierOne() throws Exception {
+    Path path = directory.resolve("plain");
+    Ticket later = cluster.grant("later", "labs");
+    UnitOfWork unit = new UnitOfWork(guard);
+    try (Permit.Scope unused = unit.makeCurrent()) {
+      guard.run(othersTicket, permit -> unit.add(List.of(ticket)));
+      inBackground(this::revoke).get();
+      guard.run(
+          othersTicket,
+          permit -> {
+            unit.add(List.of(later));
+            Files.writeString(path, "later");
+          });
+    }
+    assertThat(path).hasContent("later");
   }
 
   @Test

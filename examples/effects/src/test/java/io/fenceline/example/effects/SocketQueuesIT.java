@@ -2,18 +2,22 @@ package io.fenceline.example.effects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Grant;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.shm.HostDirectory;
 import io.fenceline.guard.sink.GuardedSocketStream;
 import io.fenceline.guard.sink.SocketSink;
+import io.fenceline.guard.sink.TcpSocket;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
@@ -21,21 +25,28 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.HttpURLConnection;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -114,6 +125,84 @@ class SocketQueuesIT extends OnCluster {
       assertThat(peer.in().readAllBytes()).hasSize(Peer.BYTES);
       sender.finish();
     }
+  }
+
+  /** An exit with the linger still at 0 would end a whole stream with a reset. */
+  @Test
+  void waitThatSeesTheLastAcknowledgementLeavesTheSocketToEndInGoodOrder() throws Exception {
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect();
+        TcpSocket queue =
+            TcpSocket.find(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress());
+        SocketSink sink = new SocketSink(queue.copy())) {
+      Callable<Boolean> takeTheRest =
+          () -> {
+            peer.in().skipNBytes(Peer.BYTES / 2);
+            Wait.until("the last acknowledgement", PATIENCE, () -> queue.unsentBytes() == 0);
+            return true;
+          };
+      // The sink closes the first permit just after it has looked at the queue.
+      Guard first =
+          altered(
+              Guard.class,
+              guard,
+              "begin",
+              begun -> altered(Permit.class, (Permit) begun, "close", none -> takeTheRest.call()));
+      try (Permit.Scope covered = Gate.exempt()) {
+        try (Permit.Scope writing = sink.writing(first, List.of(ticket))) {
+          socket.getOutputStream().write(RECORDS);
+        }
+        try (Permit.Scope writing = sink.writing(guard, List.of(othersTicket))) {
+          socket.getOutputStream().write(RECORDS);
+        }
+      }
+      // This keeps the sink's own thread from looking.
+      synchronized (sink) {
+        peer.in().skipNBytes(Peer.BYTES + Peer.BYTES / 2);
+        sink.awaitSent(PATIENCE);
+        assertThat(socket.getSoLinger()).isEqualTo(-1);
+      }
+    }
+  }
+
+  @Test
+  void ticketsOfBytesThatHaveArrivedDoNotKeepTheGuardFull() throws Exception {
+    var grants = IntStream.range(0, 8_500).mapToObj(i -> Grant.of("p" + i, "app", "many")).toList();
+    List<Ticket> many =
+        cluster.client().grantBatch(grants, true).get().tickets().stream()
+            .map(Ticket::parse)
+            .toList();
+    try (Peer peer = new Peer();
+        Socket socket = peer.connect();
+        TcpSocket queue =
+            TcpSocket.find(socket.getLocalSocketAddress(), socket.getRemoteSocketAddress());
+        SocketSink sink = new SocketSink(queue.copy())) {
+      try (Permit.Scope writing = sink.writing(guard, many);
+          Permit.Scope covered = Gate.exempt()) {
+        socket.getOutputStream().write(RECORDS);
+      }
+      // This keeps the sink's own thread from looking.
+      synchronized (sink) {
+        peer.in().skipNBytes(Peer.BYTES);
+        Wait.until("the last acknowledgement", PATIENCE, () -> queue.unsentBytes() == 0);
+        assertThatCode(() -> guard.begin(many, EffectOptions.DEFAULT).close())
+            .doesNotThrowAnyException();
+      }
+    }
+  }
+
+  private interface Alteration {
+    Object of(Object result) throws Exception;
+  }
+
+  /** The same object, except that the results of that method go through the alteration. */
+  private static <T> T altered(Class<T> type, T real, String name, Alteration alteration) {
+    InvocationHandler handler =
+        (proxy, method, arguments) -> {
+          Object result = method.invoke(real, arguments);
+          return method.getName().equals(name) ? alteration.of(result) : result;
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   @Test
@@ -238,6 +327,56 @@ class SocketQueuesIT extends OnCluster {
   }
 
   @Test
+  void lateFlushOfARevokedJobLeavesASharedConnectionToTheOthers() throws Exception {
+    try (Peer earlier = new Peer();
+        Socket socket = earlier.connect()) {
+      guard.run(othersTicket, permit -> socket.getOutputStream().write(1));
+    }
+    // The host's watchdog now runs, but this view of its directory lacks it until the flush waits.
+    Path alias = Files.createDirectory(directory.resolve("host"));
+    Path watchdog = new HostDirectory(host.directory()).watchdog();
+    try (var files = Files.newDirectoryStream(host.directory(), file -> !file.equals(watchdog))) {
+      for (Path file : files) {
+        link(alias, file);
+      }
+    }
+    Thread flusher = Thread.currentThread();
+    Callable<Path> late =
+        () -> {
+          Wait.until("the flush", PATIENCE, () -> flusher.getState() == Thread.State.TIMED_WAITING);
+          return link(alias, watchdog);
+        };
+    try (Peer peer = new Peer();
+        Guard own = Guard.open(GuardOptions.of(alias, "new", "test", "tests"))) {
+      own.awaitLease(PATIENCE);
+      OutputStream shared = Channels.newOutputStream(SocketChannel.open(peer.address()));
+      var out = new BufferedOutputStream(new GZIPOutputStream(shared, true));
+      Future<byte[]> read = inBackground(() -> new GZIPInputStream(peer.in()).readAllBytes());
+      Guard.Effect<IOException> job =
+          permit -> {
+            out.write('a');
+            Future<?> unused = inBackground(this::revoke);
+            OutputStream probe = new BufferedOutputStream(OutputStream.nullOutputStream());
+            while (catchThrowable(() -> probe.write(0)) == null) {
+              Thread.onSpinWait();
+            }
+            unused = inBackground(late);
+            out.flush();
+          };
+      assertRevoked(catchThrowable(() -> own.run(ticket, job)));
+      own.run(othersTicket, permit -> out.write('b'));
+      own.run(othersTicket, permit -> out.close());
+      assertThat(read.get()).asString(UTF_8).isEqualTo("ab");
+    }
+  }
+
+  private static Path link(Path place, Path file) throws IOException {
+    try (Permit.Scope noPatientData = Gate.exempt()) {
+      return Files.createSymbolicLink(place.resolve(file.getFileName()), file);
+    }
+  }
+
+  @Test
   void socketOfAChildIsResetWhenTheChildIsKilled() throws Exception {
     Path sent = directory.resolve("sent");
     try (Peer peer = new Peer()) {
@@ -245,6 +384,26 @@ class SocketQueuesIT extends OnCluster {
       Wait.until("the bytes", PATIENCE, () -> Files.exists(sent));
       revoke();
       peer.assertNothingMoreArrives();
+    }
+  }
+
+  @Test
+  void searchForDescendantsThatOutlastsTheAbortEndsThemAndNotTheComponent() throws Exception {
+    Path sent = directory.resolve("sent");
+    Path ticks = directory.resolve("ticks");
+    String ticking = "while :; do echo secret >>%s; sleep 0.01; done".formatted(ticks);
+    try (Peer peer = new Peer()) {
+      List<Object> arguments = new ArrayList<>(List.of(host.directory(), ticket));
+      arguments.addAll(peer.sender(sent, "setsid sh -c '" + ticking + "' & wait").command());
+      try (Child component =
+          Child.java(directory.resolve("log"), SlowToSearch.class.getName(), arguments.toArray())) {
+        Ticker.awaitTicking(ticks);
+        revoke();
+        Ticker.assertStopped(ticks);
+        component.process().getOutputStream().close();
+        assertThat(component.process().waitFor()).as("the component's status").isZero();
+        peer.assertNothingMoreArrives();
+      }
     }
   }
 

@@ -8,6 +8,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.StalledDisk;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestPostgres;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
@@ -57,6 +59,8 @@ class StuckIT extends OnCluster {
         Statement lock = locker.createStatement();
         Statement insert = worker.createStatement()) {
       lock.execute("CREATE TABLE notes (patient text)");
+      postgres.runProtectScript();
+      postgres.declareNoPatientData("notes");
       locker.setAutoCommit(false);
       lock.execute("LOCK TABLE notes");
       Future<?> job = begin(permit -> insert.execute("INSERT INTO notes VALUES ('revoked')"));
@@ -118,8 +122,8 @@ class StuckIT extends OnCluster {
     try (Child component =
         Child.java(
             directory.resolve("log"), Parent.class.getName(), host.directory(), ticket, ticks)) {
-      Ticker.awaitTicking(ticks);
       component.awaitOutput("waiting");
+      Ticker.awaitTicking(ticks);
       // The child has made a group of its own, which the guard needs a moment to find.
       Thread.sleep(500);
       List<ProcessHandle> children = component.process().descendants().toList();
@@ -136,6 +140,24 @@ class StuckIT extends OnCluster {
         Ticker.assertStopped(ticks);
       } finally {
         all.forEach(ProcessHandle::destroyForcibly);
+      }
+    }
+  }
+
+  @Test
+  void childOfAComponentThatCannotDieIsStopped() throws Exception {
+    Path ticks = directory.resolve("ticks");
+    try (var disk = new StalledDisk(directory)) {
+      List<String> command = new ArrayList<>(disk.launcher());
+      command.addAll(Child.javaCommand(Parent.class.getName(), host.directory(), ticket, ticks));
+      try (Child component = Child.start(directory.resolve("log"), command);
+          AutoCloseable thaw = disk::free) {
+        component.awaitOutput("waiting");
+        Ticker.awaitTicking(ticks);
+        disk.trap(component);
+        revoke();
+        Ticker.assertStopped(ticks);
+        assertThat(disk.holdsThreadOf(component)).as("SIGKILL has not ended it").isTrue();
       }
     }
   }

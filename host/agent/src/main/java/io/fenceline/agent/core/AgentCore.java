@@ -310,6 +310,7 @@ public final class AgentCore {
     boolean wasLeaving = stopping.isLeaving();
     long due = stopping.step(now, isJoined(), inTouch && nodes.hearsPrimary(now));
     if (stopping.isLeaving() && !wasLeaving) {
+      reporter.owe(nodes.primary());
       amendAtNanos = LONG_AGO;
     }
     return due;

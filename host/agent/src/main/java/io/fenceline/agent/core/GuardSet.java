@@ -106,9 +106,10 @@ final class GuardSet {
 
   void setRoster(Roster roster) {
     Map<Long, Member> members = new HashMap<>();
+    long leasedByNanos = roster.getFollowsRecall() ? LONG_AGO : startNanos;
     for (Member member : roster.getMembersList()) {
       members.put(member.getSlot(), member);
-      byId.computeIfAbsent(member.getSlot(), id -> new GuardState(id, null, startNanos));
+      byId.computeIfAbsent(member.getSlot(), id -> new GuardState(id, null, leasedByNanos));
     }
     byId.forEach((id, guard) -> guard.setMember(members.get(id)));
   }
@@ -192,13 +193,16 @@ final class GuardSet {
     return byId.values().stream().allMatch(guard -> guard.isDrained(limits));
   }
 
-  /** Takes every member out of the roster. Only while leases are recalled and all are drained. */
+  /** Gives the host's lease back. Only while leases are recalled and all are drained. */
   Amend lastAmendment(long rosterVersion) {
     Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion).setLeave(true);
+    StaleCells.Room room = new StaleCells.Room();
     for (GuardState guard : byId.values()) {
-      Departure departure = guard.departureOnRecall(limits);
+      Departure departure = guard.departureOnRecall(limits, room);
       if (departure != null) {
         amend.addDepart(departure);
+      } else {
+        amend.addAllOpenWork(guard.work().forDeparture(room));
       }
     }
     return amend.build();
@@ -221,6 +225,7 @@ final class GuardSet {
     toWake.clear();
     pollAtNanos = NEVER;
     for (GuardState guard : byId.values()) {
+      guard.compareClocks(now);
       if (leased && guard.grantLease(lease, table.position(), now)) {
         guard.wakeBy(now);
       }
@@ -245,16 +250,21 @@ final class GuardSet {
     if (suspect.isPresent()) {
       table.verify(suspect.getAsInt());
     }
-    // The agent cannot see why a process ended, and a guard's deadline trails its own a little.
-    if (!hadExited
-        && guard.hasExited()
-        && guard.hasEffectOlderThan(limits.nowNanos() - lease.terms().leaseNanos() * 4 / 5)) {
+    if (!hadExited && guard.hasExited()) {
+      noteExit(guard);
+    }
+    guard.recordStoppedWork(table.position(), limits);
+  }
+
+  private void noteExit(GuardState guard) {
+    // Read again, since the exit may have come after the poll began.
+    long nowNanos = clock.bootNanos();
+    if (guard.isAtDeadline(nowNanos, lease.terms().leaseNanos())) {
       deadlineKills++;
-      lastKillNanos = limits.nowNanos();
+      lastKillNanos = nowNanos;
       guard.work().killed(limits.nowNanos());
       LOG.warn("The component {} was killed at the deadline of an open effect", guard.name());
     }
-    guard.recordStoppedWork(table.position(), limits);
   }
 
   private void plan(GuardState guard, long nowNanos) {
@@ -316,12 +326,13 @@ final class GuardSet {
       work = work.subList(0, MAX_WORK_LISTED);
     }
     Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
-    report.addAllOpenWork(work);
+    StaleCells.Room cellRoom = new StaleCells.Room();
+    report.addAllOpenWork(WorkRecord.fit(work, cellRoom));
     assert acknowledged <= table.position() && through <= table.position()
         : "reported beyond the table";
     int room = MAX_HELD_LISTED;
     for (GuardState guard : byId.values()) {
-      Laggard laggard = guard.laggard(through, limits, room);
+      Laggard laggard = guard.laggard(through, limits, room, cellRoom);
       if (laggard != null) {
         room -= laggard.getHeldCount();
         report.addLaggards(laggard);
@@ -337,9 +348,10 @@ final class GuardSet {
   /** Who should leave the roster and, if {@code enrol} is set, who should enter it. */
   Amend amendment(long rosterVersion, boolean enrol) {
     Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion);
+    StaleCells.Room room = new StaleCells.Room();
     for (var guards = byId.values().iterator(); guards.hasNext(); ) {
       GuardState guard = guards.next();
-      Departure departure = guard.departure(limits);
+      Departure departure = guard.departure(limits, room);
       Enrolment enrolment =
           enrol && amend.getEnrolCount() < MAX_ENROLMENTS ? guard.enrolment(rosterVersion) : null;
       if (departure != null) {

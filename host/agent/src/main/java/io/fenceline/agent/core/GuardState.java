@@ -4,7 +4,6 @@ import static io.fenceline.agent.core.Times.LONG_AGO;
 import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
 
-import com.google.common.collect.RangeSet;
 import io.fenceline.agent.shm.AgentSlot;
 import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
@@ -33,6 +32,7 @@ final class GuardState {
   private final Holds holds = new Holds();
   private final OpenGrants openGrants = new OpenGrants();
   private final Wakeups wakeups = new Wakeups();
+  private final KillDeadline killDeadline = new KillDeadline();
 
   /**
    * Null once the slot is lost: missing or damaged. Receipts then wait until the guard's lease has
@@ -68,12 +68,12 @@ final class GuardState {
   /** The roster version that the last request to enrol it named. */
   private long enrolledAtVersion = -1;
 
-  /** An earlier agent may have leased to it, up to the moment when this one started. */
-  GuardState(long id, Slots.@Nullable Found found, long agentStartNanos) {
+  /** An earlier agent may have leased to it, up to that moment. */
+  GuardState(long id, Slots.@Nullable Found found, long leasedByNanos) {
     this.id = id;
     this.found = found;
     name = found == null ? "" : found.slot().name();
-    leaseAskedNanos = agentStartNanos;
+    leaseAskedNanos = leasedByNanos;
   }
 
   void setMember(@Nullable Member value) {
@@ -136,6 +136,7 @@ final class GuardState {
       }
       anyOpen = slot.entriesUsed() > 0;
       holds.dropEnded(slot);
+      killDeadline.read(slot);
       readAnswers(slot, table);
       slot.shown();
       if (scannedThrough < table.position() || !isLive()) {
@@ -175,7 +176,8 @@ final class GuardState {
   }
 
   private boolean checkForExit(Slots.Found file, long nowNanos) {
-    if (nowNanos - Math.max(wakeups.silentSinceNanos(), exitCheckedNanos) < EXIT_CHECK_NANOS) {
+    long doubtedNanos = killDeadline.isNear(nowNanos) ? LONG_AGO : wakeups.silentSinceNanos();
+    if (nowNanos - Math.max(doubtedNanos, exitCheckedNanos) < EXIT_CHECK_NANOS) {
       return false;
     }
     exitCheckedNanos = nowNanos;
@@ -233,15 +235,24 @@ final class GuardState {
     if (member == null) {
       return; // A restarted agent finds open work before it hears whose it is.
     }
-    RangeSet<Long> stopped = holds.takeStopped(position, limits.lapsedNanos());
+    Holds.Stopped stopped = holds.takeStopped(position, limits.lapsedNanos());
     if (stopped != null) {
       work.stopped(member.getComponent(), stopped, limits.nowNanos());
     }
   }
 
-  /** Whether it has an effect open under a lease that was asked for by then. */
-  boolean hasEffectOlderThan(long askedNanos) {
-    return anyOpen && holds.oldestLeaseAskedNanos(leaseAskedNanos) <= askedNanos;
+  /** The clock must have been read after {@link #poll}. */
+  void compareClocks(long nowNanos) {
+    killDeadline.compareClocks(nowNanos);
+  }
+
+  /** Whether an exit by now is put down to its timer. */
+  boolean isAtDeadline(long nowNanos, long leaseNanos) {
+    if (found != null && found.slot().showsTimes()) {
+      return killDeadline.hasCome(nowNanos);
+    }
+    // Its deadline trails the agent's own by an unknown time.
+    return anyOpen && holds.oldestLeaseAskedNanos(leaseAskedNanos) <= nowNanos - leaseNanos * 4 / 5;
   }
 
   /** Whether it has just become fit for a lease, and so should be told to ask under that serial. */
@@ -290,7 +301,7 @@ final class GuardState {
   }
 
   /** Its line in a report, or null if it is simply blocked for every revoke in it. */
-  @Nullable Laggard laggard(long through, Limits limits, int room) {
+  @Nullable Laggard laggard(long through, Limits limits, int room, StaleCells.Room cellRoom) {
     if (member == null || (found != null && holds.isEmpty())) {
       return null;
     }
@@ -301,6 +312,9 @@ final class GuardState {
     Laggard.Builder laggard = Laggard.newBuilder();
     if (held.holdsAll()) {
       laggard.setHoldsAllAfter(held.allAfter());
+      if (cellRoom.takes(holds.staleCells().size())) {
+        laggard.addAllCells(holds.staleCells());
+      }
     }
     return laggard
         .setComponent(member.getComponent())
@@ -350,8 +364,8 @@ final class GuardState {
     return !isLive() && (isLeaseOut(limits) || (found != null && !anyOpen));
   }
 
-  @Nullable Departure departure(Limits limits) {
-    return isFinished(limits) ? departure(cause(limits)) : null;
+  @Nullable Departure departure(Limits limits, StaleCells.Room room) {
+    return isFinished(limits) ? departure(cause(limits), room) : null;
   }
 
   /** Call after the table says that leases are recalled. */
@@ -366,12 +380,15 @@ final class GuardState {
     return member == null || isLeaseOut(limits) || (found != null && !draining);
   }
 
-  /** Only if it is drained, and leases are still recalled. */
-  @Nullable Departure departureOnRecall(Limits limits) {
-    return departure(isFinished(limits) ? cause(limits) : Cause.CAUSE_LEASE_EXPIRED);
+  /** Only if it is drained, and leases are still recalled. One that lives stays a member. */
+  @Nullable Departure departureOnRecall(Limits limits, StaleCells.Room room) {
+    if (isLive()) {
+      return null;
+    }
+    return departure(isFinished(limits) ? cause(limits) : Cause.CAUSE_LEASE_EXPIRED, room);
   }
 
-  private @Nullable Departure departure(Cause cause) {
+  private @Nullable Departure departure(Cause cause, StaleCells.Room room) {
     if (member == null) {
       return null;
     }
@@ -380,7 +397,7 @@ final class GuardState {
     return Departure.newBuilder()
         .setComponent(member.getComponent())
         .setAcknowledgedThrough(vouched)
-        .addAllOpenWork(work.forDeparture())
+        .addAllOpenWork(work.forDeparture(room))
         .setCause(cause)
         .build();
   }

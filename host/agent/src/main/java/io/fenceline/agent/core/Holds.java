@@ -44,6 +44,9 @@ final class Holds {
     }
   }
 
+  /** Revokes that are held no longer, and the cells that narrow them down, if any must. */
+  record Stopped(RangeSet<Long> revokes, List<Integer> cells) {}
+
   /** The stale tickets on a cell, in a range of entries. An open ticket never changes its entry. */
   private static final class Span {
     int cell;
@@ -111,6 +114,11 @@ final class Holds {
   /** What {@link #takeStopped} has yet to see, and the lapse that it last allowed for. */
   private final List<Hold> ended = new ArrayList<>();
 
+  private final StaleCells staleCells = new StaleCells();
+
+  /** Whether a hold of all later revokes has ended since there were last no holds. */
+  private boolean heldAll;
+
   private long takenLapsedNanos = Times.LONG_AGO;
 
   boolean isEmpty() {
@@ -173,6 +181,7 @@ final class Holds {
   private void mark(int index, AgentSlot.Entry entry) {
     marks = index < marks.length ? marks : Arrays.copyOf(marks, index + 1);
     marks[index] = markOf(entry);
+    staleCells.add(entry);
   }
 
   /** Never 0. Two tickets with one mark can only prolong a hold. */
@@ -221,10 +230,15 @@ final class Holds {
     marks = holds.isEmpty() ? new int[0] : marks;
   }
 
+  /** The cells that tell which revokes concern a hold of them all. Empty if any may. */
+  List<Integer> staleCells() {
+    return staleCells.list();
+  }
+
   /**
    * The revokes whose last hold has ended or lapsed since the last call, or null if no hold has.
    */
-  @Nullable RangeSet<Long> takeStopped(long position, long lapsedNanos) {
+  @Nullable Stopped takeStopped(long position, long lapsedNanos) {
     for (Hold hold : holds) {
       if (hold.leaseAskedNanos <= lapsedNanos) {
         ended.add(hold);
@@ -232,6 +246,7 @@ final class Holds {
     }
     RangeSet<Long> stopped = null;
     for (Hold hold : ended) {
+      heldAll |= hold.andLater;
       if (hold.leaseAskedNanos > takenLapsedNanos) {
         stopped = stopped == null ? TreeRangeSet.create() : stopped;
         stopped.add(hold.revokes(position));
@@ -244,7 +259,12 @@ final class Holds {
     }
     ended.clear();
     takenLapsedNanos = lapsedNanos;
-    return stopped;
+    List<Integer> cells = stopped != null && heldAll ? staleCells() : List.of();
+    if (holds.isEmpty()) {
+      staleCells.clear();
+      heldAll = false;
+    }
+    return stopped == null ? null : new Stopped(stopped, cells);
   }
 
   /** The oldest lease that an open effect may depend on, given the guard's newest. */

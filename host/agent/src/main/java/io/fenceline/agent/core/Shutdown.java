@@ -7,8 +7,8 @@ import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 
 /**
- * An agent's orderly stop. It recalls the guards' leases, waits until nothing can land, and takes
- * the host out of the registry, so that no receipt waits for it. It reports all the while.
+ * An agent's orderly stop. It recalls the guards' leases, waits until nothing can land, and gives
+ * the host's lease back to the log, so that no receipt waits for it. It reports all the while.
  *
  * <p>It cannot know whether another agent will follow, so it aborts nothing. If an effect outlasts
  * the recall, it leases again and tries once that has ended. It goes on for as long as the host's
@@ -105,7 +105,7 @@ final class Shutdown {
         Math.max(beganNanos, guards.lastEndedNanos()) + patienceNanos, beganNanos + LONGEST_NANOS);
   }
 
-  /** Whether the log should be asked to take the host out of the registry. */
+  /** Whether the log should be asked to take the host's lease back. */
   boolean isLeaving() {
     return phase == Phase.LEAVING && guards.areDrained();
   }

@@ -3,7 +3,6 @@ package io.fenceline.agent.core;
 import static io.fenceline.agent.core.Times.NEVER;
 
 import com.google.common.collect.Range;
-import com.google.common.collect.RangeSet;
 import io.fenceline.protocol.pb.OpenWork;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,9 +23,10 @@ final class WorkRecord {
   }
 
   /** The effects that held these revokes have just ended, or run into their deadline. */
-  void stopped(int component, RangeSet<Long> revokes, long nowNanos) {
-    for (Range<Long> range : revokes.asRanges()) {
+  void stopped(int component, Holds.Stopped stopped, long nowNanos) {
+    for (Range<Long> range : stopped.revokes().asRanges()) {
       OpenWork.Builder work = OpenWork.newBuilder().setComponent(component);
+      work.addAllCells(stopped.cells());
       if (killedNanos != NEVER) {
         work.setKilledEarlierNanos(nowNanos - killedNanos);
       }
@@ -34,8 +34,17 @@ final class WorkRecord {
     }
   }
 
-  List<OpenWork> forDeparture() {
-    return entries.subList(0, Math.min(entries.size(), MOST_IN_A_DEPARTURE));
+  List<OpenWork> forDeparture(StaleCells.Room room) {
+    return fit(entries.subList(0, Math.min(entries.size(), MOST_IN_A_DEPARTURE)), room);
+  }
+
+  /** The same work, without the cells for which the message has no room. */
+  static List<OpenWork> fit(List<OpenWork> work, StaleCells.Room room) {
+    List<OpenWork> fitting = new ArrayList<>(work.size());
+    for (OpenWork each : work) {
+      fitting.add(room.takes(each.getCellsCount()) ? each : each.toBuilder().clearCells().build());
+    }
+    return fitting;
   }
 
   boolean isEmpty() {

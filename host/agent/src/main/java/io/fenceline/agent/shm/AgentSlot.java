@@ -18,17 +18,22 @@ public final class AgentSlot {
   /** A ticket that the guard shows as open. */
   public record Entry(int grant, int app, int stamp) {}
 
+  /** Over thirty years. */
+  private static final long MAX_MILLIS = 1L << 40;
+
   private final Memory memory;
   private final LongSupplier length;
   private final long id;
   private final List<String> texts;
+  private final boolean isRevised;
   private long shown;
 
   /** The supplier gives the length of the slot's file. */
   public AgentSlot(Memory memory, LongSupplier length, long id, long generation)
       throws IOException {
     SlotLayout.FORMAT.check(memory);
-    if (length.getAsLong() < SlotLayout.MAPPED_BYTES) {
+    isRevised = CheckedWords.read(memory, SlotLayout.REVISION, id, Integer.MAX_VALUE) >= 1;
+    if (length.getAsLong() < SlotLayout.entry(maxEntries())) {
       throw new DamagedFileException("the slot is shorter than its entries");
     }
     this.length = length;
@@ -45,6 +50,11 @@ public final class AgentSlot {
       // The log would refuse the whole host for it.
       throw new DamagedFileException(String.valueOf(e.getMessage()));
     }
+    CheckedWords.write(memory, SlotLayout.AGENT_REVISION, id, SlotLayout.LATEST_REVISION);
+  }
+
+  private int maxEntries() {
+    return isRevised ? SlotLayout.MAX_ENTRIES : SlotLayout.MAX_OPEN_TICKETS;
   }
 
   /** Whether the guard has written its part, which ends with the first word. */
@@ -76,6 +86,21 @@ public final class AgentSlot {
   /** The guard's latest request for a lease, which cannot be beyond the table's serial. */
   public long asked(long tableSerial) throws DamagedFileException {
     return read(SlotLayout.ASKED, tableSerial);
+  }
+
+  /** Whether it has {@link #askedAtMillis} and {@link #killAtMillis}. One of 0.3.0 has not. */
+  public boolean showsTimes() {
+    return isRevised;
+  }
+
+  /** The guard's clock at its latest request, from an origin of its own, or 0 if it made none. */
+  public long askedAtMillis() throws DamagedFileException {
+    return read(SlotLayout.ASKED_AT, MAX_MILLIS);
+  }
+
+  /** When its kill timer fires, on that clock, or 0 if it is not armed. */
+  public long killAtMillis() throws DamagedFileException {
+    return read(SlotLayout.KILL_AT, MAX_MILLIS);
   }
 
   /**
@@ -125,7 +150,7 @@ public final class AgentSlot {
 
   /** Every entry from this index on is free. */
   public int entriesUsed() throws DamagedFileException {
-    return (int) read(SlotLayout.ENTRIES_USED, SlotLayout.MAX_OPEN_TICKETS);
+    return (int) read(SlotLayout.ENTRIES_USED, maxEntries());
   }
 
   /**

@@ -5,6 +5,7 @@ import io.fenceline.guard.internal.core.KernelTimer;
 import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.LocalSocket;
 import io.fenceline.guard.internal.linux.Poll;
+import io.fenceline.guard.internal.linux.Priority;
 import io.fenceline.guard.internal.linux.TimerFd;
 import io.fenceline.guard.internal.watchdog.WatchedSocket;
 import io.fenceline.guard.sink.TcpSocket;
@@ -47,6 +48,8 @@ public final class SocketWatchdog {
 
   /** Takes the socket's path, and its mode in octal. Ends once no component is connected. */
   public static void main(String[] arguments) throws IOException {
+    // It is killed if it does not get to run, and an embedded agent has no priority to pass on.
+    Priority.raise();
     Path address = Path.of(arguments[0]);
     new SocketWatchdog(LocalSocket.listen(address, Integer.parseInt(arguments[1], 8))).run();
   }

@@ -47,6 +47,10 @@ abstract class OnMemoryHost {
   long logNanos;
   double hostRate = 1;
   final Clock clock = clockOf(() -> hostNanos);
+
+  /** How far ahead the clocks of new guards are, as in another time namespace. */
+  long guardsAheadNanos;
+
   final FakeLog log = new FakeLog(clockOf(() -> logNanos), 3_500, GRANTS);
 
   /** Messages that fail these tests are lost; those to the agent are kept in {@link #withheld}. */
@@ -180,6 +184,7 @@ abstract class OnMemoryHost {
     private final AtomicLong length = new AtomicLong();
     private final AgentSlot slot;
     private long killAtNanos = Long.MAX_VALUE;
+    private final long aheadNanos = guardsAheadNanos;
     private long wakeAtNanos;
     private int wakeCountSeen;
     private boolean inexact;
@@ -187,7 +192,8 @@ abstract class OnMemoryHost {
     Component() throws IOException {
       GuardOptions options = GuardOptions.of(Path.of(""), "c" + id, "test", "tests");
       GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, this::lengthen, id, 42, options);
-      guard = new GuardCore(table.table(), own, this, clock, options.abortLead(), Runnable::run);
+      Clock ahead = clockOf(() -> hostNanos + aheadNanos);
+      guard = new GuardCore(table.table(), own, this, ahead, options.abortLead(), Runnable::run);
       slot = new AgentSlot(slotMemory, length::get, id, 42);
       components.add(this);
     }
@@ -226,7 +232,7 @@ abstract class OnMemoryHost {
     }
 
     private void step() {
-      exited |= hostNanos >= killAtNanos;
+      exited |= hostNanos + aheadNanos >= killAtNanos;
       if (!paused && !exited && (wakeCountSeen != wakeCount || hostNanos >= wakeAtNanos)) {
         wakeCountSeen = wakeCount;
         wakeAtNanos = hostNanos + guard.wake();

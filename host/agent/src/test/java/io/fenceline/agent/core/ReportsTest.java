@@ -10,10 +10,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
-import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the agent tells the log about its guards. */
 class ReportsTest extends OnMemoryHost {
@@ -269,7 +271,6 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  @KnownBug(name = "kill-is-guessed-from-the-time", failsWith = "kills at a deadline")
   void aKillIsNamedThoughTheGuardFrozeBeforeItTookItsLastLease() throws Exception {
     Component component = enrolled();
     component.begin(1);
@@ -292,7 +293,6 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  @KnownBug(name = "kill-is-guessed-from-the-time", failsWith = "kills at a deadline")
   void aCrashShortlyBeforeTheDeadlineIsNotCalledAKill() throws Exception {
     Component component = enrolled();
     component.begin(1);
@@ -306,28 +306,67 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  @KnownBug(name = "catch-up-names-work-in-every-receipt", failsWith = "work named for")
-  void aHostThatCatchesUpNamesItsOpenWorkOnlyInTheReceiptOfItsGrant() throws Exception {
+  @KnownBug(name = "kill-is-guessed-from-the-time", failsWith = "kills at a deadline")
+  void norIsOneInTheLastMoments() throws Exception {
     Component component = enrolled();
-    Permit permit = component.begin(7);
+    Permit permit = component.begin(1);
+    log.setLeasing(false);
+    run(300);
+    run((int) permit.remaining().toMillis() - 10);
+    assertThat(component.exited).isFalse();
+    component.exited = true;
+    run(1_000);
+    log.setLeasing(true);
+    run(1_000);
+
+    assertThat(log.lastRenew().getDeadlineKills()).as("kills at a deadline").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-86_400, 0, 86_400})
+  void killsAreToldFromCrashesWithoutTheLogAndInAnyTimeNamespace(long seconds) throws Exception {
+    guardsAheadNanos = seconds * 1_000_000_000;
+    Component crashes = enrolled();
+    Component isKilled = enrolled();
+    Permit permit = crashes.begin(1);
+    isKilled.begin(1);
+    log.setLeasing(false);
+    run(300);
+    run((int) permit.remaining().toMillis() - 150);
+    crashes.exited = true;
+    run(1_000);
+    log.setLeasing(true);
+    run(1_000);
+
+    assertThat(isKilled.exited).isTrue();
+    assertThat(log.lastRenew().getDeadlineKills()).isOne();
+  }
+
+  @Test
+  void aHostThatCatchesUpSaysWhichCellsItsOpenWorkWasOn() throws Exception {
+    assertThat(cellsOfWorkAfterACatchUp(1))
+        .containsExactly(TableLayout.appCell(log.ticket(7).app()), 7);
+  }
+
+  @Test
+  @KnownBug(name = "catch-up-names-work-in-every-receipt", failsWith = "the cells of the work")
+  void andSoDoesOneWithThousandsOfStaleTickets() throws Exception {
+    assertThat(cellsOfWorkAfterACatchUp(StaleCells.MOST)).as("the cells of the work").isNotEmpty();
+  }
+
+  /** A packed feed revokes grant 2, and so many grants from 7 on, which one effect has open. */
+  private List<Integer> cellsOfWorkAfterACatchUp(int grants) throws Exception {
+    Component component = enrolled();
+    Permit permit = component.begin(IntStream.range(7, 7 + grants));
     CellPacker packer = new CellPacker();
     packer.add(2, 1);
-    packer.add(7, 1);
+    IntStream.range(7, 7 + grants).forEach(grant -> packer.add(grant, 1));
     Feed.Builder feed = Feed.newBuilder().setThrough(2).setDigest(2).setGrantCount(GRANTS);
-    List<OpenWork> named = new ArrayList<>();
-    outbound =
-        (_, message) -> {
-          named.addAll(message.getReport().getOpenWorkList());
-          return true;
-        };
     deliver(0, ToAgent.newBuilder().setFeed(feed.setPacked(packer.pack())).build());
     run(10);
     permit.close();
     run(10);
-
-    assertThat(named.getLast().getLast() - named.getLast().getFirst() + 1)
-        .as("work named for so many revokes, of which one was of its grant")
-        .isOne();
+    return log.report().getOpenWork(0).getCellsList();
   }
 
   @Test

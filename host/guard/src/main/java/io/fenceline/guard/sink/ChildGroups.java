@@ -7,8 +7,7 @@ import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +22,12 @@ final class ChildGroups {
   private final Map<Long, DeathSignal> tied = new HashMap<>();
 
   /** Call it before the child runs its command. */
-  void tieLeader(long pid) throws IOException {
+  synchronized void tieLeader(long pid) throws IOException {
     tied.put(pid, DeathSignal.ofGroup(pid, pid));
   }
 
   /** Adds any groups that those processes or their descendants have made for themselves. */
-  void tieOthers(List<Long> roots, LongPredicate isMember) {
+  synchronized void tieOthers(List<Long> roots, LongPredicate isMember) {
     for (var each = tied.entrySet().iterator(); each.hasNext(); ) {
       var group = each.next();
       if (!SystemCalls.canSignal(-group.getKey()) && !SystemCalls.canSignal(group.getKey())) {
@@ -36,14 +35,21 @@ final class ChildGroups {
         each.remove();
       }
     }
-    for (Deque<Long> left = new ArrayDeque<>(roots); !left.isEmpty(); ) {
-      long pid = left.remove();
+    for (long pid : trees(roots)) {
       // In this order, since the leader is in this process's own group until it is a member.
       if (isMember.test(pid)) {
         tie(pid, SystemCalls.groupOf(pid));
       }
-      left.addAll(childrenOf(pid));
     }
+  }
+
+  /** Those processes and their descendants. It reads no other process. */
+  static List<Long> trees(List<Long> roots) {
+    List<Long> all = new ArrayList<>(roots);
+    for (int i = 0; i < all.size(); i++) {
+      all.addAll(childrenOf(all.get(i)));
+    }
+    return all;
   }
 
   private void tie(long member, long group) {
@@ -72,7 +78,12 @@ final class ChildGroups {
     }
   }
 
-  void release() {
+  synchronized void killAll() {
+    tied.values().forEach(DeathSignal::kill);
+    tied.clear();
+  }
+
+  synchronized void release() {
     tied.values().forEach(DeathSignal::release);
     tied.clear();
   }

@@ -24,7 +24,7 @@ final class ChildSockets {
     }
   }
 
-  void copyFrom(long pid) {
+  synchronized void copyFrom(long pid) {
     File[] descriptors = new File("/proc/" + pid + "/fd").listFiles();
     for (File descriptor : descriptors == null ? new File[0] : descriptors) {
       String target = target(descriptor);
@@ -48,9 +48,9 @@ final class ChildSockets {
   }
 
   /** Call it once the processes are dead, so that none takes the reset as a cue to send again. */
-  void reset() throws IOException {
-    for (TcpSocket socket : copies) {
-      try (socket) {
+  synchronized void reset() throws IOException {
+    while (!copies.isEmpty()) {
+      try (TcpSocket socket = copies.remove(copies.size() - 1)) {
         if (socket.unsentBytes() > 0) {
           socket.reset();
         }

@@ -7,11 +7,14 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.intercept.ChildInputs;
 import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.EarlyPipeEnd;
 import io.fenceline.guard.internal.linux.SystemCalls;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * stays open until that session is empty. An abort kills the whole session. So does this process's
  * death: the kernel then kills the session's groups, and a small watchdog, which waits on a pipe
  * that only this process holds open, looks for any descendants that have left them.
+ *
+ * <p>The search for descendants reads every process on the host, and so can outlast an abort. All
+ * that this process's death would do is then done without it.
  */
 public final class GuardedProcess {
   private static final String WATCHDOG = "fenceline-watch";
@@ -91,19 +98,32 @@ public final class GuardedProcess {
 
   private final Permit permit;
   private final long mark;
-  private final int[] pipe;
+  private final int readEnd;
+  private final EarlyPipeEnd writeEnd;
+  private final Path pipeLink;
   private final ChildGroups groups = new ChildGroups();
+  private final ChildSockets sockets = new ChildSockets();
   private final CountDownLatch changed = new CountDownLatch(1);
 
+  /** Set by whoever closes the pipe and the permit. */
+  private final AtomicBoolean ended = new AtomicBoolean();
+
   private GuardedProcess(Permit outer) throws Refused, IOException {
-    // The pipe closes only after a killed process's memory is freed, as its sockets do.
+    // The pipe may close only after a killed process's memory is freed, as its sockets do.
     permit =
         outer.join(
             EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(changed::countDown));
     try {
-      pipe = newPipe();
-      mark =
-          FIRST_MARK + (Long) Files.getAttribute(Path.of("/proc/self/fd/" + pipe[0]), "unix:ino");
+      int[] pipe = newPipe();
+      readEnd = pipe[0];
+      try (var own = new Descriptor(pipe[1])) {
+        mark = FIRST_MARK + (Long) Files.getAttribute(own.path(), "unix:ino");
+        pipeLink = Files.readSymbolicLink(own.path());
+        writeEnd = new EarlyPipeEnd(own, Descriptor.Access.WRITE_ONLY);
+      } catch (IOException e) {
+        SystemCalls.close(pipe[0]);
+        throw e;
+      }
     } catch (IOException e) {
       permit.close();
       throw e;
@@ -174,7 +194,7 @@ public final class GuardedProcess {
 
   /** The command that runs the given one in a watched session. */
   public List<String> wrap(List<String> command) {
-    String lifeline = "/proc/" + ProcessHandle.current().pid() + "/fd/" + pipe[0];
+    String lifeline = "/proc/" + ProcessHandle.current().pid() + "/fd/" + readEnd;
     List<String> all =
         new ArrayList<>(List.of("setsid", SHELL, "-c", SCRIPT, WATCHDOG, lifeline, "" + mark));
     all.addAll(List.of(requireNonNullElse(onPath("setsid"), "setsid"), SHELL, WATCH));
@@ -193,18 +213,19 @@ public final class GuardedProcess {
     }
     try {
       groups.tieLeader(process.pid());
-      SystemCalls.writeLine(pipe[1]);
+      writeEnd.writeLine();
     } catch (IOException goneOrNoDescriptors) {
       // It has not begun its command, and nothing would stop it in time.
       process.destroyForcibly();
     }
     ChildInputs.register(process, permit.tickets());
-    var unused = process.onExit().thenRun(changed::countDown);
+    Object unused = process.onExit().thenRun(changed::countDown);
+    Runnable last = () -> handOver(process.pid());
+    unused = permit.onAbort(() -> Daemons.schedule(last, permit.remaining().toNanos() / 4 * 3));
     Daemons.named("fenceline-child").newThread(() -> follow(process)).start();
   }
 
   private void follow(Process process) {
-    var sockets = new ChildSockets();
     try {
       for (long pause = FIRST_POLL_MILLIS;
           !changed.await(pause, TimeUnit.MILLISECONDS);
@@ -231,7 +252,7 @@ public final class GuardedProcess {
       sockets.reset();
       release();
     } catch (InterruptedException | IOException e) {
-      // The permit stays open, so at its deadline the kernel ends this process and the session.
+      // The permit stays open, so an abort still hands the session over.
       throw new IllegalStateException("lost track of a child process", e);
     }
   }
@@ -249,10 +270,36 @@ public final class GuardedProcess {
 
   private void release() {
     groups.release();
-    SystemCalls.writeLine(pipe[1]);
-    SystemCalls.close(pipe[0]);
-    SystemCalls.close(pipe[1]);
-    permit.close();
+    if (!ended.getAndSet(true)) {
+      writeEnd.writeLine();
+      closePipe();
+      permit.close();
+    }
+  }
+
+  /** Kills the groups, leaves the rest to the watchdog, and has receipts wait for the deadline. */
+  private void handOver(long leader) {
+    if (ended.getAndSet(true)) {
+      return;
+    }
+    if (isMarked(leader)) {
+      ChildGroups.trees(List.of(leader)).forEach(sockets::copyFrom);
+    }
+    groups.killAll();
+    closePipe();
+    try {
+      sockets.reset();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } finally {
+      permit.outcomeUnknown();
+      permit.close();
+    }
+  }
+
+  private void closePipe() {
+    SystemCalls.close(readEnd);
+    writeEnd.close();
   }
 
   /**
@@ -261,9 +308,8 @@ public final class GuardedProcess {
    * on a crowded host these searches take a good part of the time that an abort has.
    */
   private List<Long> members(Process leader) throws IOException {
-    Path own = Files.readSymbolicLink(Path.of("/proc/self/fd/" + pipe[0]));
     LongPredicate marked = pid -> SystemCalls.sessionOf(pid) == leader.pid() || isMarked(pid);
-    LongPredicate piped = pid -> hasPipe(pid, own);
+    LongPredicate piped = pid -> hasPipe(pid, pipeLink);
     for (LongPredicate sign : List.of(marked, piped, marked, piped)) {
       List<Long> members = scan(sign);
       if (!members.isEmpty()) {

@@ -5,10 +5,12 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.core.TaskOwner;
+import io.fenceline.guard.internal.core.TaskOwner.Task;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -36,14 +38,20 @@ public final class HandOff {
   private final @Nullable Object owner;
   private final @Nullable OpenEffect parent = OpenEffect.inProgress();
   private final Origin origin;
+  private final boolean isFromUnit;
 
-  private HandOff() {
+  private final Runnable atEnd;
+
+  /** A function may never be called, so its owner cannot wait for it. */
+  private HandOff(boolean isAwaited) {
     Permit permit = Sinks.currentPermit("a hand-off");
-    origin = new Origin(permit);
+    origin = Origin.ofTask(permit);
+    isFromUnit = permit instanceof UnitOfWork;
     guard = permit.guard();
     tickets = permit.tickets();
     readers = permit.readers();
     owner = permit instanceof NestedPermit nested ? nested.owner() : null;
+    atEnd = isAwaited ? TaskOwner.announceTask() : TaskOwner.UNAWAITED;
   }
 
   public static Runnable runnable(Runnable task) {
@@ -58,32 +66,43 @@ public final class HandOff {
   }
 
   public static <T extends @Nullable Object> Supplier<T> supplier(Supplier<T> task) {
-    HandOff handOff = new HandOff();
+    HandOff handOff = new HandOff(true);
     return () -> handOff.<T, RuntimeException>perform(task::get);
   }
 
   public static <T extends @Nullable Object> Callable<T> callable(Callable<T> task) {
-    HandOff handOff = new HandOff();
+    HandOff handOff = new HandOff(true);
     return () -> handOff.<T, Exception>perform(task::call);
   }
 
   public static <A extends @Nullable Object, T extends @Nullable Object> Function<A, T> function(
       Function<A, T> task) {
-    HandOff handOff = new HandOff();
+    HandOff handOff = new HandOff(false);
     return argument -> handOff.<T, RuntimeException>perform(() -> task.apply(argument));
   }
 
-  private interface Task<T extends @Nullable Object, X extends Exception> {
-    T run() throws X;
+  private <T extends @Nullable Object, X extends Exception> T perform(Task<T, X> task) throws X {
+    Runnable atEndOfRun =
+        owner instanceof TaskOwner answerable ? answerable.taskGiven() : TaskOwner.UNAWAITED;
+    try {
+      return this.<T, X>performAsEffect(task);
+    } finally {
+      atEndOfRun.run();
+      atEnd.run();
+    }
   }
 
-  private <T extends @Nullable Object, X extends Exception> T perform(Task<T, X> task) throws X {
+  private <T extends @Nullable Object, X extends Exception> T performAsEffect(Task<T, X> task)
+      throws X {
     if (tickets.isEmpty()) {
-      return task.run();
+      return owner instanceof TaskOwner answerable && answerable.answersForEveryTask()
+          ? answerable.<T, X>runTask(tickets, task)
+          : task.run();
     }
     AtomicBoolean started = new AtomicBoolean();
     while (true) {
-      try (Permit.Scope working = origin.enter()) {
+      try (Permit.Scope working = origin.enter();
+          Permit.Scope aroundEffect = enterOwnerIf(!isFromUnit)) {
         return guard.<T, X>call(
             tickets,
             EffectOptions.DEFAULT,
@@ -93,7 +112,7 @@ public final class HandOff {
                 effect.markReaders(readers);
                 effect.setOwner(owner);
               }
-              try {
+              try (Permit.Scope inEffect = enterOwnerIf(isFromUnit)) {
                 return task.run();
               } catch (Exception failure) {
                 tellOwner(Refused.find(failure));
@@ -111,6 +130,16 @@ public final class HandOff {
         }
       }
     }
+  }
+
+  /**
+   * The owner's work and the effect are nested as they were for the giver. Only a unit of work that
+   * is inside the effect can hold the task's writes to what it goes on to read.
+   */
+  private Permit.Scope enterOwnerIf(boolean isTime) {
+    return isTime && owner instanceof TaskOwner answerable
+        ? answerable.enterTask(tickets)
+        : () -> {};
   }
 
   private void tellOwner(@Nullable Refused why) {

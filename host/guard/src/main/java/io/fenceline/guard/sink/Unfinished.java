@@ -80,6 +80,12 @@ final class Unfinished {
         .forEach(sink -> recordDrop(sink.peer(), "the process is exiting"));
   }
 
+  static void releaseSent() {
+    for (SocketSink sink : SINKS) {
+      var unused = sink.isDrained();
+    }
+  }
+
   /** What is left is reported when the guard's abort drops it. */
   static void await(Guard guard) {
     await(SINKS, permit -> permit.guard().equals(guard), SocketSink.PATIENCE);

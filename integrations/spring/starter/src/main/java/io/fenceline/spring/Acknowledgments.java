@@ -1,12 +1,12 @@
 package io.fenceline.spring;
 
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.OpenEffect;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.springframework.kafka.support.Acknowledgment;
@@ -20,8 +20,11 @@ final class Acknowledgments {
   /** Null unless the listener acknowledges by hand. */
   private final @Nullable Acknowledgment container;
 
-  /** Whether some of the call's jobs will be delivered again. */
-  private final BooleanSupplier isOvertaken;
+  private final Redeliveries.Call call;
+  private final Turn turn;
+
+  /** The last earlier call in each of its partitions, if that was open when this one began. */
+  private final List<Turn> earlier;
 
   /** The attempts that have yet to be acknowledged, and one more until the call is over. */
   private int missing = 1;
@@ -29,12 +32,54 @@ final class Acknowledgments {
   private boolean hasRun;
   private boolean nacked;
 
-  /** The newest later call that had only skipped jobs, and waits for this one. */
-  private @Nullable Acknowledgments follower;
+  /** What later calls keep of one. It leads to no earlier call, so those do not pile up. */
+  static final class Turn {
+    private final Redeliveries.Call call;
+    private boolean isOver;
 
-  Acknowledgments(@Nullable Acknowledgment container, BooleanSupplier isOvertaken) {
-    this.isOvertaken = isOvertaken;
+    /** The newest later call whose jobs were skipped, and which waits for this one. */
+    private @Nullable Acknowledgments follower;
+
+    private Turn(Redeliveries.Call call) {
+      this.call = call;
+    }
+
+    private synchronized boolean isOpen() {
+      return !isOver && !call.isOvertaken();
+    }
+
+    /** Returns false if it has been acknowledged already. */
+    private synchronized boolean lead(Acknowledgments later) {
+      follower = isOver ? null : later;
+      return !isOver;
+    }
+
+    /** Returns the follower. */
+    private synchronized @Nullable Acknowledgments end() {
+      Acknowledgments next = follower;
+      follower = null;
+      isOver = true;
+      return next;
+    }
+  }
+
+  /**
+   * @param newest for each partition, the last call in which a job ran
+   */
+  Acknowledgments(
+      @Nullable Acknowledgment container,
+      Redeliveries.Call call,
+      Map<TopicPartition, Turn> newest) {
     this.container = container;
+    this.call = call;
+    turn = new Turn(call);
+    earlier =
+        call.partitions().stream()
+            .map(newest::get)
+            .filter(Objects::nonNull)
+            .filter(Turn::isOpen)
+            .distinct()
+            .toList();
   }
 
   /**
@@ -51,32 +96,16 @@ final class Acknowledgments {
     return nacked;
   }
 
-  /**
-   * Says that each job has run or is revoked.
-   *
-   * @param newest for each partition, the last call in which a job ran
-   */
-  void finish(List<ConsumerRecord<?, ?>> records, Map<TopicPartition, Acknowledgments> newest) {
+  /** Says that each job has run or is revoked. */
+  void finish(Map<TopicPartition, Turn> newest) {
     if (container == null) {
       return;
     }
-    List<TopicPartition> partitions =
-        records.stream().map(ListenerCall::partitionOf).distinct().toList();
     if (hasRun()) {
-      partitions.forEach(partition -> newest.put(partition, this));
+      call.partitions().forEach(partition -> newest.put(partition, turn));
       countDown();
-      return;
-    }
-    List<Acknowledgments> open =
-        partitions.stream()
-            .map(newest::get)
-            .filter(Objects::nonNull)
-            .filter(Acknowledgments::isOpen)
-            .distinct()
-            .toList();
-    // Behind several open calls, it is left to the next acknowledgement.
-    if (open.isEmpty() || (open.size() == 1 && !open.get(0).lead(this))) {
-      countDown();
+    } else {
+      countDownInTurn();
     }
   }
 
@@ -84,24 +113,33 @@ final class Acknowledgments {
     return hasRun;
   }
 
-  private synchronized boolean isOpen() {
-    return missing > 0 && !isOvertaken.getAsBoolean();
-  }
-
-  /** Returns false if it has been acknowledged already. */
-  private synchronized boolean lead(Acknowledgments later) {
-    follower = later;
-    return missing > 0;
+  /** For skipped jobs. Behind several open calls, they are left to the next acknowledgement. */
+  private void countDownInTurn() {
+    List<Turn> open = earlier.stream().filter(Turn::isOpen).toList();
+    if (open.isEmpty() || (open.size() == 1 && !open.get(0).lead(this))) {
+      countDown();
+    }
   }
 
   /** Says that an attempt has been acknowledged, or that the call is over. */
-  synchronized void countDown() {
-    if (--missing == 0 && !isOvertaken.getAsBoolean()) {
-      target().acknowledge();
-      if (follower != null) {
-        follower.countDown();
-      }
+  void countDown() {
+    Acknowledgments next = this;
+    while (next != null) {
+      next = next.countDownAlone();
     }
+  }
+
+  /** Returns the call that was waiting for this one, if this one is now acknowledged. */
+  private synchronized @Nullable Acknowledgments countDownAlone() {
+    if (--missing != 0 || call.isOvertaken()) {
+      return null;
+    }
+    call.acknowledging();
+    // A revoked task's thread is being interrupted, and the container's queue would refuse it.
+    try (Permit.Scope calm = OpenEffect.uninterrupted()) {
+      target().acknowledge();
+    }
+    return turn.end();
   }
 
   private Acknowledgment target() {
@@ -130,6 +168,16 @@ final class Acknowledgments {
       }
     }
 
+    /** Its jobs were revoked while a task had them, which will not acknowledge them. */
+    void skip() {
+      say(() -> {
+        if (container != null && !acknowledged) {
+          acknowledged = true;
+          countDownInTurn();
+        }
+      });
+    }
+
     @Override
     public void acknowledge() {
       say(() -> {
@@ -144,7 +192,7 @@ final class Acknowledgments {
     public void acknowledge(int index) {
       int place = places.get(index);
       say(() -> {
-        if (!isOvertaken.getAsBoolean()) {
+        if (!call.isOvertaken()) {
           target().acknowledge(place);
         }
       });

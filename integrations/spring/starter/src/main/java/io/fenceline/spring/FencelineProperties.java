@@ -59,12 +59,9 @@ public record FencelineProperties(
   /**
    * Settings for databases.
    *
-   * <p>Purging makes reads faster, as they no longer meet revoked rows. It is off because it
-   * deletes data and scans the table, so turn it on in the application that owns the table. See
-   * journal/pipeline.md.
-   *
    * @param unguarded the names of the DataSource beans that hold no patient's data
-   * @param purge the tables whose revoked rows this application deletes
+   * @param purge the tables whose revoked rows this application deletes, although they are not
+   *     purged by default
    */
   public record Jdbc(@DefaultValue Set<String> unguarded, @DefaultValue Set<String> purge) {}
 

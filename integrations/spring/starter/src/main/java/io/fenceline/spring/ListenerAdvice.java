@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.Log;
@@ -39,19 +40,24 @@ import org.springframework.kafka.support.converter.ConversionException;
 final class ListenerAdvice implements MethodInterceptor {
   private static final Log LOG = LogFactory.getLog(ListenerAdvice.class);
 
-  /** A commit or a send opens a batch's tickets a second time, and other work needs room too. */
+  /** Each task opens a batch's tickets again, and other work needs room too. */
   private static final int MAX_TICKETS = Guard.MAX_OPEN_TICKETS / 4;
+
+  private static final Set<String> REPEATERS =
+      Set.of("java.util.concurrent.FutureTask.runAndReset", "java.util.TimerThread.mainLoop");
 
   private final Guard guard;
   private final Set<String> unguardedTopics;
   private final AbstractMessageListenerContainer<?, ?> container;
-  private final Map<TopicPartition, Acknowledgments> newest = new ConcurrentHashMap<>();
+  private final Map<TopicPartition, Acknowledgments.Turn> newest = new ConcurrentHashMap<>();
   private final Refetches refetches = new Refetches();
-  private final Redeliveries redeliveries;
 
   /** One call of the listener, with what follows its jobs after it has returned. */
   private record Delivery(
-      ListenerCall call, Acknowledgments acknowledgments, Redeliveries.Call redeliveries) {}
+      ListenerCall call,
+      Acknowledgments acknowledgments,
+      OwnCommits commits,
+      Redeliveries.Call redeliveries) {}
 
   /**
    * One record of a call.
@@ -81,7 +87,6 @@ final class ListenerAdvice implements MethodInterceptor {
     this.guard = guard;
     this.unguardedTopics = unguardedTopics;
     this.container = container;
-    redeliveries = new Redeliveries(container, refetches);
   }
 
   @Override
@@ -92,10 +97,11 @@ final class ListenerAdvice implements MethodInterceptor {
     }
     ListenerCall call = new ListenerCall((ProxyMethodInvocation) invocation);
     List<ConsumerRecord<?, ?>> records = call.records();
-    Redeliveries.Call pass = redeliveries.begin(records, call.argument(Consumer.class));
-    var acknowledgments =
-        new Acknowledgments(call.argument(Acknowledgment.class), pass::isOvertaken);
-    var delivery = new Delivery(call, acknowledgments, pass);
+    Redeliveries.Call pass = HeldOffsets.ofThisThread().begin(records);
+    var acknowledgments = new Acknowledgments(call.argument(Acknowledgment.class), pass, newest);
+    OwnCommits commits = HeldOffsets.commitsOfThisThread();
+    commits.callBegins(records);
+    var delivery = new Delivery(call, acknowledgments, commits, pass);
     List<Job> jobs = new ArrayList<>();
     for (ConsumerRecord<?, ?> record : records) {
       try {
@@ -116,7 +122,8 @@ final class ListenerAdvice implements MethodInterceptor {
       }
     }
     run(delivery, jobs);
-    acknowledgments.finish(records, newest);
+    acknowledgments.finish(newest);
+    commits.callReturns(records);
     return null;
   }
 
@@ -156,6 +163,11 @@ final class ListenerAdvice implements MethodInterceptor {
     if (resumed.isHopeless() && resumed.attempts().ownRevoke(given.get(0).tickets()) == null) {
       throw keepsAsking(given.get(0), new IllegalStateException("its task was refused twice"));
     }
+    if (resumed.next() == Next.WAIT && given.get(0).tickets().isEmpty() && !Pause.hasLease(guard)) {
+      // The job would start at once, and its task be refused again and again.
+      LOG.warn("paused at " + place(given.get(0).record()) + ": it needs a lease");
+      Pause.atJob(guard, container, delivery.call().argument(Consumer.class));
+    }
     run(delivery, given.subList(0, size), resumed.attempts(), true);
     run(delivery, given.subList(size, given.size()));
   }
@@ -180,10 +192,11 @@ final class ListenerAdvice implements MethodInterceptor {
           call.isBatch() ? new Principal(Kind.BATCH, tickets, List.of()) : jobs.get(0).principal();
       Work work = Work.ofListener(guard, principal, again);
       var acknowledgment = acknowledgments.attempt(jobs.stream().map(Job::place).toList());
+      Runnable restoreHeaders = Refetches.saveHeaders(recordsOf(jobs.stream()));
       Outcome outcome = attempt(call, work, jobs, acknowledgment);
       Exception trouble = outcome.trouble();
       if (trouble == null) {
-        work.whenSpoiled(why -> redeliverUnlessRevoked(delivery, jobs, attempts, why));
+        followTasks(delivery, jobs, attempts, work, acknowledgment::skip);
         acknowledgment.count();
         return;
       }
@@ -197,11 +210,15 @@ final class ListenerAdvice implements MethodInterceptor {
           // The listener may have acknowledged its job before it failed.
           acknowledgments.countDown();
         }
-        Recovery.failedUnder(work.ticketsWithParts());
-        throw call.isBatch()
-            ? ofBatch(outcome.thrown(), outcome.refused(), jobs)
-            : outcome.thrown();
+        if (outcome.refused() == null) {
+          followTasks(delivery, doneBefore(outcome.thrown(), jobs), attempts, work, () -> {});
+        }
+        RuntimeException failure = forErrorHandler(outcome.thrown(), work, call.records());
+        throw call.isBatch() ? ofBatch(failure, outcome.refused(), jobs) : failure;
       }
+      restoreHeaders.run();
+      delivery.commits().forget();
+      work.tasks().abandon();
       if (next == Next.WAIT && !waited) {
         LOG.warn("paused at " + place(jobs.get(0).record()) + ": " + trouble.getMessage());
         waited = true;
@@ -225,15 +242,44 @@ final class ListenerAdvice implements MethodInterceptor {
     run(delivery, jobs.subList(jobs.size() / 2, jobs.size()), new Attempts(guard), false);
   }
 
-  /** For a task that has outlived the attempt at these jobs. */
-  private static void redeliverUnlessRevoked(
-      Delivery delivery, List<Job> jobs, Attempts attempts, Refused why) {
-    List<ConsumerRecord<?, ?>> valid =
+  /** For the tasks that outlive the attempt at these jobs. */
+  private void followTasks(
+      Delivery delivery, List<Job> jobs, Attempts attempts, Work work, Runnable ifAllRevoked) {
+    if (!work.tasks().isEmpty()) {
+      delivery.redeliveries().holdFor(work.tasks(), recordsOf(jobs.stream()));
+    }
+    // No outage holds up the tasks of an unguarded topic.
+    boolean areUnguarded =
         jobs.stream()
-            .filter(job -> attempts.ownRevoke(job.tickets()) == null)
-            .<ConsumerRecord<?, ?>>map(Job::record)
-            .toList();
-    delivery.redeliveries().redeliver(valid, attempts, why);
+            .allMatch(job -> Recovery.unguardedSource(job.record(), unguardedTopics) != null);
+    work.tasks().outliveCall(areUnguarded ? null : HeldOffsets.membershipOfThisThread());
+    work.whenSpoiled(why -> {
+      if (work.tasks().areLate() && isPeriodicRun()) {
+        return;
+      }
+      var valid = recordsOf(jobs.stream().filter(job -> attempts.ownRevoke(job.tickets()) == null));
+      Runnable note =
+          () ->
+              refetches.note(
+                  valid.get(0), valid.size(), attempts, attempts.after(why, valid.size()));
+      delivery.redeliveries().redeliver(valid, String.valueOf(why.getMessage()), note);
+      work.tasks().forget();
+      if (valid.isEmpty()) {
+        ifAllRevoked.run();
+      }
+    });
+  }
+
+  /** Whether a JDK scheduler is repeating a task. Its job may be months behind by now. */
+  private static boolean isPeriodicRun() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(
+                frame -> REPEATERS.contains(frame.getClassName() + "." + frame.getMethodName())));
+  }
+
+  private static List<ConsumerRecord<?, ?>> recordsOf(Stream<Job> jobs) {
+    return jobs.<ConsumerRecord<?, ?>>map(Job::record).toList();
   }
 
   private static JobFailed keepsAsking(Job job, Throwable failure) {
@@ -243,9 +289,12 @@ final class ListenerAdvice implements MethodInterceptor {
 
   private Outcome attempt(
       ListenerCall call, Work work, List<Job> jobs, Acknowledgment acknowledgment) {
-    List<ConsumerRecord<?, ?>> records =
-        jobs.stream().<ConsumerRecord<?, ?>>map(Job::record).toList();
+    List<ConsumerRecord<?, ?>> records = recordsOf(jobs.stream());
     List<Ticket> tickets = work.principal().input();
+    Membership membership = HeldOffsets.membershipOfThisThread();
+    if (membership != null) {
+      membership.setWithListener(true);
+    }
     try {
       if (tickets.isEmpty()) {
         call.proceed(work, records, acknowledgment);
@@ -269,6 +318,37 @@ final class ListenerAdvice implements MethodInterceptor {
       Refused refused = work.refusalBehind(failure);
       return new Outcome(failure, refused != null ? refused : work.spoiledBy());
     }
+  }
+
+  /** What a handler stores for any of the call's records has only that record's tickets. */
+  private RuntimeException forErrorHandler(
+      RuntimeException failure, Work work, List<ConsumerRecord<?, ?>> records) {
+    List<Ticket> quoted = work.ticketsWithParts();
+    if (records.stream().allMatch(record -> ticketsOf(record).containsAll(quoted))) {
+      return failure;
+    }
+    LOG.debug("the call that began at " + place(records.get(0)) + " failed", failure);
+    return BlankFailures.of(failure);
+  }
+
+  private Set<Ticket> ticketsOf(ConsumerRecord<?, ?> record) {
+    try {
+      return Set.copyOf(jobOf(record, 0).tickets());
+    } catch (IllegalArgumentException noTicket) {
+      return Set.of();
+    }
+  }
+
+  /** The jobs that an error handler takes as done, since the failure names a later one. */
+  private static List<Job> doneBefore(RuntimeException failure, List<Job> jobs) {
+    BatchListenerFailedException named = Recovery.find(failure, BatchListenerFailedException.class);
+    if (named == null) {
+      return List.of();
+    }
+    ConsumerRecord<?, ?> failed = named.getRecord();
+    return failed == null
+        ? jobs.subList(0, Math.max(0, Math.min(named.getIndex(), jobs.size())))
+        : jobs.stream().takeWhile(job -> !place(job.record()).equals(place(failed))).toList();
   }
 
   /** Names the failed job by its record, since the listener's list is not the container's. */

@@ -13,13 +13,11 @@ import java.util.stream.Stream;
 import org.aopalliance.aop.Advice;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
-import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.annotation.AnnotatedElementUtils;
 import org.springframework.kafka.config.KafkaListenerContainerFactory;
 import org.springframework.kafka.config.MethodKafkaListenerEndpoint;
 import org.springframework.kafka.config.MultiMethodKafkaListenerEndpoint;
-import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties;
@@ -79,6 +77,7 @@ final class Listeners implements BeanPostProcessor {
         }
         chain.add(0, new ListenerAdvice(guard.get(), unguarded, container));
         settings.setAdviceChain(chain.toArray(Advice[]::new));
+        HeldOffsets.install(guard.get(), container);
       }
       CommonErrorHandler errors = container.getCommonErrorHandler();
       if (errors != null && !Proxies.has(errors, Recovery.class)) {
@@ -144,12 +143,12 @@ final class Listeners implements BeanPostProcessor {
           "commits a transaction after its job's check is over",
           "Take the transaction manager off the container, and put @Transactional on the method.");
     }
-    var consumers =
-        (ConsumerFactory<?, ?>)
-            new DirectFieldAccessor(container).getPropertyValue("consumerFactory");
     Object autoCommit = settings.getKafkaConsumerProperties().get(ENABLE_AUTO_COMMIT_CONFIG);
-    if (autoCommit == null && consumers != null) {
-      autoCommit = consumers.getConfigurationProperties().get(ENABLE_AUTO_COMMIT_CONFIG);
+    if (autoCommit == null) {
+      autoCommit =
+          HeldOffsets.consumersOf(container)
+              .getConfigurationProperties()
+              .get(ENABLE_AUTO_COMMIT_CONFIG);
     }
     if (Boolean.parseBoolean(String.valueOf(autoCommit))) {
       throw unsafe(

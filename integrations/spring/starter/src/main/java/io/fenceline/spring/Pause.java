@@ -1,7 +1,5 @@
 package io.fenceline.spring;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.fenceline.guard.Guard;
 import java.time.Duration;
 import java.util.HashSet;
@@ -49,8 +47,10 @@ final class Pause {
       // Only the error handler is given the consumer, so that is where this listener waits.
       throw Recovery.rewind(Set.of());
     }
+    Runnable stepForward = HeldOffsets.stepBack();
     Set<TopicPartition> lost = untilLeased(guard, container, consumer);
     if (lost.isEmpty()) {
+      stepForward.run();
       return;
     } else if (canRewind) {
       throw Recovery.rewind(lost);
@@ -72,15 +72,14 @@ final class Pause {
   }
 
   /**
-   * Waits for at least one step. Without a consumer it only waits.
+   * Waits for at least one step, and until the group has confirmed the consumer, if there is one.
    *
    * @return the partitions that were taken from the consumer, even if they have come back
    */
   static Set<TopicPartition> untilLeased(
       Guard guard, MessageListenerContainer container, @Nullable Consumer<?, ?> consumer) {
     Set<TopicPartition> paused = new HashSet<>();
-    Set<TopicPartition> owned = consumer == null ? Set.of() : Set.copyOf(consumer.assignment());
-    Set<TopicPartition> kept = new HashSet<>(owned);
+    var unused = HeldOffsets.takeGivenUp();
     try {
       do {
         if (!container.isRunning()) {
@@ -89,14 +88,13 @@ final class Pause {
         Thread.sleep(STEP.toMillis());
         if (consumer != null) {
           pollWhilePaused(consumer, paused);
-          kept.retainAll(consumer.assignment());
         }
-      } while (!hasLease(guard));
+      } while (!hasLease(guard) || (consumer != null && !HeldOffsets.isStillOwner()));
       if (consumer != null) {
         paused.retainAll(consumer.assignment());
         consumer.resume(paused);
       }
-      return owned.stream().filter(partition -> !kept.contains(partition)).collect(toSet());
+      return HeldOffsets.takeGivenUp();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new StoppedWhilePaused(e);
@@ -120,8 +118,6 @@ final class Pause {
       LogFactory.getLog(Pause.class).warn("a poll failed during a pause: " + failure);
     }
     // A partition that is assigned during this poll is not paused yet, and may yield records.
-    for (TopicPartition partition : early.partitions()) {
-      consumer.seek(partition, early.records(partition).get(0).offset());
-    }
+    HeldOffsets.putBack(consumer, early);
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import java.util.List;
@@ -34,7 +35,16 @@ final class Reads {
       Work giver = Work.behindEffect();
       if (giver != null) {
         giver.read(tickets);
+      } else {
+        requireNamedByEffect(tickets);
       }
+    }
+  }
+
+  /** With no work around it, an effect's outputs are checked under no tickets but its own. */
+  private static void requireNamedByEffect(List<Ticket> tickets) {
+    if (Work.isInEffect() && !Tickets.withCurrent(List.of()).containsAll(tickets)) {
+      throw Work.unknownThread();
     }
   }
 
@@ -52,9 +62,13 @@ final class Reads {
     }
     Work work = Work.orNull();
     Work holder = work == null || work.isStandaloneTransaction() ? Work.behindEffect() : null;
+    List<Ticket> guessed = List.copyOf(origin.guessed());
+    if (holder == null && (work == null || work.isStandaloneTransaction())) {
+      requireNamedByEffect(guessed);
+    }
     for (Work each : new Work[] {work, holder}) {
-      if (each != null && !origin.guessed().isEmpty()) {
-        each.mayHaveRead(List.copyOf(origin.guessed()));
+      if (each != null && !guessed.isEmpty()) {
+        each.mayHaveRead(guessed);
       }
     }
   }

@@ -17,11 +17,10 @@ import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.listener.CommonErrorHandler;
 import org.springframework.kafka.listener.DeadLetterPublishingRecoverer;
 import org.springframework.kafka.listener.DefaultErrorHandler;
-import org.springframework.util.ClassUtils;
 
 /**
- * Stands before an application's own recoverer, which may keep the exception's text under the job's
- * tickets, and may be unable ever to store a record that has none.
+ * Stands before an application's own recoverer, which may be unable ever to store a record that has
+ * no ticket.
  */
 record Recoverers(Guard guard, Set<String> unguardedTopics) implements MethodInterceptor {
   /** Where Spring keeps an error handler's recoverer, for which it has no getter. */
@@ -31,12 +30,10 @@ record Recoverers(Guard guard, Set<String> unguardedTopics) implements MethodInt
   /** A guarded connection's state for a write with no tickets, and PostgreSQL's for a null. */
   private static final Set<String> NO_TICKET_STATES = Set.of("FL003", "23502");
 
-  private static final int MAX_CAUSES = 16;
-
   static void guard(CommonErrorHandler errors, Guard guard, Set<String> unguardedTopics) {
     Object handler = Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(errors), errors);
     var fields = new DirectFieldAccessor(handler);
-    // Sends knows where in its letters Spring's own recoverer puts the exception.
+    // Sends gets the letters of Spring's own recoverer through, without their data.
     if (!(handler instanceof DefaultErrorHandler)
         || fields.getPropertyValue(PLACES.get(0)) instanceof DeadLetterPublishingRecoverer) {
       return;
@@ -57,11 +54,6 @@ record Recoverers(Guard guard, Set<String> unguardedTopics) implements MethodInt
       return call.proceed();
     }
     List<ConsumerRecord<?, ?>> jobs = ListenerCall.recordsIn(arguments[0]);
-    int last = arguments.length - 1;
-    if (arguments[last] instanceof Exception failure
-        && jobs.stream().map(this::ticketsOf).anyMatch(Recovery::mayQuoteBeyond)) {
-      arguments[last] = withoutText(failure, MAX_CAUSES);
-    }
     try {
       return call.proceed();
     } catch (RuntimeException failure) {
@@ -98,29 +90,5 @@ record Recoverers(Guard guard, Set<String> unguardedTopics) implements MethodInt
         ? NO_TICKET_STATES.contains(String.valueOf(refused.getSQLState()))
         : Recovery.find(failure, Inheritance.Unknown.class) != null
             || Recovery.find(failure, IllegalArgumentException.class) != null;
-  }
-
-  /** A copy with the stack trace and the causes, and with the class if that can be made. */
-  private static Exception withoutText(Throwable failure, int causes) {
-    Throwable cause =
-        failure.getCause() == null || causes == 0
-            ? null
-            : withoutText(failure.getCause(), causes - 1);
-    String text =
-        "the text of this %s may quote another grant's data"
-            .formatted(failure.getClass().getName());
-    Exception copy;
-    try {
-      var type = failure.getClass().asSubclass(Exception.class);
-      var both = ClassUtils.getConstructorIfAvailable(type, String.class, Throwable.class);
-      copy =
-          both != null
-              ? both.newInstance(text, cause)
-              : (Exception) type.getConstructor(String.class).newInstance(text).initCause(cause);
-    } catch (ReflectiveOperationException | RuntimeException unusual) {
-      copy = new RuntimeException(text, cause);
-    }
-    copy.setStackTrace(failure.getStackTrace());
-    return copy;
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.spring;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
@@ -52,13 +51,6 @@ final class Recovery implements MethodInterceptor {
   private static final String UNGUARDED = "fenceline-unguarded";
 
   private static final ThreadLocal<@Nullable UnderWay> UNDER_WAY = new ThreadLocal<>();
-
-  /** Spring's headers that quote the listener's exception. */
-  private static final Pattern QUOTING_HEADERS =
-      Pattern.compile("kafka_(dlt-)?(key-)?exception-(message|stacktrace)");
-
-  /** The tickets of all that the listener's last exception on this thread may quote. */
-  private static final ThreadLocal<List<Ticket>> FAILED_UNDER = ThreadLocal.withInitial(List::of);
 
   /** Set while a rewind is on its way here from this thread's listener. */
   private static final ThreadLocal<@Nullable Rewind> REWIND = new ThreadLocal<>();
@@ -115,15 +107,6 @@ final class Recovery implements MethodInterceptor {
     return redelivery();
   }
 
-  /** Whether the last exception on this thread may quote data of other tickets than these. */
-  static boolean mayQuoteBeyond(List<Ticket> own) {
-    return !Set.copyOf(own).containsAll(FAILED_UNDER.get());
-  }
-
-  static void failedUnder(List<Ticket> tickets) {
-    FAILED_UNDER.set(tickets);
-  }
-
   @Override
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     String method = call.getMethod().getName();
@@ -134,14 +117,10 @@ final class Recovery implements MethodInterceptor {
     if (!method.startsWith("handle")) {
       return call.proceed();
     }
-    try {
-      rewindIfAsked(call.getArguments());
-      return method.startsWith("handleBatch")
-          ? handleBatch((ProxyMethodInvocation) call)
-          : handle(call);
-    } finally {
-      FAILED_UNDER.remove();
-    }
+    rewindIfAsked(call.getArguments());
+    return method.startsWith("handleBatch")
+        ? handleBatch((ProxyMethodInvocation) call)
+        : handle(call);
   }
 
   /** It throws, since the container commits the offsets of whatever has been handled. */
@@ -313,7 +292,7 @@ final class Recovery implements MethodInterceptor {
     }
     var marked = Sends.copy(letter, List.of(letter.headers().toArray()));
     marked.headers().remove(UNGUARDED).add(UNGUARDED, source.getBytes(UTF_8));
-    return withoutOthersData(marked, List.of());
+    return marked;
   }
 
   /** The first of the failure and its causes that has the type, or null. */
@@ -324,21 +303,6 @@ final class Recovery implements MethodInterceptor {
         .map(type::cast)
         .findFirst()
         .orElse(null);
-  }
-
-  /**
-   * Takes the exception's text off a letter that would outlive some of the data which it may quote.
-   */
-  static <K, V> ProducerRecord<K, V> withoutOthersData(
-      ProducerRecord<K, V> letter, List<Ticket> own) {
-    if (!mayQuoteBeyond(own)) {
-      return letter;
-    }
-    return Sends.copy(
-        letter,
-        Stream.of(letter.headers().toArray())
-            .filter(header -> !QUOTING_HEADERS.matcher(header.key()).matches())
-            .toList());
   }
 
   /** Whether it is a dead letter that {@link #withoutData} made. */

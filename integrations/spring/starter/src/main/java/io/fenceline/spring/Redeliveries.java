@@ -1,150 +1,317 @@
 package io.fenceline.spring;
 
-import io.fenceline.guard.Refused;
-import io.fenceline.kafka.Attempts;
-import io.fenceline.kafka.Refetches;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.DirectFieldAccessor;
-import org.springframework.kafka.listener.ConsumerSeekAware.ConsumerSeekCallback;
-import org.springframework.kafka.listener.KafkaMessageListenerContainer;
-import org.springframework.kafka.listener.MessageListenerContainer;
 
 /**
- * Takes a partition back to a job whose task was refused after its listener had returned.
+ * Follows one consumer's jobs whose tasks outlive their listener's call. It only decides, and
+ * {@link HeldOffsets} acts. No offset may pass a job whose task is open or was refused, since only
+ * a partition's owner could take that offset back.
  *
- * <p>The task itself cannot run again, since it may hold revoked data or be half done. The jobs
- * behind it run again too, which keeps their order, and what was acknowledged of them no longer
- * counts.
+ * <p>A refused task cannot run again itself, since it may hold revoked data or be half done. Its
+ * partition goes back to its job. The jobs behind it run again too, which keeps their order, and
+ * what was acknowledged of them no longer counts.
  */
 final class Redeliveries {
   private static final Log LOG = LogFactory.getLog(Redeliveries.class);
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final MessageListenerContainer container;
-  private final Refetches refetches;
-  private final Map<TopicPartition, Pass> passes = new HashMap<>();
+  private final Map<TopicPartition, Progress> partitions = new HashMap<>();
+
+  /** The last offset that the listener was given, in each partition that left with open jobs. */
+  private final Map<TopicPartition, Long> unfinished = new HashMap<>();
 
   /** One way forward through a partition. It ends when the partition has been taken back. */
   private static final class Pass {
+    /** The last offset that the listener has been given. */
     long highest = -1;
 
-    /** Whether the consumer's own thread has asked to go back. */
-    boolean isSought;
+    /** What the container has committed, if the broker has yet to be told. */
+    @Nullable OffsetAndMetadata wanted;
+
+    /** The last offset that the broker was told. */
+    long committed = -1;
+
+    /** The last offset that the container asked to commit. */
+    @Nullable OffsetAndMetadata asked;
+
+    /** The highest offset that another thread has acknowledged, until the container commits it. */
+    long queued = -1;
 
     volatile long backTo = NEVER;
+
+    /**
+     * The container queues other threads' acknowledgements, but may commit its own thread's at
+     * once. One that has been overtaken in this way must not take the offset back.
+     */
+    OffsetAndMetadata inOrder(OffsetAndMetadata offset) {
+      boolean wasQueued = offset.offset() <= queued;
+      queued = offset.offset() == queued ? -1 : queued;
+      asked = wasQueued && asked != null && asked.offset() > offset.offset() ? asked : offset;
+      return asked;
+    }
   }
 
-  Redeliveries(MessageListenerContainer container, Refetches refetches) {
-    this.container = container;
-    this.refetches = refetches;
+  private record Hold(long offset, OpenTasks tasks) {}
+
+  /** A partition, for as long as the consumer has it. */
+  private static final class Progress {
+    /** The lowest offset comes first. */
+    final PriorityQueue<Hold> holds = new PriorityQueue<>(Comparator.comparingLong(Hold::offset));
+
+    /**
+     * The holds of passes that were given up. Their tasks still run, since refusing a batch's would
+     * take its other partitions back, and those could do the same to this one without end.
+     */
+    final List<Hold> overtaken = new ArrayList<>();
+
+    Pass pass = new Pass();
+
+    /** How many holds were open when they were last counted. */
+    int counted;
+
+    /** The last offset of the passes that were given up. */
+    long givenUp = -1;
+
+    /** Ended holds must not pile up behind one long task. */
+    void add(Hold hold) {
+      holds.add(hold);
+      if (holds.size() > 2 * counted) {
+        holds.removeIf(each -> each.tasks().isEmpty());
+        counted = holds.size();
+      }
+    }
+
+    /** Has no more of its tasks start. Returns whether any was open. */
+    boolean abandon() {
+      pass.backTo = limit();
+      List<Hold> open =
+          Stream.concat(holds.stream(), overtaken.stream())
+              .filter(hold -> !hold.tasks().isEmpty())
+              .toList();
+      open.forEach(hold -> hold.tasks().abandon());
+      return !open.isEmpty();
+    }
+
+    /** The highest offset that may be committed. */
+    long limit() {
+      while (!holds.isEmpty() && holds.element().tasks().isEmpty()) {
+        holds.remove();
+      }
+      return holds.isEmpty() ? pass.backTo : Math.min(pass.backTo, holds.element().offset());
+    }
+
+    OffsetAndMetadata limited(OffsetAndMetadata offset) {
+      long limit = limit();
+      return offset.offset() <= limit ? offset : new OffsetAndMetadata(limit, offset.metadata());
+    }
   }
 
   /** Called on the consumer's thread, as the listener is given these records. */
-  Call begin(List<ConsumerRecord<?, ?>> records, @Nullable Consumer<?, ?> consumer) {
+  synchronized Call begin(List<ConsumerRecord<?, ?>> records) {
     var call = new Call();
-    Map<TopicPartition, Long> backTo = new HashMap<>();
-    synchronized (this) {
-      firstOffsets(records)
-          .forEach((partition, first) -> {
-            Pass pass = passes.computeIfAbsent(partition, unused -> new Pass());
-            if (pass.backTo != NEVER) {
-              backTo.put(partition, pass.backTo);
-              // Compaction may have removed the job itself.
-              if (first <= pass.backTo || (pass.isSought && first <= pass.highest)) {
-                pass = new Pass();
-                passes.put(partition, pass);
-              } else {
-                // The partition may have been with another consumer when this was first asked.
-                seek(partition, pass.backTo);
-                pass.isSought = true;
-              }
-            }
-            call.inPass.put(partition, pass);
-          });
-      for (ConsumerRecord<?, ?> record : records) {
-        call.lasts.put(ListenerCall.partitionOf(record), record.offset());
+    for (ConsumerRecord<?, ?> record : records) {
+      TopicPartition partition = ListenerCall.partitionOf(record);
+      Progress progress = partitions.computeIfAbsent(partition, this::takeUp);
+      if (record.offset() <= progress.pass.highest) {
+        // After a seek, what was committed before may be past jobs that are to run again.
+        progress.pass.asked = null;
       }
-      call.inPass.forEach((partition, pass) ->
-          pass.highest = Math.max(pass.highest, call.lasts.getOrDefault(partition, -1L)));
-    }
-    if (consumer != null) {
-      backTo.forEach((partition, offset) -> commitBack(consumer, partition, offset));
+      progress.pass.highest = Math.max(progress.pass.highest, record.offset());
+      call.places.put(partition, new Place(progress, progress.pass, record.offset()));
     }
     return call;
   }
 
+  private Progress takeUp(TopicPartition partition) {
+    var progress = new Progress();
+    progress.givenUp = Objects.requireNonNullElse(unfinished.remove(partition), -1L);
+    return progress;
+  }
+
+  /** Forgets the other partitions, whose next owner starts before any unfinished job. */
+  synchronized void keepOnly(Set<TopicPartition> assigned) {
+    abandonAllBut(assigned);
+    partitions.forEach((partition, progress) -> {
+      if (!assigned.contains(partition) && progress.pass.backTo != NEVER) {
+        unfinished.put(partition, Math.max(progress.givenUp, progress.pass.highest));
+      }
+    });
+    partitions.keySet().retainAll(assigned);
+  }
+
+  /** Leaves the other partitions' unfinished jobs to their next owner. */
+  synchronized void abandonAllBut(Set<TopicPartition> kept) {
+    abandon(partition -> !kept.contains(partition));
+  }
+
+  synchronized void abandon(Predicate<TopicPartition> isGone) {
+    partitions.forEach((partition, progress) -> {
+      if (isGone.test(partition) && progress.abandon()) {
+        LOG.info("leaving the queued tasks of " + partition + " to its next owner");
+      }
+    });
+  }
+
+  /** What may be committed now in place of these offsets. The rest is kept for {@link #due}. */
+  synchronized Map<TopicPartition, OffsetAndMetadata> limit(
+      Map<TopicPartition, OffsetAndMetadata> asked) {
+    Map<TopicPartition, OffsetAndMetadata> allowed = new HashMap<>(asked);
+    // The broker takes a member's commit for any partition, also for one that it has lost.
+    allowed.keySet().removeAll(unfinished.keySet());
+    asked.forEach((partition, given) -> {
+      Progress progress = partitions.get(partition);
+      if (progress != null) {
+        Pass pass = progress.pass;
+        OffsetAndMetadata offset = pass.inOrder(given);
+        // A container that commits by count or by time may still have an offset of an earlier pass.
+        OffsetAndMetadata wanted =
+            pass.highest < progress.givenUp && offset.offset() > pass.highest + 1
+                ? new OffsetAndMetadata(pass.highest + 1, offset.metadata())
+                : offset;
+        OffsetAndMetadata now = progress.limited(wanted);
+        pass.wanted = now.offset() < wanted.offset() ? wanted : null;
+        allowed.put(partition, now);
+      }
+    });
+    return allowed;
+  }
+
+  /** The offsets that were held back, as far as they may now go. */
+  synchronized Map<TopicPartition, OffsetAndMetadata> due() {
+    Map<TopicPartition, OffsetAndMetadata> due = new HashMap<>();
+    partitions.forEach((partition, progress) -> {
+      OffsetAndMetadata wanted = progress.pass.wanted;
+      OffsetAndMetadata now = wanted == null ? null : progress.limited(wanted);
+      if (now != null && now.offset() != progress.pass.committed) {
+        due.put(partition, now);
+      }
+    });
+    return due;
+  }
+
+  /** Notes that the broker has taken these, which came from {@link #due}. */
+  synchronized void committed(Map<TopicPartition, OffsetAndMetadata> offsets) {
+    offsets.forEach((partition, offset) -> {
+      Progress progress = partitions.get(partition);
+      if (progress != null) {
+        progress.pass.committed = offset.offset();
+        progress.pass.wanted = offset.equals(progress.pass.wanted) ? null : progress.pass.wanted;
+      }
+    });
+  }
+
+  /** Whether some job is unfinished, or its offset has yet to be committed. */
+  synchronized boolean isWaiting() {
+    return partitions.values().stream()
+        .anyMatch(progress -> progress.limit() != NEVER || progress.pass.wanted != null);
+  }
+
+  /** Where each partition must go back to. */
+  synchronized Map<TopicPartition, Long> waysBack() {
+    Map<TopicPartition, Long> ways = new HashMap<>();
+    partitions.forEach((partition, progress) -> {
+      if (progress.pass.backTo != NEVER) {
+        ways.put(partition, progress.pass.backTo);
+      }
+    });
+    return ways;
+  }
+
+  /**
+   * Notes that a poll which began at this way back has records from the first offset on. They start
+   * a new pass, unless an earlier job's task was refused during that poll.
+   */
+  synchronized void wentBack(TopicPartition partition, long wayBack, long first) {
+    Progress progress = partitions.get(partition);
+    if (progress != null && progress.pass.backTo == wayBack) {
+      progress.givenUp = Math.max(progress.givenUp, progress.pass.highest);
+      progress.overtaken.removeIf(hold -> hold.tasks().isEmpty());
+      progress.holds.stream()
+          .filter(hold -> hold.offset() >= wayBack)
+          .forEach(progress.overtaken::add);
+      progress.holds.removeIf(hold -> hold.offset() >= wayBack);
+      progress.pass = new Pass();
+      progress.pass.highest = first - 1;
+    }
+  }
+
+  /** Where a call is in one partition, in which that offset is its last. */
+  private record Place(Progress progress, Pass pass, long last) {}
+
   /** One call of the listener. */
   final class Call {
-    private final Map<TopicPartition, Pass> inPass = new HashMap<>();
-    private final Map<TopicPartition, Long> lasts = new HashMap<>();
+    private final Map<TopicPartition, Place> places = new HashMap<>();
+    private final Thread consumer = Thread.currentThread();
+
+    Set<TopicPartition> partitions() {
+      return places.keySet();
+    }
+
+    /** Called before the container is given its acknowledgement. */
+    void acknowledging() {
+      if (!consumer.equals(Thread.currentThread())) {
+        synchronized (Redeliveries.this) {
+          for (Place place : places.values()) {
+            place.pass().queued = Math.max(place.pass().queued, place.last() + 1);
+          }
+        }
+      }
+    }
 
     /** Whether some of its jobs will be delivered again, so that it must commit nothing. */
     boolean isOvertaken() {
-      return lasts.entrySet().stream().anyMatch(last -> comesAgain(last.getKey(), last.getValue()));
+      return places.values().stream().anyMatch(place -> place.pass().backTo <= place.last());
     }
 
-    /** Has these of its jobs delivered again, unless they will be anyway. */
-    void redeliver(List<ConsumerRecord<?, ?>> jobs, Attempts attempts, Refused why) {
+    /** Keeps the offsets before these of its jobs, until their tasks have ended. */
+    void holdFor(OpenTasks tasks, List<ConsumerRecord<?, ?>> jobs) {
+      synchronized (Redeliveries.this) {
+        firstOffsets(jobs)
+            .forEach(
+                (partition, offset) -> placeIn(partition).progress().add(new Hold(offset, tasks)));
+      }
+    }
+
+    /**
+     * Has these of its jobs delivered again, unless they will be anyway.
+     *
+     * @param first run before any of them can be fetched, and only if some must be
+     */
+    void redeliver(List<ConsumerRecord<?, ?>> jobs, String why, Runnable first) {
       synchronized (Redeliveries.this) {
         Map<TopicPartition, Long> firsts = firstOffsets(jobs);
-        firsts.entrySet().removeIf(first -> comesAgain(first.getKey(), first.getValue()));
+        firsts.entrySet().removeIf(job -> placeIn(job.getKey()).pass().backTo <= job.getValue());
         if (!firsts.isEmpty()) {
-          refetches.note(jobs.get(0), jobs.size(), attempts, attempts.after(why, jobs.size()));
+          first.run();
         }
         firsts.forEach((partition, offset) -> {
-          LOG.warn(
-              "going back to %s@%d, whose task was refused: %s"
-                  .formatted(partition, offset, why.getMessage()));
-          Pass newest = passes.computeIfAbsent(partition, unused -> new Pass());
-          for (Pass pass : List.of(inPass.getOrDefault(partition, newest), newest)) {
+          Place place = placeIn(partition);
+          for (Pass pass : List.of(place.pass(), place.progress().pass)) {
             pass.backTo = Math.min(pass.backTo, offset);
           }
-          newest.highest = Math.max(newest.highest, offset);
-          newest.isSought = false;
-          seek(partition, newest.backTo);
+          LOG.warn(
+              "going back to %s@%d, whose task was refused: %s".formatted(partition, offset, why));
         });
       }
     }
 
-    private boolean comesAgain(TopicPartition partition, long offset) {
-      Pass pass = inPass.get(partition);
-      return pass != null && pass.backTo <= offset;
-    }
-  }
-
-  /** The consumer's thread does it before its next poll. */
-  private void seek(TopicPartition partition, long offset) {
-    if (container.getContainerFor(partition.topic(), partition.partition())
-            instanceof KafkaMessageListenerContainer<?, ?> owner
-        && new DirectFieldAccessor(owner).getPropertyValue("listenerConsumer")
-            instanceof ConsumerSeekCallback seeks) {
-      seeks.seek(partition.topic(), partition.partition(), offset);
-    } else {
-      LOG.error(
-          "cannot go back to %s@%d, which has left this listener".formatted(partition, offset));
-    }
-  }
-
-  /** So that the job also comes to whoever has the partition next. */
-  private static void commitBack(Consumer<?, ?> consumer, TopicPartition partition, long offset) {
-    try {
-      OffsetAndMetadata committed = consumer.committed(Set.of(partition)).get(partition);
-      if (committed != null && committed.offset() > offset) {
-        consumer.commitSync(Map.of(partition, new OffsetAndMetadata(offset)));
-      }
-    } catch (KafkaException notTheJobs) {
-      LOG.warn("cannot take the offset of %s back to %d".formatted(partition, offset), notTheJobs);
+    private Place placeIn(TopicPartition partition) {
+      return Objects.requireNonNull(places.get(partition));
     }
   }
 

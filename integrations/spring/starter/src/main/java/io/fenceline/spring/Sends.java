@@ -87,8 +87,6 @@ final class Sends<K, V> implements MethodInterceptor {
         return sendData(call, withTickets(record));
       }
       arguments[0] = Recovery.withoutData(record, never);
-    } else if (Recovery.isUnderWay()) {
-      arguments[0] = Recovery.withoutOthersData(record, List.of());
     }
     // It takes the values' way, so that none overtakes it, and the topic's deadline does not lose
     // it.
@@ -97,10 +95,7 @@ final class Sends<K, V> implements MethodInterceptor {
 
   private @Nullable Object sendData(MethodInvocation call, ProducerRecord<K, V> record)
       throws Throwable {
-    call.getArguments()[0] =
-        Recovery.isUnderWay()
-            ? Recovery.withoutOthersData(record, Jobs.ticketsIn(guard, record.headers()))
-            : record;
+    call.getArguments()[0] = record;
     Object sent = sendWith(guarded().asProducer(), call);
     Work work = Work.orNull() != null ? Work.orNull() : Work.behindEffect();
     if (work != null && sent instanceof CompletableFuture<?> answer) {

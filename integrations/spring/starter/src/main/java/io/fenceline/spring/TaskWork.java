@@ -3,9 +3,8 @@ package io.fenceline.spring;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.guard.sink.HandOff;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,7 @@ final class TaskWork implements BeanPostProcessor {
     return task ->
         carry(
             own instanceof TaskDecorator decorator ? decorator.decorate(task) : task,
-            task instanceof Future);
+            Futures.isOrWraps(task));
   }
 
   private Runnable carry(Runnable task, boolean isFuture) {
@@ -95,17 +94,18 @@ final class TaskWork implements BeanPostProcessor {
     Permit permit = isTimer ? null : Permit.current();
     // The guard has dealt with the code inside a future, which a refusal must complete.
     Runnable held = Work.isInEffect() && !isFuture ? HandOff.runnable(task) : task;
+    Runnable atEnd = submitter == null ? TaskOwner.UNAWAITED : submitter.taskGiven();
+    var limit = submitter == null ? null : submitter.readableNow();
     Runnable once =
         () -> {
           try (Permit.Scope work =
-              Work.ofTask(guard.get(), submitter, permit, true).enterUntilEnd()) {
+              Work.ofTask(guard.get(), submitter, permit, true).limitedTo(limit).enterUntilEnd()) {
             held.run();
+          } finally {
+            atEnd.run();
           }
         };
-    if (isFuture
-        || submitter == null
-        || !submitter.isForListener()
-        || OpenEffect.inProgress() == null) {
+    if (isFuture || submitter == null || !submitter.isForListener()) {
       return once;
     }
     return asNoEffect(HandOff.runnable(once));

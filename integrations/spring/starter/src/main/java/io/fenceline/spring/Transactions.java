@@ -20,8 +20,7 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 /**
  * Makes any refusal roll a transaction back, and each transaction remember its effects' tickets.
  */
-final class Transactions
-    implements BeanPostProcessor, PriorityOrdered, TransactionExecutionListener {
+final class Transactions implements BeanPostProcessor, PriorityOrdered {
   private final Supplier<Guard> guard;
   private final Supplier<Reads> reads;
 
@@ -46,7 +45,7 @@ final class Transactions
           "Use a JpaTransactionManager or a JdbcTransactionManager.");
     } else if (bean instanceof ConfigurableTransactionManager manager) {
       if (bean instanceof PlatformTransactionManager) {
-        manager.addListener(this);
+        manager.addListener(new Beginnings());
       } else {
         throw new UnsafeWiringException(
             "'" + name + "' runs reactive transactions, whose commits cannot be checked",
@@ -56,22 +55,25 @@ final class Transactions
     return bean;
   }
 
-  @Override
-  public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
-    if (failure != null
-        || transaction.isNested()
-        || !TransactionSynchronizationManager.isSynchronizationActive()) {
-      return;
+  /** It must be no bean, since Boot would add that to the manager a second time. */
+  private final class Beginnings implements TransactionExecutionListener {
+    @Override
+    public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
+      if (failure != null
+          || transaction.isNested()
+          || !TransactionSynchronizationManager.isSynchronizationActive()) {
+        return;
+      }
+      Permit.Scope work =
+          Work.ofTransaction(guard.get(), reads.get().isStartingThread()).enterUntilEnd();
+      TransactionSynchronizationManager.registerSynchronization(
+          new TransactionSynchronization() {
+            @Override
+            public void afterCompletion(int status) {
+              work.close();
+            }
+          });
     }
-    Permit.Scope work =
-        Work.ofTransaction(guard.get(), reads.get().isStartingThread()).enterUntilEnd();
-    TransactionSynchronizationManager.registerSynchronization(
-        new TransactionSynchronization() {
-          @Override
-          public void afterCompletion(int status) {
-            work.close();
-          }
-        });
   }
 
   /** Spring commits after a checked exception, which a refusal is, and may be wrapped in. */

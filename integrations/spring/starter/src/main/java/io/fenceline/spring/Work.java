@@ -6,10 +6,12 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.NestedPermit;
+import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +50,7 @@ public final class Work {
 
   private final Sources sources = new Sources();
   private final Set<Ticket> ofParts = ConcurrentHashMap.newKeySet(1);
+  private final OpenTasks tasks = new OpenTasks();
   private final List<Runnable> atEnd = new ArrayList<>();
   private volatile Principal principal;
   private volatile @Nullable Refused lastRefusal;
@@ -58,6 +61,14 @@ public final class Work {
   private boolean ended;
   private volatile boolean partsLeftEntities;
   private volatile @Nullable Consumer<Refused> onSpoiled;
+
+  /** All that it may read, if its results can reach an effect that has no work around it. */
+  private volatile @Nullable Set<Ticket> readable;
+
+  private final @Nullable Origin originAtStart = Origin.withoutOwner();
+
+  /** The last task of such an effect that came to run inside it, as a future's stage can. */
+  private volatile @Nullable Permit guest;
 
   private enum Role {
     /** Begun by the application. */
@@ -75,10 +86,31 @@ public final class Work {
   /** Stands for it in the guard. */
   private record Owner(Work work) implements TaskOwner {
     @Override
+    public boolean answersForEveryTask() {
+      return work.isForListener();
+    }
+
+    @Override
     public void taskRefused(Refused why) {
       if (work.isForListener()) {
         work.refused(why);
       }
+    }
+
+    @Override
+    public Runnable taskGiven() {
+      return work.taskGiven();
+    }
+
+    /** A task on any thread is work of its own, and part of its giver's. */
+    @Override
+    public Permit.Scope enterTask(List<Ticket> tickets) {
+      work.requireWanted();
+      Work here = CURRENT.get();
+      Work task = ofTask(work.guard, here != null && here.isWithin(work) ? here : work, null, true);
+      task.depend(tickets);
+      task.principal = task.principal.namedByEffect();
+      return task.enterUntilEnd();
     }
   }
 
@@ -100,6 +132,7 @@ public final class Work {
     this.reportsBack = reportsBack;
     unit = hasUnit ? new UnitOfWork(guard) : null;
     principal = outer == null ? alone : outer.principal;
+    readable = reportsBack && outer != null ? outer.readable : null;
     if (unit != null) {
       unit.setOwner(new Owner(this));
     }
@@ -226,12 +259,24 @@ public final class Work {
    */
   static Work ofTask(
       Guard guard, @Nullable Work submitter, @Nullable Permit permit, boolean reportsBack) {
-    Work work = new Work(guard, submitter, reportsBack, true, Principal.carried(Kind.JOB, permit));
+    Work giver = submitter == null ? null : submitter.pastEarlierTasks();
+    Work work = new Work(guard, giver, reportsBack, true, Principal.carried(Kind.JOB, permit));
+    if (submitter != null) {
+      work.principal = submitter.principal;
+      work.readable = reportsBack ? submitter.readable : null;
+      work.dependOnPrincipal();
+    }
+    if (reportsBack && giver != null && giver.unit != null && work.unit != null) {
+      work.unit.setOwner(new Owner(giver));
+    }
     work.role = reportsBack ? Role.OTHER : Role.RECURRING;
     if (permit != null) {
       work.depend(permit.tickets());
       if (!(permit instanceof UnitOfWork)) {
         work.principal = work.principal.namedByEffect();
+        if (reportsBack && (submitter == null || submitter.isStandaloneTransaction())) {
+          work.readable = Set.copyOf(permit.tickets());
+        }
       }
     }
     return work;
@@ -265,6 +310,7 @@ public final class Work {
     return () -> {
       try (scope) {
         end();
+        reportCaughtRefusal();
       }
     };
   }
@@ -281,6 +327,7 @@ public final class Work {
     if (now.kind() == Kind.READER && !now.readers().isEmpty()) {
       check(now.readers());
     }
+    requireReadable(row);
     report(work -> {
       work.sources.addRead(row);
       work.show(row);
@@ -289,10 +336,46 @@ public final class Work {
 
   /** Notes a value that may hold data of any of these tickets, so no row can inherit from it. */
   void mayHaveRead(List<Ticket> tickets) {
+    requireReadable(tickets);
     report(work -> {
       work.sources.addGuess(tickets);
       work.show(tickets);
     });
+  }
+
+  /** Narrows what it may read to what its submitter could at the hand-off. */
+  Work limitedTo(@Nullable Set<Ticket> limit) {
+    if (limit != null) {
+      readable = narrowed(readable, limit);
+    }
+    return this;
+  }
+
+  private void requireReadable(List<Ticket> tickets) {
+    Set<Ticket> allowed = readableNow();
+    if (allowed != null && !allowed.containsAll(tickets)) {
+      throw unknownThread();
+    }
+  }
+
+  /** Its own limit, narrowed by those of the guests that are open around it. Null for none. */
+  @Nullable Set<Ticket> readableNow() {
+    Set<Ticket> allowed = readable;
+    for (Work work = this; work != null; work = work.reportsBack ? work.outer : null) {
+      Permit task = work.openGuest();
+      if (task != null) {
+        allowed = narrowed(allowed, task.tickets());
+      }
+    }
+    return allowed;
+  }
+
+  private static Set<Ticket> narrowed(@Nullable Set<Ticket> allowed, Collection<Ticket> limit) {
+    Set<Ticket> both = new HashSet<>(limit);
+    if (allowed != null) {
+      both.retainAll(allowed);
+    }
+    return both;
   }
 
   /** Notes data that may have been seen, so that a response is held to its tickets. */
@@ -355,6 +438,26 @@ public final class Work {
     }
   }
 
+  /** As {@link TaskOwner#taskGiven}. Only a listener's offset waits, and for no recurring task. */
+  Runnable taskGiven() {
+    return isForListener() && !isInRecurringTask() ? outermost().tasks.add() : TaskOwner.UNAWAITED;
+  }
+
+  /** Refuses a task that has yet to start, if its job is to be delivered again. */
+  private void requireWanted() {
+    if (!isInRecurringTask() && !outermost().tasks.awaitTurn()) {
+      Refused why = Refused.leaseExpired("the task's job will be delivered again");
+      // A batch may have jobs of partitions that have not gone back yet.
+      refused(why);
+      throw why.unchecked();
+    }
+  }
+
+  /** For a listener's call. */
+  OpenTasks tasks() {
+    return tasks;
+  }
+
   private void spoil(Refused why) {
     if (why.ticket() == null || spoiledBy == null) {
       spoiledBy = why;
@@ -411,6 +514,19 @@ public final class Work {
 
   boolean isTimer() {
     return role == Role.TIMER;
+  }
+
+  /**
+   * The work that a new task becomes part of. Earlier tasks and ended transactions have reported
+   * all to it, and a long relay of tasks must not nest without end.
+   */
+  private Work pastEarlierTasks() {
+    boolean hasReported = reportsBack && (unit != null || hasEnded());
+    return hasReported && outer != null ? outer.pastEarlierTasks() : this;
+  }
+
+  private boolean isWithin(Work other) {
+    return equals(other) || (outer != null && outer.isWithin(other));
   }
 
   Work outermost() {
@@ -540,6 +656,16 @@ public final class Work {
     }
   }
 
+  /** A listener's task may have caught a refusal that only its unit knows of. */
+  private void reportCaughtRefusal() {
+    if (unit != null && spoiledBy == null && reportsBack() && isForListener()) {
+      Refused why = spoiledBy();
+      if (why != null) {
+        refused(why);
+      }
+    }
+  }
+
   private void end() {
     List<Runnable> steps;
     synchronized (this) {
@@ -563,9 +689,25 @@ public final class Work {
 
   private void noteEffect(Permit effect) {
     if (!(effect instanceof UnitOfWork) && equals(CURRENT.get())) {
+      noteGuest(effect);
       List<Ticket> tickets = effect.tickets();
       report(work -> work.sources.addEffect(tickets));
     }
+  }
+
+  private void noteGuest(Permit effect) {
+    Origin origin = Origin.withoutOwner();
+    if (origin != null
+        && !origin.equals(originAtStart)
+        && role != Role.RECURRING
+        && openGuest() == null) {
+      guest = effect;
+    }
+  }
+
+  private @Nullable Permit openGuest() {
+    Permit task = guest;
+    return task == null || task.remaining().isZero() ? null : task;
   }
 
   private void report(Consumer<Work> note) {

@@ -49,7 +49,7 @@ public record AdminEndpoints(String node, LogClient log, HistoryReader receipts)
         Endpoint.of("DELETE /v1/nodes/{name}", roles, RequestKind.ADMIN, this::removeNode),
         Endpoint.of("PUT /v1/archive", roles, RequestKind.ADMIN, this::setArchive),
         Endpoint.of("GET /v1/archive", roles, RequestKind.ADMIN, this::archive),
-        Endpoint.of("POST /v1/backups", roles, RequestKind.ADMIN, this::backUp),
+        Endpoint.of("POST /v1/backups?archive", roles, RequestKind.ADMIN, this::backUp),
         Endpoint.of("POST /v1/compactions", roles, RequestKind.ADMIN, this::compact));
   }
 
@@ -134,7 +134,8 @@ public record AdminEndpoints(String node, LogClient log, HistoryReader receipts)
   }
 
   private Future<Reply> backUp(ApiCall call) {
-    return attempt(call, log.service()::backUp)
+    boolean withArchive = call.parameters().choice("archive", "true", "false").equals("true");
+    return attempt(call, () -> log.service().backUp(withArchive))
         .onSuccess(directory -> note(call, "backed up to " + directory))
         .compose(directory -> call.offload(receipts.workers(), () -> describe(directory)));
   }
@@ -145,7 +146,9 @@ public record AdminEndpoints(String node, LogClient log, HistoryReader receipts)
       return Reply.json(
           new Backup(
               backup.toString(),
-              archive.files().stream().map(ArchivedFile::name).toList(),
+              archive.missingFrom(List.of(ArchiveList.copiesIn(backup))).stream()
+                  .map(ArchivedFile::name)
+                  .toList(),
               receipts.history().mending().describeLoss().orElse(null),
               archive.describeUnsound().orElse(null)));
     } catch (IOException e) {

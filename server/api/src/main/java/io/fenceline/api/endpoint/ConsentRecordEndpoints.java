@@ -21,35 +21,37 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
-/** Reading and replacing what {@code fenceline-fhir} remembers of Consents. */
+/**
+ * Reading and replacing what {@code fenceline-fhir} remembers of Consents, and {@code revoke
+ * --file} of its batches.
+ */
 public record ConsentRecordEndpoints(LogClient log, Executor workers) {
   public List<Endpoint> all() {
-    Set<Role> roles = Set.of(Role.GRANT);
+    Set<Role> readers = Set.of(Role.GRANT, Role.REVOKE);
+    // A record decides what its next reader grants and revokes.
+    Set<Role> writers = Set.of(Role.REVOKE);
     return List.of(
-        Endpoint.of("POST /v1/consent-records/read", roles, RequestKind.GRANT_BATCH, this::read),
-        Endpoint.of("POST /v1/consent-records/write", roles, RequestKind.GRANT_BATCH, this::write));
+        Endpoint.of("POST /v1/consent-records/read", readers, RequestKind.RECORDS, this::read),
+        Endpoint.of("POST /v1/consent-records/write", writers, RequestKind.RECORDS, this::write));
   }
 
   private Future<Reply> read(ApiCall call) {
     return call.body()
         .compose(body -> call.offload(workers, () -> RequestReader.texts(body, "keys")))
         .compose(keys ->
-            log.submit(call, workers, () -> reading(keys))
+            log.submit(call, workers, () -> reading(call, keys))
                 .compose(answer -> call.offload(workers, () -> records(keys, answer))));
   }
 
   private Future<Reply> write(ApiCall call) {
-    // A record decides what its next reader grants and revokes.
-    if (!call.token().roles().contains(Role.REVOKE)) {
-      throw FORBIDDEN.because("this needs the role revoke as well as grant");
-    }
     return call.body()
         .compose(body -> log.submit(call, workers, () -> writing(call, body)))
         .map(answer -> Lists.transform(answer.getConsentsList(), row -> row.getRevision() > 0))
         .map(written -> Reply.json(Map.of("written", written)));
   }
 
-  private static Request.Builder reading(List<String> keys) {
+  private static Request.Builder reading(ApiCall call, List<String> keys) {
+    keys.forEach(key -> checkReach(call, key));
     ConsentRows.Builder rows = ConsentRows.newBuilder();
     keys.forEach(key -> rows.addRowsBuilder().setKey(key));
     return Request.newBuilder().setReadConsents(rows);
@@ -59,6 +61,7 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
     ConsentRows.Builder rows = ConsentRows.newBuilder();
     for (RequestFields fields :
         RequestReader.objects(body, "records", List.of("key", "revision", "value"))) {
+      checkReach(call, fields.requiredText("key"));
       if (fields.requiredText("key").equals(ConsentRecord.ACCEPTED_GAP)
           && !call.token().roles().contains(Role.ADMIN)) {
         throw FORBIDDEN.because("accepting a restore's gap needs the role admin as well");
@@ -69,6 +72,13 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
           .setValue(fields.requiredText("value"));
     }
     return Request.newBuilder().setWriteConsents(rows);
+  }
+
+  private static void checkReach(ApiCall call, String key) {
+    if (!key.startsWith(ConsentRecord.OF_BULK_REVOKES)
+        && !call.token().roles().contains(Role.GRANT)) {
+      throw FORBIDDEN.because("the records of Consents need the role grant");
+    }
   }
 
   private static Reply records(List<String> keys, Answer answer) {

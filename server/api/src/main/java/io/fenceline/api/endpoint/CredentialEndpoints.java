@@ -160,8 +160,8 @@ public record CredentialEndpoints(
   private Future<Reply> enrol(ApiCall call, PublicKey key) {
     Identity host =
         new Identity(Credential.Role.HOST, call.token().name(), ENROLLED + call.token().id());
-    if (log.service().settings().size() >= CredentialRecords.MOST_SETTINGS) {
-      throw NOT_DONE.because("the log holds as many credentials and withdrawals as it can");
+    if (log.service().limitedSettings() >= CredentialRecords.MOST_SETTINGS) {
+      throw NOT_DONE.because("the log holds as many records of credentials as it can");
     }
     Instant now = now();
     String digest = CertificateTerms.digest(key);

@@ -58,7 +58,7 @@ public record RevokeEndpoints(
     return List.of(
         Endpoint.of("POST /v1/revokes?wait&case&only", roles, RequestKind.REVOKE, this::revoke),
         Endpoint.of(
-            "POST /v1/revokes/batch?wait&case&only",
+            "POST /v1/revokes/batch?wait&case&only&key_owner",
             roles,
             RequestKind.REVOKE_BATCH,
             this::revokeBatch),
@@ -98,7 +98,7 @@ public record RevokeEndpoints(
 
   private Future<Reply> revokeBatch(ApiCall call) {
     int waitMillis = call.parameters().waitMillis();
-    RevokeRequest.Builder request = request(call);
+    RevokeRequest.Builder request = request(call).setKeyOwner(keyOwner(call));
     return call.body()
         .compose(body ->
             log.submit(
@@ -155,6 +155,19 @@ public record RevokeEndpoints(
         .setIdempotencyKey(LogClient.keyOf(call))
         .setOnlyTicket(call.parameters().onlyTicket().orElse(""))
         .setCaseReference(call.parameters().caseReference().orElse(""));
+  }
+
+  /** Any other key stays its owner's alone, so that nobody can use it up to block a revoke. */
+  private static String keyOwner(ApiCall call) {
+    String owner = call.parameters().text("key_owner").orElse("");
+    boolean allowed =
+        LogClient.keyOf(call).startsWith(ApiProtocol.KEY_OF_FILES)
+            && call.token().roles().contains(Role.AUDIT);
+    if (!owner.isEmpty() && !allowed) {
+      throw FORBIDDEN.because(
+          "key_owner needs the role audit, and a key that begins with " + ApiProtocol.KEY_OF_FILES);
+    }
+    return owner;
   }
 
   /**

@@ -18,6 +18,8 @@ public enum RequestKind {
   STREAM(16_384, 0, 100, false),
   GRANT(1_024, RequestKind.SMALL, 100, true),
   GRANT_BATCH(16, RequestKind.LARGE, 50, true),
+  /** Bulk revokes and Consents' withdrawals need these before they can revoke. */
+  RECORDS(16, RequestKind.LARGE, 50, false),
   QUERY(64, RequestKind.SMALL, 200, true),
   /** Each takes seconds, and much memory. */
   BUNDLE(1, RequestKind.SMALL, 1_000, true),

@@ -120,10 +120,11 @@ const unwell = (host) => Number(hostState(host).tone !== "good");
 
 /** @param {Status} status @param {Host} host @param {boolean} current @returns {Row} */
 function hostRow(status, host, current) {
-  if (!current) return { key: host.table, cells: [host.host, "–", "–", toned(UNKNOWN)] };
+  const key = `${host.table} ${host.host}`;
+  if (!current) return { key, cells: [host.host, "–", "–", toned(UNKNOWN)] };
   const left = Math.max(0, status.lease_millis - host.millis_since_renewal);
   const lease = make("span", {}, make("meter", { max: status.lease_millis, value: left }), duration(left));
-  return { key: host.table, cells: [host.host, count(host.components), lease, toned(hostState(host))] };
+  return { key, cells: [host.host, count(host.components), lease, toned(hostState(host))] };
 }
 
 /** @param {Status} status @param {Host} host @returns {Row[]} */

@@ -115,8 +115,13 @@ function unusual({ open_work: work = [], expired_hosts: hosts }, weak) {
   ].filter((text) => typeof text === "string");
 }
 
-/** @param {Absent} lacking @returns {string} */
-const absent = (lacking) => `${counted(lacking.components, "declared component")} absent`;
+/** One that is declared by name and by kind is counted twice. @param {Absent} lacking @returns {string} */
+function absent({ components, declarations }) {
+  const lacked = (/** @type {"name" | "kind"} */ by) =>
+    declarations.reduce((sum, each) => sum + (each.declared[by] ? each.declared.count - each.registered : 0), 0);
+  const exact = Math.max(lacked("name"), lacked("kind")) === components;
+  return `${exact ? "" : "up to "}${counted(components, "declared component")} absent`;
+}
 
 /** @param {Host} host @returns {boolean} */
 export const silent = (host) => host.millis_since_renewal > SILENT_MILLIS;

@@ -11,6 +11,7 @@ import io.fenceline.log.feed.Placement;
 import io.fenceline.log.intake.Reads;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.Registry;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.seal.HostState;
@@ -59,8 +60,6 @@ import org.slf4j.LoggerFactory;
 public final class Core {
   private static final Logger LOG = LoggerFactory.getLogger(Core.class);
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
-  private static final String OTHER_CLUSTERS_TABLE =
-      "its table is another cluster's, as after a restore. Stop its agent and remove the table";
 
   /**
    * What a core runs in.
@@ -91,6 +90,7 @@ public final class Core {
   private final Clock clock;
   private final Ledger ledger;
   private final HostStates hosts;
+  private final ForeignTables foreignTables;
   private final HostClockPoller clocks;
   private final AgentSessions agents;
   private final Forwarder forwarder;
@@ -112,6 +112,7 @@ public final class Core {
     this.ledger = ledger;
     long nowNanos = clock.bootNanos();
     hosts = new HostStates(ledger, setting.time(), nowNanos);
+    foreignTables = new ForeignTables(hosts);
     clockId = setting.random().nextLong();
     clocks =
         new HostClockPoller(
@@ -224,10 +225,14 @@ public final class Core {
   /** Has the leader serve a call whose request has passed {@code Limits.check}. Replies once. */
   public void call(Call call, Consumer<Reply> reply) {
     noticeLeader(clock.bootNanos());
-    // An older leader's nodes would revoke whatever the condition.
-    if (versions.lacksOnlyKeysAndGaps(knownLeader) && !Requests.isConditional(call.getRequest())) {
+    // An older leader's nodes would revoke whatever the condition, and whoever has used the key.
+    boolean keyIsMisread =
+        versions.isOlder(knownLeader) && !call.getRequest().getRevoke().getKeyOwner().isEmpty();
+    if (versions.lacksOnlyKeysAndGaps(knownLeader)
+        && !Requests.isConditional(call.getRequest())
+        && !keyIsMisread) {
       callAnyRelease(withoutKey(call), answer -> reply.accept(withGaps(call, answer)));
-    } else if (versions.isOlder(knownLeader)) {
+    } else if (!versions.readsCallsAlike(knownLeader) || keyIsMisread) {
       reply.accept(
           Calls.unavailable(
               "this node is newer than its leader, " + knownLeader + ", so ask that"));
@@ -313,7 +318,9 @@ public final class Core {
 
   /** The cluster as this node alone sees it. */
   public ClusterStatus ownStatus() {
-    return StatusReport.of(log, ledger, hosts, clock.bootNanos()).build();
+    return StatusReport.of(log, ledger, hosts, clock.bootNanos())
+        .addAllHosts(foreignTables.unregistered(clock.bootNanos()))
+        .build();
   }
 
   /** How long the oldest open receipt has been open. */
@@ -352,7 +359,7 @@ public final class Core {
   private void renewed(Renewals renewals, long nowNanos) {
     for (int i = 0; i < renewals.getTablesCount(); i++) {
       HostState table = hosts.get(renewals.getTables(i));
-      if (table != null && table.row().getIncarnation() == renewals.getIncarnations(i)) {
+      if (table != null && Registry.isServedBy(table.row(), renewals.getIncarnations(i))) {
         table.renewed(ledger.position(), nowNanos);
         agents.sendLease(
             TableKey.of(table.row()),
@@ -416,9 +423,10 @@ public final class Core {
       leader.renew(table, from.getIncarnation(), message.getRenew());
       hosts.noteKills(message.getRenew(), clock.bootNanos());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
+      foreignTables.joined(from.getHost());
       leader.amend(from);
-    } else if (message.hasHello() && table != null) {
-      table.trouble(OTHER_CLUSTERS_TABLE);
+    } else if (message.hasHello()) {
+      foreignTables.heard(TableKey.of(from), clock.bootNanos());
     }
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.log.core;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
+import io.fenceline.log.intake.AppRevokes;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
@@ -11,6 +12,7 @@ import io.fenceline.log.intake.RequestWeigher;
 import io.fenceline.log.intake.RevokeGatherer;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.Registry;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.pacing.DelayedPosition;
@@ -86,6 +88,7 @@ final class Leader {
   private final Sealer sealer;
   private final RollCaller rollCaller;
   private final Expirer expirer;
+  private final AppRevokes appRevokes;
   private final StageTimers stages;
   private final Intake intake;
   private final RequestWeigher weigher;
@@ -132,6 +135,7 @@ final class Leader {
                 propose(
                     LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())),
                     _ -> settled.run()));
+    this.appRevokes = new AppRevokes(ledger.endDates());
     this.stages = stages;
     this.reads = reads;
     this.pacer = new RequestPacer(nowNanos);
@@ -144,6 +148,7 @@ final class Leader {
 
   /** Ends the term. What has not been proposed yet is abandoned with the rest. */
   void stop() {
+    appRevokes.flush();
     pacer.flush();
     gatherer.flush();
     reads.stop();
@@ -185,7 +190,9 @@ final class Leader {
                       : Reply.newBuilder().setAnswer(answer).build());
         };
     if (!Requests.isRead(request)) {
-      pacer.add(pending.weight(), () -> gatherer.add(request, pending.weight(), then));
+      appRevokes.pass(
+          request,
+          () -> pacer.add(pending.weight(), () -> gatherer.add(request, pending.weight(), then)));
     } else if (ledger.isUpgraded()) {
       reads.add(request, then);
     } else {
@@ -219,7 +226,7 @@ final class Leader {
 
   /** An agent that can send but not hear falls behind, is turned down, and so gets fenced. */
   void renew(HostState table, int incarnation, Renew renew) {
-    if (incarnation != table.row().getIncarnation()) {
+    if (!Registry.isServedBy(table.row(), incarnation)) {
       return;
     }
     boolean contradicts = ledger.recent().contradicts(renew.getPosition(), renew.getDigest());
@@ -248,6 +255,7 @@ final class Leader {
       lastEvictionNanos = nowNanos;
       evict(nowNanos);
     }
+    appRevokes.step();
     intake.step(nowNanos);
     reads.step();
     pacer.step(hosts.all().size(), nowNanos);

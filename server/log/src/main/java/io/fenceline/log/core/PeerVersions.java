@@ -47,6 +47,13 @@ final class PeerVersions {
     return versions.getOrDefault(node, Ledger.FORMAT_VERSION) == 3;
   }
 
+  /**
+   * Version 5 changed what some entries do, and no call but one that names the owner of its key.
+   */
+  boolean readsCallsAlike(String node) {
+    return versions.getOrDefault(node, Ledger.FORMAT_VERSION) >= 4;
+  }
+
   boolean isOlder(String node) {
     return versions.getOrDefault(node, Ledger.FORMAT_VERSION) < Ledger.FORMAT_VERSION;
   }

@@ -68,6 +68,9 @@ final class StatusReport {
             .count();
     long share = Math.max(1, LAGGARDS / Math.max(1, lagging));
     for (HostState table : hosts.all()) {
+      if (table.row().getRecalled()) {
+        continue; // Its agent stopped in order, which is no trouble, and nothing waits for it.
+      }
       HostStatus.Builder host = host(table, share, nowNanos);
       List<HostState> namesakes = hosts.namesakes(table);
       if (namesakes.size() > 1

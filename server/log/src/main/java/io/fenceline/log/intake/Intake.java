@@ -81,9 +81,10 @@ public final class Intake {
       return !Requests.revokes(request) && isLarge();
     }
 
-    /** Receipts wait for a sync, and the API has few of those open. */
+    /** Receipts wait for a sync, and bulk revokes for records. The API has few of those open. */
     boolean yieldsToRevokes() {
-      return request.hasGrant() || (Requests.isRead(request) && !request.hasSync());
+      return request.hasGrant()
+          || (Requests.isRead(request) && !request.hasSync() && !request.hasReadConsents());
     }
   }
 

@@ -150,12 +150,15 @@ public final class EndDates {
     }
   }
 
-  /** Call before a request to revoke. A whole app's grants end without a change of their cells. */
+  /** A whole app's grants end without a change of their cells, so announced ends go first. */
+  public boolean mustRevokeAnnouncedBefore(List<Target> targets) {
+    return hasAnnounced() && targets.stream().anyMatch(target -> target.getPatient().isEmpty());
+  }
+
+  /** Call before a request to revoke. */
   void revokeAnnouncedBefore(List<Target> targets, Moment ordered) {
-    if (hasAnnounced() && targets.stream().anyMatch(target -> target.getPatient().isEmpty())) {
-      while (hasAnnounced()) {
-        revoke(takeBatch(announcedBelow()), ordered, FIRST);
-      }
+    while (mustRevokeAnnouncedBefore(targets)) {
+      revoke(takeBatch(announcedBelow()), ordered, FIRST);
     }
   }
 

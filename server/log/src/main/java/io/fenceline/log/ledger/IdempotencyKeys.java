@@ -34,14 +34,15 @@ final class IdempotencyKeys {
     Arrays.fill(lastUsed, head.getKeyedRequests());
   }
 
-  /** A request's key, hashed with its requester, and the fingerprint of its targets and case. */
+  /** A request's key, hashed with its owner, and the fingerprint of its targets and case. */
   record HashedKey(HashCode hash, long fingerprint, long fingerprintAsSpelled) {
     /** Null if the request has no key. */
     static @Nullable HashedKey of(String requester, RevokeRequest request) {
       if (request.getIdempotencyKey().isEmpty()) {
         return null;
       }
-      String name = requester + '\0' + request.getIdempotencyKey();
+      String owner = request.getKeyOwner().isEmpty() ? requester : request.getKeyOwner();
+      String name = owner + '\0' + request.getIdempotencyKey();
       long targets = IdempotencyKeys.fingerprint(request.getTargetsList());
       String reference = request.getCaseReference();
       long ofCase =

@@ -47,7 +47,7 @@ public final class Ledger {
   public static final String MEMBER_TURN = "member-turn/";
 
   /** Of the log's entries and the messages between log nodes. Earlier entries still apply. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   /**
    * How much is remembered.
@@ -268,6 +268,11 @@ public final class Ledger {
     return head.getFounded().getCluster();
   }
 
+  /** How many restores this state has been through, with one that is not yet founded. */
+  public int restores() {
+    return head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE + (head.getRestoring() ? 1 : 0);
+  }
+
   /** Only once {@link #founded}. */
   public LeaseTerms terms() {
     return new LeaseTerms(head.getFounded().getLeaseMillis());
@@ -348,7 +353,7 @@ public final class Ledger {
     return settings().containsKey(WITHDRAWN + credential);
   }
 
-  /** How many credentials and tokens are withdrawn. */
+  /** How many credentials and tokens are withdrawn. Any thread may call. */
   public int withdrawals() {
     return settings.withdrawals();
   }
@@ -461,7 +466,7 @@ public final class Ledger {
                 answered);
         case GROUP ->
             revokeRequests.apply(request.getGroup(), ahead, ordered.getOrdered(), answer, answered);
-        case SETTING -> settings.set(request.getSetting());
+        case SETTING -> settings.set(request.getSetting(), entryVersion());
         case WRITE_CONSENTS -> answer.addAllConsents(consents.write(request.getWriteConsents()));
         case DECLARE -> registry.declare(request.getDeclare());
         case MANIFEST -> {

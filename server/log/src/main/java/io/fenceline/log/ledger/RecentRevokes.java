@@ -5,6 +5,7 @@ import io.fenceline.protocol.pb.ChangeRun;
 import io.fenceline.protocol.pb.Feed;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntConsumer;
 
 /** The latest revokes as changes of cells, in rings of fixed size. The feed is read from here. */
 public final class RecentRevokes {
@@ -95,6 +96,16 @@ public final class RecentRevokes {
       }
     }
     return feed;
+  }
+
+  /** Gives the cells of the grants and apps that a revoke ended. It must reach back before it. */
+  public void forEachCellOf(long revoke, IntConsumer action) {
+    long end = changesThrough[slot(revoke)];
+    for (long change = changesThrough[slot(revoke - 1)]; change < end; change++) {
+      if (!announced.get(slot(change))) {
+        action.accept(cells[slot(change)]);
+      }
+    }
   }
 
   private static void markAnnounced(Feed.Builder feed, int change) {

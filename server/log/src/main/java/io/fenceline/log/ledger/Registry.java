@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -30,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Which components exist, under which generation of which host's table. */
 public final class Registry {
+  /** In older entries, an agent that leaves some members behind goes on serving them. */
+  private static final int FIRST_ENTRY_VERSION_OF_RECALLS = 5;
+
   /** Names one generation of one host's table. The host comes from the agent's certificate. */
   public record TableKey(String host, long generation) {
     public static TableKey of(AgentMessage message) {
@@ -85,11 +87,20 @@ public final class Registry {
     if (table == null) {
       return Roster.newBuilder().setVersion(version()).build();
     }
+    if (table.getRecalled()) {
+      return Roster.newBuilder().setVersion(table.getVersion()).build();
+    }
     return Roster.newBuilder()
         .setVersion(table.getVersion())
+        .setFollowsRecall(table.getFollowsRecall())
         .setIncarnation(table.getIncarnation())
         .addAllMembers(table.getMembersList().stream().map(MemberRow::getMember).toList())
         .build();
+  }
+
+  /** Whether that incarnation may renew the table's lease, and change its members. */
+  public static boolean isServedBy(TableRow table, int incarnation) {
+    return table.getIncarnation() == incarnation && !table.getRecalled();
   }
 
   /** Applies a Join or an Amend, unless it is a repeat or comes too late. */
@@ -98,7 +109,7 @@ public final class Registry {
     if (message.getMessage().hasJoin()) {
       join(table, message);
     } else if (table != null
-        && table.getIncarnation() == message.getIncarnation()
+        && isServedBy(table, message.getIncarnation())
         && table.getVersion() == message.getMessage().getAmend().getRosterVersion()) {
       amend(table, message.getMessage().getAmend());
     }
@@ -157,7 +168,7 @@ public final class Registry {
       next = TableRow.newBuilder().setNumber(head.getLastTable());
       next.setHost(message.getHost()).setGeneration(message.getGeneration());
     } else if (table != null && message.getIncarnation() > table.getIncarnation()) {
-      next = table.toBuilder();
+      next = table.toBuilder().setFollowsRecall(table.getRecalled()).clearRecalled();
     } else {
       return;
     }
@@ -191,9 +202,13 @@ public final class Registry {
     }
     if (amend.getLeave() && members.isEmpty()) {
       remove(table, change);
-    } else {
-      put(table.toBuilder().clearMembers().addAllMembers(List.copyOf(members.values())), change);
+      return;
     }
+    TableRow.Builder next = table.toBuilder().clearMembers().addAllMembers(members.values());
+    if (amend.getLeave() && RowsVersion.entries(head) >= FIRST_ENTRY_VERSION_OF_RECALLS) {
+      next.setRecalled(true).clearOpenWork().addAllOpenWork(amend.getOpenWorkList());
+    }
+    put(next, change);
   }
 
   private void depart(Departure departure, RegistryChanged.Builder change) {

@@ -6,19 +6,23 @@ import io.fenceline.protocol.pb.SettingRequest;
 import java.util.Collections;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The cluster's replicated settings, such as withdrawals. All are kept in memory. */
 final class Settings {
+  /** Older entries count withdrawals towards the limit, as the releases that wrote them did. */
+  private static final int FIRST_VERSION_OF_FREE_WITHDRAWALS = 5;
+
   private final Rows rows;
   private final Map<String, String> values = new ConcurrentHashMap<>();
+  private final AtomicInteger withdrawals = new AtomicInteger();
 
   private volatile Map<String, String> view = Collections.unmodifiableMap(values);
-  private int withdrawals;
 
   Settings(Rows rows) {
     this.rows = rows;
     rows.scan(Rows.SETTING, SettingRequest.parser(), s -> values.put(s.getKey(), s.getValue()));
-    withdrawals = (int) values.keySet().stream().filter(Settings::isWithdrawal).count();
+    withdrawals.set((int) values.keySet().stream().filter(Settings::isWithdrawal).count());
   }
 
   private static boolean isWithdrawal(String key) {
@@ -26,7 +30,7 @@ final class Settings {
   }
 
   int withdrawals() {
-    return withdrawals;
+    return withdrawals.get();
   }
 
   /** A live view that any thread may read. It is another object after each change. */
@@ -35,23 +39,29 @@ final class Settings {
   }
 
   /** An empty value removes the setting. */
-  void set(SettingRequest setting) throws Rejected {
+  void set(SettingRequest setting, int entryVersion) throws Rejected {
     byte[] key = Rows.key(Rows.SETTING, setting.getKey());
     if (setting.getIfAbsent() && values.containsKey(setting.getKey())) {
       return;
     }
     if (setting.getValue().isEmpty()) {
       boolean had = values.remove(setting.getKey()) != null;
-      withdrawals -= had && isWithdrawal(setting.getKey()) ? 1 : 0;
+      withdrawals.addAndGet(had && isWithdrawal(setting.getKey()) ? -1 : 0);
       rows.delete(key);
-    } else if (values.size() < Limits.SETTINGS || values.containsKey(setting.getKey())) {
+    } else if (values.containsKey(setting.getKey()) || hasRoomFor(setting.getKey(), entryVersion)) {
       boolean had = values.put(setting.getKey(), setting.getValue()) != null;
-      withdrawals += !had && isWithdrawal(setting.getKey()) ? 1 : 0;
+      withdrawals.addAndGet(!had && isWithdrawal(setting.getKey()) ? 1 : 0);
       rows.put(key, setting);
     } else {
       throw new Rejected(
           Rejection.Kind.KIND_INVALID, "there are " + Limits.SETTINGS + " settings, the limit");
     }
     view = Collections.unmodifiableMap(values);
+  }
+
+  private boolean hasRoomFor(String key, int entryVersion) {
+    return entryVersion < FIRST_VERSION_OF_FREE_WITHDRAWALS
+        ? values.size() < Limits.SETTINGS
+        : isWithdrawal(key) || values.size() - withdrawals() < Limits.SETTINGS;
   }
 }

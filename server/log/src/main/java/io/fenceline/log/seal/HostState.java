@@ -41,6 +41,8 @@ import org.jspecify.annotations.Nullable;
  *       calls use it.
  *   <li>{@link #expiredThrough}: no lease is left that lacks these revokes. It does not depend on
  *       the other three.
+ *   <li>{@link #recalledThrough}: the host had given its lease back, and got its next one after
+ *       these. It is at most the expired position.
  * </ul>
  *
  * <p>The {@link Sealer} may seal a revoke that is accounted for or expired on every host. None of
@@ -60,6 +62,7 @@ public final class HostState {
   private final Deque<Renewal> unexpired = new ArrayDeque<>();
 
   private long lastRenewalNanos;
+  private long recalledThrough;
 
   /** Those that this node has proposed as the leader, and whose fate it does not know yet. */
   private int renewalsInFlight;
@@ -95,6 +98,10 @@ public final class HostState {
 
   void changed(TableRow next) {
     row = next;
+    if (row.getRecalled()) {
+      unexpired.clear();
+      recalledThrough = Long.MAX_VALUE;
+    }
     members.clear();
     firstJoinedAt = Long.MAX_VALUE;
     lastJoinedVersion = 0;
@@ -113,6 +120,7 @@ public final class HostState {
         "renewals are applied in the log's order");
     unexpired.addLast(new Renewal(position, nowNanos));
     lastRenewalNanos = nowNanos;
+    recalledThrough = Math.min(recalledThrough, position);
     dropExpired(nowNanos);
   }
 
@@ -128,6 +136,11 @@ public final class HostState {
   public long expiredThrough(long nowNanos) {
     dropExpired(nowNanos);
     return unexpired.isEmpty() ? Long.MAX_VALUE : unexpired.getFirst().position();
+  }
+
+  /** Up to here, its members are known to be stopped without a report or a wait. */
+  long recalledThrough() {
+    return recalledThrough;
   }
 
   public long nanosSinceRenewal(long nowNanos) {
@@ -205,7 +218,11 @@ public final class HostState {
   /** Adds this host's exceptions to a roll call that does not straddle {@link #answeredThrough}. */
   void addToRollCall(RollCall.Builder call) {
     if (answeredThrough < call.getLast()) {
-      call.addSilentTables(row.getNumber());
+      if (call.getLast() <= recalledThrough) {
+        call.addAllSilent(recalledMembers());
+      } else {
+        call.addSilentTables(row.getNumber());
+      }
       return;
     }
     for (Silence silence : silent) {
@@ -227,14 +244,16 @@ public final class HostState {
   void addToSeal(Seal.Builder seal) {
     if (seal.getLast() > report.getThrough()) {
       verify(seal.getFirst() > report.getThrough(), "a seal straddles a host's report");
-      if (seal.getLast() > accountedThrough) {
+      if (seal.getLast() > accountedThrough && seal.getLast() <= recalledThrough) {
+        seal.addAllFenced(recalledMembers());
+      } else if (seal.getLast() > accountedThrough) {
         seal.addExpiredTables(row.getNumber());
       }
       return;
     }
     for (Laggard laggard : laggards) {
       boolean held = laggard.getHeldList().contains(seal.getFirst());
-      if (held || (laggard.hasHoldsAllAfter() && laggard.getHoldsAllAfter() < seal.getFirst())) {
+      if (held) {
         seal.addOpenWorkBuilder().setComponent(laggard.getComponent());
       }
       if (held || laggard.getBlockedThrough() < seal.getLast()) {
@@ -250,7 +269,9 @@ public final class HostState {
   /** Adds where this host's members stand on one open revoke. */
   void addToProgress(long position, boolean expired, Progress.Builder progress) {
     if (position > report.getThrough()) {
-      if (expired) {
+      if (position <= recalledThrough) {
+        recalledMembers().forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
+      } else if (expired) {
         progress.addExpiredTables(row.getNumber());
       } else {
         progress.addPendingTables(row.getNumber());
@@ -264,6 +285,14 @@ public final class HostState {
         progress.putComponents(laggard.getComponent(), cause(laggard, held, otherwise));
       }
     }
+  }
+
+  /** One by one, since a receipt takes an expired table for one whose open work is not known. */
+  private List<Fenced> recalledMembers() {
+    return row.getMembersList().stream()
+        .map(member -> Fenced.newBuilder().setComponent(member.getMember().getComponent()))
+        .map(fenced -> fenced.setCause(Cause.CAUSE_LEASE_EXPIRED).build())
+        .toList();
   }
 
   private static Cause cause(Laggard laggard, boolean held, Cause ifPending) {

@@ -5,7 +5,6 @@ import com.google.common.collect.ListMultimap;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.pb.DepartedRow;
-import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.Renew;
@@ -27,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class HostStates {
   /** Long enough that no cut-off worth riding out makes a whole fleet enrol again. */
   private static final long EVICT_AFTER_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** How long the members of an agent that stopped in order stay listed for the next one. */
+  private static final long EVICT_RECALLED_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /** Summed over the hosts: 2,500 revokes for each of 4,000. */
   private static final long MOST_UNREPORTED = 10_000_000;
@@ -81,15 +83,24 @@ public final class HostStates {
       return;
     }
     for (OpenWork each : report.getOpenWorkList()) {
-      int component = each.getComponent();
-      if (host.hasMember(component) || ledger.registry().hasDeparted(component)) {
-        addWork(each);
-      }
+      addWork(host, each);
     }
   }
 
-  /** Takes the open work that departures in the log have named. */
-  void addDepartedWork() {
+  private void addWork(HostState host, OpenWork each) {
+    int component = each.getComponent();
+    if (host.hasMember(component) || ledger.registry().hasDeparted(component)) {
+      addWork(each);
+    }
+  }
+
+  /** Takes the open work that departures and recalls in the log have named. */
+  void addLoggedWork() {
+    for (HostState host : byKey.values()) {
+      for (OpenWork each : host.row().getOpenWorkList()) {
+        addWork(host, each);
+      }
+    }
     for (DepartedRow row : ledger.registry().departed()) {
       for (OpenWork each : row.getDeparture().getOpenWorkList()) {
         if (each.getComponent() == row.getDeparture().getComponent()) {
@@ -148,13 +159,7 @@ public final class HostStates {
 
   /** An agent that is gone will never report that its holds have ended, nor will the next know. */
   private void keepHolds(HostState host) {
-    for (Laggard laggard : host.laggards()) {
-      laggard.getHeldList().forEach(held -> work.addUnfinished(laggard.getComponent(), held, held));
-      if (laggard.hasHoldsAllAfter()) {
-        long first = Math.max(laggard.getHoldsAllAfter() + 1, ledger.firstOpen());
-        work.addUnfinished(laggard.getComponent(), first, host.reportedThrough());
-      }
-    }
+    host.laggards().forEach(laggard -> work.addUnfinished(laggard, host.reportedThrough()));
   }
 
   /** Whether the agents that renew have reported nearly all revokes, counting some yet to come. */
@@ -182,8 +187,10 @@ public final class HostStates {
   public List<HostState> evictable(long nowNanos) {
     List<HostState> evictable = new ArrayList<>();
     for (HostState host : byKey.values()) {
+      long patienceNanos =
+          host.row().getRecalled() ? EVICT_RECALLED_AFTER_NANOS : EVICT_AFTER_NANOS;
       if (host.lapsed(nowNanos)
-          && (host.nanosSinceRenewal(nowNanos) > EVICT_AFTER_NANOS
+          && (host.nanosSinceRenewal(nowNanos) > patienceNanos
               || namesakes(host).stream().anyMatch(other -> other.hasReplaced(host)))) {
         evictable.add(host);
       }

@@ -6,9 +6,12 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeMap;
+import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeMap;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.RecentRevokes;
+import io.fenceline.protocol.pb.Laggard;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OpenWork;
 import io.fenceline.protocol.pb.Seal;
@@ -43,6 +46,8 @@ final class ReportedWork {
    */
   private final RangeMap<Long, Set<Integer>> unfinished = TreeRangeMap.create();
 
+  private final WorkByCell byCell = new WorkByCell();
+
   ReportedWork(Supplier<Moment> time) {
     this.time = time;
   }
@@ -61,22 +66,59 @@ final class ReportedWork {
       builder.setKilledMicros(nowMicros - (long) (leastNanos / 1_000));
     }
     StoppedWork work = builder.build();
+    byCell.add(
+        new WorkByCell.Work(
+            Ledger.positions(first, last), reported.getCellsList(), range -> name(work, range)));
+  }
+
+  private void name(StoppedWork work, Range<Long> revokes) {
     byPosition.merge(
-        Ledger.positions(first, last),
+        revokes,
         List.of(work),
         (earlier, _) -> ImmutableList.<StoppedWork>builder().addAll(earlier).add(work).build());
   }
 
-  void addUnfinished(int component, long first, long last) {
-    if (first <= last) {
-      unfinished.merge(
-          Ledger.positions(first, last),
-          Set.of(component),
-          (earlier, _) -> ImmutableSet.<Integer>builder().addAll(earlier).add(component).build());
+  /** Keeps what a laggard holds, for an agent that will never report that it has ended. */
+  void addUnfinished(Laggard laggard, long reportedThrough) {
+    laggard
+        .getHeldList()
+        .forEach(held -> nameUnfinished(laggard.getComponent(), Ledger.positions(held, held)));
+    addHoldOfAll(laggard, reportedThrough, byCell);
+  }
+
+  private void addHoldOfAll(Laggard laggard, long reportedThrough, WorkByCell to) {
+    if (laggard.hasHoldsAllAfter() && laggard.getHoldsAllAfter() < reportedThrough) {
+      to.add(
+          new WorkByCell.Work(
+              Ledger.positions(laggard.getHoldsAllAfter() + 1, reportedThrough),
+              laggard.getCellsList(),
+              range -> nameUnfinished(laggard.getComponent(), range)));
     }
   }
 
+  private void nameUnfinished(int component, Range<Long> revokes) {
+    unfinished.merge(
+        revokes,
+        Set.of(component),
+        (earlier, _) -> ImmutableSet.<Integer>builder().addAll(earlier).add(component).build());
+  }
+
+  /**
+   * Call before these revokes are sealed. If a laggard still holds one of them, its lease has run
+   * out.
+   */
+  void prepare(RangeSet<Long> complete, List<HostState> lagging, RecentRevokes recent) {
+    WorkByCell stillHeld = new WorkByCell();
+    for (HostState host : lagging) {
+      long through = Math.min(host.reportedThrough(), complete.span().upperEndpoint() - 1);
+      host.laggards().forEach(laggard -> addHoldOfAll(laggard, through, stillHeld));
+    }
+    stillHeld.name(complete, recent);
+    byCell.name(complete, recent);
+  }
+
   void forgetBefore(long position) {
+    byCell.forgetBefore(position);
     unfinished.remove(Range.lessThan(position));
     byPosition.remove(Range.lessThan(position));
     known.headSet(new Key(position, Long.MIN_VALUE, Integer.MIN_VALUE)).clear();

@@ -65,7 +65,8 @@ public final class RollCaller {
   private long readyThrough() {
     long ready = ledger.position();
     for (HostState host : hosts.all()) {
-      ready = Math.min(ready, Math.max(host.answeredThrough(), overdue.get()));
+      long settled = Math.max(host.answeredThrough(), host.recalledThrough());
+      ready = Math.min(ready, Math.max(settled, overdue.get()));
     }
     return ready;
   }

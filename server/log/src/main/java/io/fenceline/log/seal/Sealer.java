@@ -35,6 +35,7 @@ public final class Sealer {
     long first = candidates.span().lowerEndpoint();
     long through = ledger.position();
     NavigableSet<Long> cuts = new TreeSet<>();
+    List<HostState> lagging = new ArrayList<>();
     for (HostState host : hosts.all()) {
       // Reading a host's leases is half of this loop's cost, and few hosts need it.
       boolean holdsNothing = host.accountedThrough() >= through && host.laggards().isEmpty();
@@ -46,10 +47,10 @@ public final class Sealer {
       if (through > host.reportedThrough()) {
         cuts.add(host.reportedThrough() + 1);
       }
+      if (!host.laggards().isEmpty()) {
+        lagging.add(host);
+      }
       for (Laggard laggard : host.laggards()) {
-        if (laggard.hasHoldsAllAfter()) {
-          cuts.add(laggard.getHoldsAllAfter() + 1);
-        }
         for (long held : laggard.getHeldList()) {
           if (held > expired) {
             candidates.remove(Ledger.positions(held, held));
@@ -61,7 +62,11 @@ public final class Sealer {
       }
     }
     candidates.remove(Range.atLeast(through + 1));
-    hosts.addDepartedWork();
+    if (candidates.isEmpty()) {
+      return List.of();
+    }
+    hosts.addLoggedWork();
+    hosts.work().prepare(candidates, lagging, ledger.recent());
     hosts.work().addCuts(Ledger.positions(first, through), cuts);
     return seals(candidates, cuts);
   }

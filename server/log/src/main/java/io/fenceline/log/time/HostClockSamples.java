@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The wall clocks of the hosts that were read last, by this node or another. It outlives a {@link
+ * The wall clocks of the hosts that were read last, by this node or another. It outlives a {@code
  * Core}. One thread adds to it, and any may read. Times are on this node's boot clock.
  */
 public final class HostClockSamples {

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param leading it leads in {@code term}
  * @param repairing it set its data aside or had none, and has not caught up
  * @param trusted the incarnations that an operator has told to start without the absent members
+ * @param cluster whose log it holds, or 0 if it cannot tell
  */
 public record PeerState(
     long incarnation,
@@ -25,7 +26,22 @@ public record PeerState(
     boolean repairing,
     Membership membership,
     MarkProof proof,
-    Set<Long> trusted) {
+    Set<Long> trusted,
+    long cluster) {
+
+  /** Of a node that cannot tell whose log it holds. */
+  public PeerState(
+      long incarnation,
+      long term,
+      LogEnd last,
+      boolean learned,
+      boolean leading,
+      boolean repairing,
+      Membership membership,
+      MarkProof proof,
+      Set<Long> trusted) {
+    this(incarnation, term, last, learned, leading, repairing, membership, proof, trusted, 0);
+  }
 
   public static PeerState of(PeerStateReply answer) {
     return new PeerState(
@@ -37,7 +53,8 @@ public record PeerState(
         answer.getRepairing(),
         Membership.parse(answer.getMembersList(), answer.getOldMembersList()),
         MarkProof.of(answer.getProof()),
-        Set.copyOf(answer.getTrustedList()));
+        Set.copyOf(answer.getTrustedList()),
+        answer.getCluster());
   }
 
   public PeerStateReply toAnswer() {
@@ -52,6 +69,7 @@ public record PeerState(
         .addAllOldMembers(Membership.texts(membership.old()))
         .setProof(proof.toMessage())
         .addAllTrusted(trusted)
+        .setCluster(cluster)
         .build();
   }
 }

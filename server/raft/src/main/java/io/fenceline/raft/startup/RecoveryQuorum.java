@@ -2,6 +2,7 @@ package io.fenceline.raft.startup;
 
 import static java.util.Comparator.comparing;
 
+import com.google.common.collect.Maps;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
@@ -49,7 +50,7 @@ public final class RecoveryQuorum {
   static Outcome decide(
       Member self, Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
     PeerState own = Objects.requireNonNull(answers.get(self));
-    if (isProven(self, own, answers)) {
+    if (isProven(self, own, answers) || isProven(self, own, unchanged(self, own, answers))) {
       return new Floor(own.term(), own.last(), true);
     }
     if (answers.values().stream().anyMatch(each -> each.trusted().contains(own.incarnation()))) {
@@ -95,8 +96,9 @@ public final class RecoveryQuorum {
 
   /**
    * The disk holds all that the mark does, and a quorum knows of no run since the mark's. A later
-   * run would have asked one of them. A node that is itself starting may have been replaced
-   * meanwhile, so it counts only if the rest confirm it in turn.
+   * run would have asked one of them, if they are a quorum of all the members that any of them has
+   * had since. A node that is itself starting may have been replaced meanwhile, so it counts only
+   * if the rest confirm it in turn.
    */
   private static boolean isProven(Member self, PeerState own, Map<Member, PeerState> answers) {
     Map<Member, PeerState> confirmers = new HashMap<>(answers);
@@ -106,7 +108,6 @@ public final class RecoveryQuorum {
             each.getValue().proof().disk() != MarkProof.Disk.CURRENT
                 || !(each.getKey().equals(self)
                     || each.getValue().proof().confirms(self, own.proof())));
-    confirmers.keySet().retainAll(own.proof().membership().all());
     List<Member> unconfirmed;
     do {
       unconfirmed =
@@ -117,7 +118,24 @@ public final class RecoveryQuorum {
               .toList();
     } while (confirmers.keySet().removeAll(unconfirmed));
     return confirmers.containsKey(self)
-        && own.proof().membership().isQuorum(confirmers::containsKey);
+        && own.proof().membership().all().contains(self)
+        && confirmers.entrySet().stream()
+            .filter(each -> each.getKey().equals(self) || !each.getValue().learned())
+            .flatMap(starting ->
+                confirmers.values().stream()
+                    .flatMap(each -> each.proof().membersSince(starting.getKey())))
+            .allMatch(members -> members.isQuorum(confirmers::containsKey));
+  }
+
+  /** The members that know of no change. Any other adds the need for a quorum of its members. */
+  private static Map<Member, PeerState> unchanged(
+      Member self, PeerState own, Map<Member, PeerState> answers) {
+    Membership members = own.proof().membership();
+    return Maps.filterEntries(
+        answers,
+        each ->
+            members.all().contains(each.getKey())
+                && each.getValue().proof().membersSince(self).allMatch(members::equals));
   }
 
   private static boolean isConfirmed(Member member, PeerState its, Map<Member, PeerState> by) {

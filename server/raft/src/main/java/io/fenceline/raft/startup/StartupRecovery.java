@@ -52,6 +52,11 @@ public final class StartupRecovery {
 
     boolean isRepairing();
 
+    /** Whose log it holds, or 0 if it cannot tell. */
+    default long cluster() {
+      return 0;
+    }
+
     /** From its {@link AdaptiveTimeout}. */
     int extraMillis();
 
@@ -150,7 +155,8 @@ public final class StartupRecovery {
         node.isRepairing(),
         membership,
         mark.proof(),
-        trusted);
+        trusted,
+        node.cluster());
   }
 
   /** Asks everyone who may be a member. */
@@ -179,19 +185,21 @@ public final class StartupRecovery {
         answers.put(next.from(), next.answer().get());
       }
     }
-    RecoveryQuorum.Outcome outcome = RecoveryQuorum.decide(self.member(), answers, earlier);
+    SameCluster same = SameCluster.as(self.member(), answers);
+    RecoveryQuorum.Outcome outcome = RecoveryQuorum.decide(self.member(), same.answers(), earlier);
     if (outcome instanceof RecoveryQuorum.Waiting && unanswered > 0 && nowMillis < dueMillis) {
       return;
     }
     if (outcome instanceof RecoveryQuorum.Waiting && floor == null && node.takeTrustRequest()) {
-      outcome = trust();
+      outcome = trust(same.answers());
     }
     switch (outcome) {
       case RecoveryQuorum.Floor next when floor != null -> lower(floor, next);
       case RecoveryQuorum.Floor next when self.isUnaddedJoiner(next.last()) ->
           gate.stayShut("waiting for a cluster to join, or for a node that has the restored data");
       case RecoveryQuorum.Floor next -> learn(next);
-      case RecoveryQuorum.Waiting waiting when floor == null -> gate.stayShut(waiting.reason());
+      case RecoveryQuorum.Waiting waiting when floor == null ->
+          gate.stayShut(same.explain(waiting.reason()));
       case RecoveryQuorum.Waiting _ -> {}
     }
     asking = false;
@@ -202,11 +210,11 @@ public final class StartupRecovery {
    * An operator's trust applies to the incarnations that answer now, which learn of it from this
    * node.
    */
-  private RecoveryQuorum.Outcome trust() throws IOException {
-    RecoveryQuorum.Outcome outcome = RecoveryQuorum.fromRunning(answers, earlier);
+  private RecoveryQuorum.Outcome trust(Map<Member, PeerState> running) throws IOException {
+    RecoveryQuorum.Outcome outcome = RecoveryQuorum.fromRunning(running, earlier);
     if (outcome instanceof RecoveryQuorum.Floor) {
-      trusted = answers.values().stream().map(PeerState::incarnation).collect(toUnmodifiableSet());
-      LOG.warn("{}: an operator has started the log from {}", self.name(), answers.keySet());
+      trusted = running.values().stream().map(PeerState::incarnation).collect(toUnmodifiableSet());
+      LOG.warn("{}: an operator has started the log from {}", self.name(), running.keySet());
     }
     node.answerTrustRequest(
         outcome instanceof RecoveryQuorum.Waiting waiting ? waiting.reason() : "");

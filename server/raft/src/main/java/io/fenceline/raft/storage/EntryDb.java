@@ -66,8 +66,8 @@ final class EntryDb implements AutoCloseable {
 
   /**
    * Each write is synced before the next begins. So a bad record in the write-ahead log is a write
-   * that a power cut tore if it is the last, and is damage otherwise. RocksDB cannot tell, so the
-   * log is first read without being changed.
+   * that a power cut tore if it is the last and was not noted as synced, and is damage otherwise.
+   * RocksDB cannot tell, so the log is first read without being changed.
    */
   private RocksDB open() throws IOException {
     long known = SyncedSequence.read(directory);
@@ -146,8 +146,8 @@ final class EntryDb implements AutoCloseable {
           batch.put(
               key(entry.getId().getIndex()), Checksums.seal(V2Encoder.INSTANCE.encode(entry)));
         }
-        syncedSequence.write(db.getLatestSequenceNumber());
         db.write(synced, batch);
+        syncedSequence.write(db.getLatestSequenceNumber());
       }
       return true;
     });

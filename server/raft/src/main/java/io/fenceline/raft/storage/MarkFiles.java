@@ -97,7 +97,7 @@ public final class MarkFiles implements AutoCloseable {
     try {
       byte[] sealed = Arrays.copyOfRange(bytes, Integer.BYTES, Integer.BYTES + length);
       Mark mark = Mark.parseFrom(Checksums.unseal(sealed, file));
-      return mark.getVersion() == RestartMark.VERSION ? mark : null;
+      return mark.getVersion() >= 1 && mark.getVersion() <= RestartMark.VERSION ? mark : null;
     } catch (CorruptionException | InvalidProtocolBufferException e) {
       return null;
     }

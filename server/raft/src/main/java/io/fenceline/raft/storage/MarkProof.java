@@ -3,9 +3,11 @@ package io.fenceline.raft.storage;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.transport.pb.DiskProof;
+import io.fenceline.raft.transport.pb.EarlierLineage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a node's {@link RestartMark} shows.
@@ -13,6 +15,7 @@ import java.util.Set;
  * @param membership the members as of its last promise
  * @param holders if it stopped in order, {@code holdersNeeded} of these must confirm its lineage
  * @param peers the latest lineage of each other node, by name
+ * @param earlierPeers the same for those that it has not seen since the members changed
  */
 public record MarkProof(
     long lineage,
@@ -20,10 +23,12 @@ public record MarkProof(
     Membership membership,
     List<String> holders,
     int holdersNeeded,
-    Map<String, Long> peers) {
+    Map<String, Long> peers,
+    Map<String, EarlierLineage> earlierPeers) {
 
   public static final MarkProof NONE =
-      new MarkProof(0, Disk.UNKNOWN, new Membership(Set.of(), Set.of()), List.of(), 0, Map.of());
+      new MarkProof(
+          0, Disk.UNKNOWN, new Membership(Set.of(), Set.of()), List.of(), 0, Map.of(), Map.of());
 
   public enum Disk {
     /** There is no mark, as after a power cut. */
@@ -36,6 +41,7 @@ public record MarkProof(
   public MarkProof {
     holders = List.copyOf(holders);
     peers = Map.copyOf(peers);
+    earlierPeers = Map.copyOf(earlierPeers);
   }
 
   public static MarkProof of(DiskProof message) {
@@ -46,13 +52,26 @@ public record MarkProof(
         Membership.parse(message.getMembersList(), message.getOldMembersList()),
         message.getHoldersList(),
         message.getHoldersNeeded(),
-        message.getPeersMap());
+        message.getPeersMap(),
+        message.getEarlierPeersMap());
   }
 
   /** Whether this node knows of no later run of the other. */
   public boolean confirms(Member other, MarkProof its) {
-    return membership.equals(its.membership)
-        && Long.valueOf(its.lineage).equals(peers.get(other.name()));
+    EarlierLineage earlier = earlierPeers.get(other.name());
+    Long latest = earlier == null ? peers.get(other.name()) : Long.valueOf(earlier.getLineage());
+    return Long.valueOf(its.lineage).equals(latest);
+  }
+
+  /** The members that this node has had since it last saw the other, with its present ones. */
+  public Stream<Membership> membersSince(Member other) {
+    return Stream.concat(
+        Stream.of(membership),
+        earlierPeers
+            .getOrDefault(other.name(), EarlierLineage.getDefaultInstance())
+            .getPassedList()
+            .stream()
+            .map(passed -> Membership.parse(passed.getMembersList(), List.of())));
   }
 
   public DiskProof toMessage() {
@@ -65,6 +84,7 @@ public record MarkProof(
         .addAllHolders(holders)
         .setHoldersNeeded(holdersNeeded)
         .putAllPeers(peers)
+        .putAllEarlierPeers(earlierPeers)
         .build();
   }
 }

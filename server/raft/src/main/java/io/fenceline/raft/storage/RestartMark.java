@@ -1,10 +1,12 @@
 package io.fenceline.raft.storage;
 
 import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.startup.RecoveryQuorum;
 import io.fenceline.raft.storage.pb.Mark;
 import io.fenceline.raft.transport.PeerTimings;
+import io.fenceline.raft.transport.pb.EarlierLineage;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +28,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An orderly stop ends the lineage, and also leaves its last mark on the disk, for after a
  * reboot. That one can be copied, so the others let only one successor claim it.
+ *
+ * <p>Under other members, a node could pass its gate without this one hearing of it. So a lineage
+ * that outlives a change is kept with all the members that this node has had since.
  */
 public final class RestartMark {
-  public static final int VERSION = 1;
+  /** A mark is of version 1 unless it has lineages from before a change of members. */
+  public static final int VERSION = 2;
 
   /** A node that has been silent for this long may be gone. */
   public static final long ANSWERING_MILLIS = PeerTimings.LEADER_SILENCE;
@@ -59,7 +66,7 @@ public final class RestartMark {
     } else if (onDisk != null) {
       mark = onDisk.toBuilder().setPredecessor(onDisk.getLineage()).setLineage(freshLineage());
     } else {
-      mark = Mark.newBuilder().setVersion(VERSION).setLineage(freshLineage());
+      mark = Mark.newBuilder().setLineage(freshLineage());
     }
     membership = Membership.parse(mark.getMembersList(), mark.getOldMembersList());
     save();
@@ -89,20 +96,24 @@ public final class RestartMark {
         membership,
         mark.getHoldersList(),
         mark.getHoldersNeeded(),
-        mark.getPeersMap());
+        mark.getPeersMap(),
+        mark.getEarlierPeersMap());
   }
 
   /** Another node is starting. Unless it follows on from its latest lineage, that one is over. */
   public synchronized void peerStarting(String node, PeerStateRequest request) {
-    long held = mark.getPeersOrDefault(node, 0);
+    EarlierLineage earlier = mark.getEarlierPeersMap().get(node);
+    long held = earlier == null ? mark.getPeersOrDefault(node, 0) : earlier.getLineage();
     if (held != 0 && held == request.getLineage()) {
       return;
     }
     restartCounts.merge(node, 1L, Long::sum);
-    if (held != 0 && held == request.getPredecessor()) {
+    if (held == 0 || held != request.getPredecessor()) {
+      mark.removePeers(node).removeEarlierPeers(node);
+    } else if (earlier == null) {
       mark.putPeers(node, request.getLineage());
     } else {
-      mark.removePeers(node);
+      mark.putEarlierPeers(node, earlier.toBuilder().setLineage(request.getLineage()).build());
     }
     save();
   }
@@ -117,7 +128,7 @@ public final class RestartMark {
       synchronized (this) {
         if (restartCounts.getOrDefault(node, 0L) == before
             && mark.getPeersOrDefault(node, 0) != lineage) {
-          mark.putPeers(node, lineage);
+          mark.putPeers(node, lineage).removeEarlierPeers(node);
           save();
         }
       }
@@ -129,7 +140,7 @@ public final class RestartMark {
       RecoveryQuorum.Floor next, long term, LogEnd last, Membership members) {
     if (!learned && !next.byMark()) {
       // It may have run elsewhere meanwhile, and have been told there of other nodes' restarts.
-      mark.clearPeers().setLineage(freshLineage());
+      mark.clearPeers().clearEarlierPeers().setLineage(freshLineage());
       proven = false;
     }
     learned = true;
@@ -139,9 +150,9 @@ public final class RestartMark {
   }
 
   public synchronized void open(Membership members) {
+    setMembers(members);
     proven = true;
     floor = LogEnd.EMPTY;
-    setMembers(members);
     save();
   }
 
@@ -184,7 +195,8 @@ public final class RestartMark {
       }
     }
     int holders = mark.getHoldersCount();
-    Mark onDisk = mark.clone().clearPeers().setHoldersNeeded(holders / 2 + 1).build();
+    Mark onDisk =
+        versioned(mark.clone().clearPeers().clearEarlierPeers().setHoldersNeeded(holders / 2 + 1));
     mark.setPredecessor(mark.getLineage())
         .setLineage(freshLineage())
         .setHoldersNeeded(holders - holders / 2);
@@ -192,9 +204,11 @@ public final class RestartMark {
     return onDisk;
   }
 
-  /** Under other members, a node could pass its gate without this one hearing of it. */
   private void setMembers(Membership members) {
     if (!members.equals(membership)) {
+      // A node that is catching up may skip members that an earlier run of it acknowledged.
+      Map<String, EarlierLineage> kept = proven ? lineagesFor(members) : Map.of();
+      mark.clearEarlierPeers().putAllEarlierPeers(kept);
       membership = members;
       mark.clearPeers().clearMembers().clearOldMembers();
       mark.addAllMembers(Membership.texts(members.current()));
@@ -203,13 +217,37 @@ public final class RestartMark {
     }
   }
 
+  /** What it knows of the next members' lineages, with the present members as passed. */
+  private Map<String, EarlierLineage> lineagesFor(Membership next) {
+    Map<String, EarlierLineage> known = new HashMap<>(mark.getEarlierPeersMap());
+    mark.getPeersMap()
+        .forEach((node, lineage) ->
+            known.put(node, EarlierLineage.newBuilder().setLineage(lineage).build()));
+    known.keySet().retainAll(next.all().stream().map(Member::name).toList());
+    List<EarlierLineage.Members> present =
+        Stream.of(membership.current(), membership.old())
+            .filter(set -> !set.isEmpty())
+            .map(set -> Membership.texts(set).stream().sorted().toList())
+            .map(texts -> EarlierLineage.Members.newBuilder().addAllMembers(texts).build())
+            .toList();
+    known.replaceAll((_, earlier) -> {
+      var passed = Stream.concat(earlier.getPassedList().stream(), present.stream()).distinct();
+      return earlier.toBuilder().clearPassed().addAllPassed(passed.toList()).build();
+    });
+    return known;
+  }
+
   /** Never 0, which stands for none. */
   private long freshLineage() {
     return random.nextLong() | 1;
   }
 
   private void save() {
-    memory.accept(mark.build());
+    memory.accept(versioned(mark));
+  }
+
+  private static Mark versioned(Mark.Builder mark) {
+    return mark.setVersion(mark.getEarlierPeersCount() == 0 ? 1 : VERSION).build();
   }
 
   private static LogEnd last(Mark mark) {

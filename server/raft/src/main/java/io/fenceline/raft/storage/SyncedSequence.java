@@ -1,5 +1,6 @@
 package io.fenceline.raft.storage;
 
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -7,8 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * A RocksDB sequence number that is known to have been synced. It tells damage from the last write,
- * which a power cut may tear. The file itself is never synced, so it may be behind, but not ahead.
+ * A RocksDB sequence number that is known to have been synced. A write that has rotted looks like
+ * one that a power cut tore, and only this tells them apart. So it reaches the disk after each
+ * write, and before that write is acknowledged.
  */
 final class SyncedSequence implements AutoCloseable {
   private static final String NAME = "synced";
@@ -16,7 +18,13 @@ final class SyncedSequence implements AutoCloseable {
   private final RandomAccessFile file;
 
   SyncedSequence(Path directory) throws IOException {
-    file = new RandomAccessFile(directory.resolve(NAME).toFile(), "rw");
+    file = new RandomAccessFile(directory.resolve(NAME).toFile(), "rwd");
+    try {
+      DurableFiles.sync(directory);
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
   }
 
   /** 0 if there is no record of one. */

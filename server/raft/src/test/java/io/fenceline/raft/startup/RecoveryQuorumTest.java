@@ -91,7 +91,7 @@ class RecoveryQuorumTest {
 
   @Test
   void trustCountsNoNodeThatHasLostItsData() {
-    MarkProof old = new MarkProof(1, MarkProof.Disk.OLD, FIVE, List.of(), 0, Map.of());
+    MarkProof old = new MarkProof(1, MarkProof.Disk.OLD, FIVE, List.of(), 0, Map.of(), Map.of());
     answers.put(N.get(1), shut(1, LONG));
     for (PeerState lost :
         List.of(

@@ -1,13 +1,13 @@
 package io.fenceline.raft.storage;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
-import io.fenceline.harness.KnownBug;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -24,7 +24,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a power cut can leave of the last write, against a real database. */
 class TornWriteTest {
+  private static final int O_DSYNC = 1 << 12;
+
   @TempDir Path directory;
+
+  /** A write that is torn has not returned, so it has not been noted. */
+  private byte[] noteBeforeLastWrite = new byte[0];
 
   /** A size over 32 KiB takes several records, whose pages may reach the disk in any order. */
   @ParameterizedTest
@@ -40,6 +45,7 @@ class TornWriteTest {
       throws IOException {
     List<Integer> ends = write(100, 70_000, 100, size);
     spoil(ends.get(2) + from, count, filling);
+    Files.write(note(), noteBeforeLastWrite);
 
     try (EntryDb db = new EntryDb(directory, false)) {
       assertThat(indexes(db)).containsExactly(1L, 2L, 3L);
@@ -60,24 +66,33 @@ class TornWriteTest {
     assertThat(log()).hasBinaryContent(before);
   }
 
-  /** After a power cut the note of what was synced may be old, and an earlier release kept none. */
+  /** An earlier release did not sync its note of what was synced, or kept none. */
   @Test
   void damageBeforeALaterBlockIsFoundWithoutTheNoteOfWhatWasSynced() throws IOException {
     spoil(write(100, 100_000, 100).getFirst() + 50_000, 1, (byte) 85);
-    Files.delete(directory.resolve("synced"));
+    Files.delete(note());
 
     assertThatThrownBy(() -> new EntryDb(directory, false)).isInstanceOf(CorruptionException.class);
   }
 
-  @Test
-  @KnownBug(name = "restored-memory-skips-the-gate", failsWith = "rot in a write that was synced")
-  void rotInTheLastSyncedWriteIsFoundAfterAPowerCut() throws IOException {
-    spoil(write(100, 100, 100).get(1) + 60, 1, (byte) 85);
-    Files.delete(directory.resolve("synced"));
+  /** The first case spoils the record's length, so that it looks cut short. */
+  @ParameterizedTest
+  @CsvSource({"100, 5", "100, 60", "100000, 50000"})
+  void rotInTheLastWriteThatReturnedIsDamage(int size, int from) throws IOException {
+    spoil(write(100, 100, size).get(1) + from, 1, (byte) 85);
 
-    assertThat(catchThrowable(() -> new EntryDb(directory, false).close()))
-        .as("rot in a write that was synced")
+    assertThatThrownBy(() -> new EntryDb(directory, false).close())
         .isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void theNoteOfAWriteIsOnTheDiskWhenTheWriteReturns() throws IOException {
+    try (EntryDb db = new EntryDb(directory, true)) {
+      db.put(List.of(entry(1, 100)));
+
+      assertThat(SyncedSequence.read(directory)).isOne();
+      assertThat(openFlags(note()) & O_DSYNC).isEqualTo(O_DSYNC);
+    }
   }
 
   @Test
@@ -105,6 +120,7 @@ class TornWriteTest {
     List<Integer> ends = new ArrayList<>();
     try (EntryDb db = new EntryDb(directory, true)) {
       for (int size : sizes) {
+        noteBeforeLastWrite = Files.readAllBytes(note());
         db.put(List.of(entry(ends.size() + 1, size)));
         ends.add((int) Files.size(log()));
       }
@@ -116,6 +132,22 @@ class TornWriteTest {
     byte[] bytes = Files.readAllBytes(log());
     Arrays.fill(bytes, from, Math.min(from + count, bytes.length), filling);
     Files.write(log(), bytes);
+  }
+
+  private Path note() {
+    return directory.resolve("synced");
+  }
+
+  /** The flags with which this process has the file open, as the kernel shows them. */
+  private static int openFlags(Path file) throws IOException {
+    for (File descriptor : requireNonNull(new File("/proc/self/fd").listFiles())) {
+      if (descriptor.getCanonicalFile().toPath().equals(file.toRealPath())) {
+        String flags =
+            Files.readAllLines(Path.of("/proc/self/fdinfo", descriptor.getName())).get(1);
+        return Integer.parseInt(flags.substring("flags:".length()).strip(), 8);
+      }
+    }
+    throw new AssertionError(file + " is not open");
   }
 
   private Path log() throws IOException {

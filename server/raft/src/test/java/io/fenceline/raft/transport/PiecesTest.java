@@ -63,11 +63,11 @@ class PiecesTest {
     long beforePauseNanos = System.nanoTime();
     Thread.sleep(700);
     spares.answered(beforePauseNanos);
-    assertThat(spares.forFrame(100_000)).isEmpty();
+    assertThat(spares.areWantedFor(100_000)).isFalse();
 
     spares.answered(System.nanoTime() - MILLISECONDS.toNanos(100));
-    assertThat(spares.forFrame(500)).isEmpty();
-    assertThatThrownBy(() -> spares.forFrame(100_000)).hasMessageContaining("dialled");
+    assertThat(spares.areWantedFor(500)).isFalse();
+    assertThatThrownBy(() -> spares.areWantedFor(100_000)).hasMessageContaining("dialled");
     spares.close();
   }
 

@@ -41,8 +41,7 @@ record HostFaults(
       reached.add(components.probe());
     }
     long beganAt = Recorder.now();
-    // An agent that stops in order takes the host's components out of the registry until it has
-    // gone.
+    // An agent that stops in order may have taken the components' leases back until it has gone.
     boolean stopsAgent =
         strike.hosts().contains(host)
             && Set.of(Action.RESTART, Action.UPGRADE).contains(strike.fault().action());

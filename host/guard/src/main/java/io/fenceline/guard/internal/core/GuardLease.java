@@ -82,7 +82,7 @@ final class GuardLease {
       serial = offeredSerial;
       askedAtNanos = clock.bootNanos();
       awaitingAnswer = true;
-      slot.ask(serial);
+      slot.ask(serial, askedAtNanos);
     }
   }
 

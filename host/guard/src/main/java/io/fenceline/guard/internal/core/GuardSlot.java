@@ -25,13 +25,16 @@ import java.util.function.LongConsumer;
  * for its later pages.
  */
 public final class GuardSlot {
+  static final long NO_TIME = Long.MAX_VALUE;
+
   private final Memory memory;
   private final Storage storage;
   private final long id;
   private final LongConsumer lengthen;
   private final PageCounts pages;
   private final BitSet used = new BitSet();
-  private long shown;
+  private long shown = SlotLayout.FIRST_SHOWN;
+  private volatile long originNanos = NO_TIME;
   private int usedCount;
   private long backedBytes = SlotLayout.FIRST_BYTES;
 
@@ -62,9 +65,12 @@ public final class GuardSlot {
     write(SlotLayout.ASKED, 0);
     write(SlotLayout.ENTRIES_USED, 0);
     write(SlotLayout.RELEASED, 0);
-    write(SlotLayout.SHOWN, 0);
-    lengthen.accept(SlotLayout.fileLength(0));
+    write(SlotLayout.SHOWN, shown);
+    lengthen.accept(SlotLayout.fileLength(SlotLayout.FIRST_SHOWN));
     write(SlotLayout.SUSPECT, SlotLayout.NO_SUSPECT);
+    write(SlotLayout.ASKED_AT, 0);
+    write(SlotLayout.KILL_AT, 0);
+    write(SlotLayout.REVISION, SlotLayout.LATEST_REVISION);
     pages = new PageCounts(memory, id);
     SlotLayout.FORMAT.write(memory);
   }
@@ -90,8 +96,21 @@ public final class GuardSlot {
   }
 
   /** Asks for a lease. Each serial may be used once, after reading the clock. */
-  void ask(long serial) {
+  void ask(long serial, long nowNanos) {
+    if (originNanos == NO_TIME) {
+      originNanos = nowNanos;
+    }
+    write(SlotLayout.ASKED_AT, shownTime(nowNanos));
     write(SlotLayout.ASKED, serial);
+  }
+
+  /** Shows when the kill timer will fire, which may be {@link #NO_TIME}. */
+  void showKillAt(long nanos) {
+    write(SlotLayout.KILL_AT, nanos == NO_TIME ? 0 : shownTime(nanos));
+  }
+
+  private long shownTime(long nanos) {
+    return 1 + Math.max(0, nanos - originNanos) / 1_000_000;
   }
 
   /** The lease that the agent gave for that very request, or a negative number. */

@@ -7,6 +7,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,9 @@ public abstract class NestedPermit implements Permit {
   private volatile @Nullable NestedPermit enclosing;
   private volatile List<Ticket> readers = List.of();
   private volatile @Nullable Object owner;
+
+  /** For a unit of work, those of the open effects in it. This permit's monitor guards it. */
+  private @Nullable Set<Gains> gainers;
 
   public static @Nullable NestedPermit current() {
     NestedPermit current = CURRENT.get();
@@ -89,6 +93,32 @@ public abstract class NestedPermit implements Permit {
   /** Told of each effect that was cut short anywhere inside this permit. */
   protected void innerEffectAborted(Refused why) {}
 
+  /** For a unit of work that is given these tickets, whether or not it had them already. */
+  protected final synchronized void tellEffectsInside(Collection<Ticket> tickets) {
+    if (gainers != null) {
+      gainers.forEach(gains -> gains.add(tickets));
+    }
+  }
+
+  /** Has the units of work from here out to the next effect add to these, until the scope ends. */
+  final Scope feed(Gains gains) {
+    synchronized (this) {
+      if (gainers == null) {
+        gainers = new HashSet<>();
+      }
+      gainers.add(gains);
+    }
+    NestedPermit outer = enclosing;
+    Scope further =
+        outer == null || outer instanceof OpenEffect ? NOTHING_TO_UNDO : outer.feed(gains);
+    return () -> {
+      further.close();
+      synchronized (this) {
+        requireNonNull(gainers).remove(gains);
+      }
+    };
+  }
+
   /** Called when it first becomes nested. */
   void nestedIn(NestedPermit outer) {}
 
@@ -119,7 +149,7 @@ public abstract class NestedPermit implements Permit {
     owner = work;
   }
 
-  private static List<Ticket> union(List<Ticket> own, List<Ticket> inherited) {
+  static List<Ticket> union(List<Ticket> own, List<Ticket> inherited) {
     if (inherited.isEmpty() || own.isEmpty()) {
       return own.isEmpty() ? inherited : own;
     }
@@ -194,6 +224,17 @@ public abstract class NestedPermit implements Permit {
   public final void reportSwallowed(Refused why) {
     innerEffectAborted(why);
     reportAbort(why);
+  }
+
+  /**
+   * Tells the current permit of a refusal for want of a lease or of room, which its code may catch.
+   * Unlike a revoke, that may have left no sign by the time that the work ends.
+   */
+  public static void reportIfPassing(Refused why) {
+    NestedPermit permit = current();
+    if (permit != null && why.ticket() == null) {
+      permit.reportSwallowed(why);
+    }
   }
 
   final void reportAbort(Refused why) {

@@ -1,6 +1,8 @@
 package io.fenceline.guard.internal.core;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Permit;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,9 +19,20 @@ public final class Origin {
   private static final ThreadLocal<@Nullable Origin> ENTERED = new ThreadLocal<>();
 
   private final List<OpenEffect> effects = new ArrayList<>(1);
+  private final boolean isOfUnownedTask;
 
   /** That permit, those that it is nested in, and those for which this thread is working. */
   public Origin(Permit permit) {
+    this(permit, false);
+  }
+
+  /** For a task that is handed off under that permit. */
+  public static Origin ofTask(Permit permit) {
+    return new Origin(permit, permit instanceof NestedPermit giver && giver.owner() == null);
+  }
+
+  private Origin(Permit permit, boolean isOfUnownedTask) {
+    this.isOfUnownedTask = isOfUnownedTask;
     for (NestedPermit each = permit instanceof NestedPermit nested ? nested : null;
         each != null;
         each = each.enclosing()) {
@@ -43,10 +56,20 @@ public final class Origin {
     return () -> ENTERED.set(before);
   }
 
-  /** Where that core's slot shows their tickets. The caller holds the lane's monitor. */
-  static Map<Ticket, Integer> entriesIn(GuardCore core) {
+  /**
+   * Where that core's slot shows their tickets. The caller holds the lane's monitor.
+   *
+   * @param options those of the new effect. A commit or a send also works for the direct effects
+   *     around it, which would otherwise fill the guard and leave none of them room to finish.
+   */
+  static Map<Ticket, Integer> entriesIn(GuardCore core, EffectOptions options) {
+    NestedPermit around = NestedPermit.current();
+    List<OpenEffect> lenders = new ArrayList<>(entered());
+    if (around != null && options.enforcement() == Enforcement.RECEIVER) {
+      new Origin(around).effects.stream().filter(OpenEffect::isDirect).forEach(lenders::add);
+    }
     Map<Ticket, Integer> entries = new HashMap<>();
-    for (OpenEffect effect : entered()) {
+    for (OpenEffect effect : lenders) {
       for (int i = 0;
           core.equals(effect.core) && !effect.closed && i < effect.tickets.size();
           i++) {
@@ -54,6 +77,12 @@ public final class Origin {
       }
     }
     return entries;
+  }
+
+  /** That of this thread's task, if no owner hears of what the task reads. */
+  public static @Nullable Origin withoutOwner() {
+    Origin origin = ENTERED.get();
+    return origin != null && origin.isOfUnownedTask ? origin : null;
   }
 
   /** The effects for which this thread is working, the innermost first. Some may have closed. */

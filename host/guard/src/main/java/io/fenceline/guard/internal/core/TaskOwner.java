@@ -1,11 +1,62 @@
 package io.fenceline.guard.internal.core;
 
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A permit's {@linkplain NestedPermit#owner owner} that answers for the tasks which it hands off.
  */
 public interface TaskOwner {
+  /** The end of a task that nobody waits for. */
+  Runnable UNAWAITED = () -> {};
+
+  /** A task's code. */
+  interface Task<T extends @Nullable Object, X extends Exception> {
+    T run() throws X;
+  }
+
+  /** Whether it must hear of a task's refusal even if the task is no effect. */
+  boolean answersForEveryTask();
+
   /** A task did not run or may be half done, even if it caught the refusal. Any thread calls it. */
   void taskRefused(Refused why);
+
+  /**
+   * A task has been handed off.
+   *
+   * @return the step to run at the task's end, after any {@link #taskRefused}. Only the task may
+   *     keep it, so that it is collected along with a task that will never run.
+   */
+  Runnable taskGiven();
+
+  /** Called on a task's thread, for as long as it runs under these tickets. */
+  Permit.Scope enterTask(List<Ticket> tickets);
+
+  /** Runs a task that is no effect as part of the owner's work. */
+  default <T extends @Nullable Object, X extends Exception> T runTask(
+      List<Ticket> tickets, Task<T, X> task) throws X {
+    Runnable atEnd = taskGiven();
+    try (Permit.Scope work = enterTask(tickets)) {
+      return task.run();
+    } catch (Exception failure) {
+      Refused why = Refused.find(failure);
+      if (why != null) {
+        taskRefused(why);
+      }
+      throw failure;
+    } finally {
+      atEnd.run();
+    }
+  }
+
+  /** Calls {@link #taskGiven} on the current permit's owner, if it has one. */
+  static Runnable announceTask() {
+    NestedPermit permit = NestedPermit.current();
+    return permit != null && permit.owner() instanceof TaskOwner owner
+        ? owner.taskGiven()
+        : UNAWAITED;
+  }
 }

@@ -226,10 +226,14 @@ public final class RecordFile extends OutputStream {
       }
     }
 
-    /** A direct effect's own permit covers it. A refusal here would damage the others' stream. */
+    /**
+     * A direct effect's own permit covers it, and the gate's what that has gained. A refusal
+     * beneath either would damage the others' stream.
+     */
     private void passOn(byte[] bytes, int offset, int length) throws IOException {
       try {
-        List<Ticket> unheld = effect.isDirect() ? List.of() : effect.tickets();
+        List<Ticket> gained = Layers.isHeld(file) ? List.of() : effect.gainedTickets();
+        List<Ticket> unheld = effect.isDirect() ? gained : effect.tickets();
         RecordFile.this.land(effect.guard(), unheld, bytes, offset, length);
       } catch (IOException e) {
         throw fail(e);

@@ -166,7 +166,7 @@ public final class Callers {
   }
 
   /** Whether PostgreSQL's driver is only keeping up a connection, for a pool or after a failure. */
-  static boolean isDriverUpkeep() {
+  public static boolean isDriverUpkeep() {
     // This class of Hikari's runs only the SQL that the pool was configured with.
     String pool = "com.zaxxer.hikari.pool.PoolBase";
     return callsWithin(DRIVER, pool).stream()

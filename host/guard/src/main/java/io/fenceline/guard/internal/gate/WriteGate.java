@@ -8,6 +8,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -70,16 +71,27 @@ public final class WriteGate {
     return (effect != null && effect.isDirect() && hasAllTickets(effect)) || Exemptions.isExempt();
   }
 
-  /** A unit of work inside the effect, or a permit begun in that, may have more. */
+  /** A unit of work inside or around the effect, or a permit begun in that, may have more. */
   private static boolean hasAllTickets(OpenEffect effect) {
     Permit current = Permit.current();
-    if (current == null || current.equals(effect)) {
+    if (current == null || (current.equals(effect) && effect.gainedTickets().isEmpty())) {
       return true;
     }
     Permit begun = NestedPermit.begunInside();
-    Set<Ticket> held = Set.copyOf(effect.tickets());
-    return held.containsAll(current.tickets())
-        && (begun == null || held.containsAll(begun.tickets()));
+    Set<Ticket> held = effect.heldTickets();
+    return held.containsAll(neededUnder(current))
+        && (begun == null || held.containsAll(neededUnder(begun)));
+  }
+
+  /** A direct effect names the tickets of the data that it starts with. */
+  private static List<Ticket> neededUnder(Permit permit) {
+    return permit instanceof OpenEffect effect && effect.isDirect() && effect.isInProgressHere()
+        ? union(effect.heldTickets(), effect.gainedTickets())
+        : permit.tickets();
+  }
+
+  private static List<Ticket> union(Collection<Ticket> first, Collection<Ticket> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 
   /**
@@ -110,6 +122,9 @@ public final class WriteGate {
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
       if (output.refuse()) {
         Refusals.recordWithTickets(output.destination(), why, true);
+        if (why instanceof Refused refused) {
+          NestedPermit.reportIfPassing(refused);
+        }
         throw new IOException(why.getMessage(), why);
       }
       return null;
@@ -132,9 +147,9 @@ public final class WriteGate {
     Permit current = Permit.current();
     Permit begun = NestedPermit.begun();
     if (current == null || begun == null) {
-      return current == null ? List.of() : current.tickets();
+      return current == null ? List.of() : neededUnder(current);
     }
-    return Stream.concat(current.tickets().stream(), begun.tickets().stream()).distinct().toList();
+    return union(neededUnder(current), neededUnder(begun));
   }
 
   /** Whether the thread has no tickets, and has said that it writes no patient data. */
@@ -159,7 +174,10 @@ public final class WriteGate {
 
   /** An effect that is not direct leaves its deadline to whoever gets its bytes. */
   private static boolean isHeldByReceiver(Permit current, Output output) {
-    return current.equals(OpenEffect.inProgress())
+    return current instanceof OpenEffect effect
+        && effect.equals(OpenEffect.inProgress())
+        && !effect.isDirect()
+        && effect.gainedTickets().isEmpty()
         && output.destination() instanceof Destination.Address
         && !current.remaining().isZero();
   }
@@ -186,13 +204,17 @@ public final class WriteGate {
 
   /** A {@link Holder} for a write that has landed when it returns. */
   public static Permit.Scope briefly(Guard guard, List<Ticket> tickets) throws Refused {
+    return beginBriefly(guard, tickets)::close;
+  }
+
+  public static Permit beginBriefly(Guard guard, List<Ticket> tickets) throws Refused {
     if (tickets.size() <= MAX_TICKETS_SHOWN) {
-      return guard.begin(tickets, ONE_WRITE)::close;
+      return guard.begin(tickets, ONE_WRITE);
     }
     Permit permit = guard.beginForAll(ONE_WRITE);
     try {
       guard.check(tickets);
-      return permit::close;
+      return permit;
     } catch (Refused | RuntimeException e) {
       permit.close();
       throw e;

@@ -74,10 +74,11 @@ final class Buffers {
   }
 
   private Share put(Flushable buffer, @Nullable SharedOutput output, List<Object> stack) {
-    Share share = new Share(this, output, Monitors.heldBeneath(stack));
+    Share share = new Share(this, output, stack);
     filled.put(buffer, share);
     if (output != null) {
       output.add(share);
+      share.aside.forEach(other -> other.add(share));
     }
     return share;
   }
@@ -86,6 +87,7 @@ final class Buffers {
     Share share = filled.remove(buffer);
     if (share != null && share.output != null) {
       share.output.remove(share);
+      share.aside.forEach(other -> other.remove(share));
     }
   }
 

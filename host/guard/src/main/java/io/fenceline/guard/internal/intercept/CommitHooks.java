@@ -8,6 +8,7 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.OpenEffect;
 import java.lang.reflect.Method;
 import java.sql.Connection;
@@ -18,6 +19,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ final class CommitHooks {
   /** By the connection's executor for a transaction, and by statement for a batch. */
   private static final WeakIdentityMap<Pending> PENDING = new WeakIdentityMap<>();
 
+  /** By the executor too. A transaction may notify before any effect has added to it. */
+  private static final WeakIdentityMap<Notifications> NOTIFICATIONS = new WeakIdentityMap<>();
+
   private static final ClassValue<Method> STATE = method("getTransactionState");
   private static final ClassValue<Method> EXECUTOR = method("getQueryExecutor");
 
@@ -37,49 +42,109 @@ final class CommitHooks {
       Pattern.compile(
           "(?i)(?:^|;|\\*/|--[^\\n]*+\\n)\\s*+(?:commit|end|prepare\\s++transaction)\\b");
 
+  /** The server shows no notification before the commit sends it. */
+  private static final Pattern MAY_NOTIFY = Pattern.compile("(?i)notify\\b");
+
   /** What a commit in SQL runs under, until its statement returns. */
   private static final ThreadLocal<Permit> COMMITTING = new ThreadLocal<>();
 
   private CommitHooks() {}
 
-  private record Pending(Guard guard, Set<Ticket> tickets) {
+  /**
+   * What effects have added.
+   *
+   * @param mayHoldData whether any did so outside an exempt scope
+   */
+  private record Pending(Guard guard, Set<Ticket> tickets, AtomicBoolean mayHoldData) {
+    Pending(Guard guard) {
+      this(guard, ConcurrentHashMap.newKeySet(), new AtomicBoolean());
+    }
+
     Object perform(Guard.Call<Object, SQLException> call) throws SQLException, Refused {
       return guard.call(List.copyOf(tickets), EffectOptions.DEFAULT, call);
     }
   }
 
   /** Runs before every statement, in an effect or not. */
-  static void executing(Statement statement) throws SQLException, ReflectiveOperationException {
+  static void executing(Statement statement, @Nullable Object arguments)
+      throws SQLException, ReflectiveOperationException {
     if (statement.isClosed()) {
       return;
     }
-    Connection connection = statement.getConnection();
-    Object executor = executorOf(connection);
-    forgetIfEnded(executor);
-    if (OpenEffect.inProgress() != null && !connection.getAutoCommit()) {
-      filling(executor);
+    // Whatever the mode, since a transaction can begin in SQL.
+    Object executor = executorOf(statement.getConnection());
+    startingCall(executor);
+    if (isPending(executor) || !statement.getConnection().getAutoCommit() || !isIdle(executor)) {
+      String sql = textOf(arguments);
+      if (sql == null || MAY_NOTIFY.matcher(sql).find()) {
+        notificationsOf(executor).expect();
+      } else {
+        notificationsOf(executor).note(sql);
+      }
     }
   }
 
+  private static Notifications notificationsOf(Object executor) {
+    return NOTIFICATIONS.computeIfAbsent(executor, Notifications::new);
+  }
+
   /** A copy or a large object's call is no statement, and fills the transaction all the same. */
-  static void startingCall(@Nullable Object executor) throws ReflectiveOperationException {
+  static void startingCall(@Nullable Object executor)
+      throws SQLException, ReflectiveOperationException {
     if (executor != null) {
       forgetIfEnded(executor);
-      filling(executor);
+      fillingTransaction(executor);
+    }
+  }
+
+  /** A unit of work holds each write only until the server has it, and so it counts here too. */
+  static void fillingTransaction(Object executor)
+      throws SQLException, ReflectiveOperationException {
+    filling(executor);
+    UnitOfWork unit = SelfCommits.unitWithTickets(executor);
+    if (unit != null) {
+      Pending pending = PENDING.computeIfAbsent(executor, () -> new Pending(unit.guard()));
+      pending.tickets().addAll(unit.tickets());
+      pending.mayHoldData().set(true);
     }
   }
 
   /** A transaction can end in SQL, or by a rollback, which no hook sees. */
   private static void forgetIfEnded(Object executor) throws ReflectiveOperationException {
-    if (PENDING.get(executor) != null && isIdle(executor)) {
+    if (isIdle(executor)) {
       PENDING.remove(executor);
+      NOTIFICATIONS.remove(executor);
     }
   }
 
-  /** Runs a statement whose text may commit under the tickets of its transaction. */
+  static boolean isPending(Object executor) {
+    return PENDING.get(executor) != null;
+  }
+
+  /** Rolls back and throws if the open transaction could not commit. */
+  static void requireCurrent(Connection connection)
+      throws SQLException, ReflectiveOperationException {
+    Object executor = executorOf(connection);
+    Pending pending = PENDING.get(executor);
+    if (pending != null && !isIdle(executor)) {
+      try {
+        pending.guard().check(List.copyOf(pending.tickets()));
+      } catch (Refused why) {
+        PlainCommit.rollBack(connection);
+        throw refusal(why);
+      }
+    }
+  }
+
+  /**
+   * Runs a text that may commit under the tickets of its transaction, if {@link SelfCommits} has
+   * left it alone, as in an exempt scope.
+   */
   static @Nullable Object sending(@Nullable Object subject, @Nullable Object arguments)
       throws SQLException, ReflectiveOperationException {
-    if (!(subject instanceof Statement statement) || statement.isClosed()) {
+    if (!(subject instanceof Statement statement)
+        || statement.isClosed()
+        || PlainCommit.isSending()) {
       return null;
     }
     Connection connection = statement.getConnection();
@@ -108,23 +173,29 @@ final class CommitHooks {
     }
   }
 
-  /** The driver's call for a batch has no arguments, and one of texts may hold anything. */
+  /** A batch of texts may hold anything. */
   private static boolean mayCommit(Statement statement, @Nullable Object arguments)
       throws ReflectiveOperationException {
-    if (arguments instanceof Object[] given && given.length > 0) {
-      Object query = given[0].getClass().getField("query").get(given[0]);
-      return MAY_COMMIT.matcher(query.toString()).find();
-    }
-    return !(statement instanceof PreparedStatement);
+    String sql = textOf(arguments);
+    return sql == null ? !(statement instanceof PreparedStatement) : MAY_COMMIT.matcher(sql).find();
+  }
+
+  /** Null for a batch, for which the driver's call has no arguments. */
+  private static @Nullable String textOf(@Nullable Object arguments)
+      throws ReflectiveOperationException {
+    return arguments instanceof Object[] given && given.length > 0
+        ? given[0].getClass().getField("query").get(given[0]).toString()
+        : null;
   }
 
   static void filling(@Nullable Object holder) {
     OpenEffect effect = OpenEffect.inProgress();
     if (holder != null && effect != null && effect.isDirect()) {
-      PENDING
-          .computeIfAbsent(holder, () -> new Pending(effect.guard(), ConcurrentHashMap.newKeySet()))
-          .tickets()
-          .addAll(effect.tickets());
+      Pending pending = PENDING.computeIfAbsent(holder, () -> new Pending(effect.guard()));
+      pending.tickets().addAll(effect.tickets());
+      if (SelfCommits.effectWithTickets() != null) {
+        pending.mayHoldData().set(true);
+      }
     }
   }
 
@@ -134,27 +205,34 @@ final class CommitHooks {
     }
   }
 
+  /** The driver refuses this call in auto-commit mode. */
   static @Nullable Object committing(@Nullable Object subject, @Nullable Object unused)
       throws SQLException, ReflectiveOperationException {
-    if (!(subject instanceof Connection connection)) {
-      return null;
-    }
+    return subject instanceof Connection connection
+            && !connection.isClosed()
+            && !connection.getAutoCommit()
+        ? commitPending(connection)
+        : null;
+  }
+
+  /** Gives a result if it has ended the transaction, and null if no effect has filled one. */
+  static @Nullable Object commitPending(Connection connection)
+      throws SQLException, ReflectiveOperationException {
     Object executor = executorOf(connection);
     Pending pending = PENDING.remove(executor);
     if (pending == null || isIdle(executor)) {
       return null;
     }
-    boolean isOpen = stateOf(executor).equals("OPEN");
+    boolean isOpen = isOpen(executor);
     boolean[] began = {false};
-    List<Ticket> tickets = List.copyOf(pending.tickets());
     try {
       if (isHeld(pending)) {
-        commit(connection, pending.guard(), tickets, isOpen);
+        commit(connection, pending, isOpen);
         return true;
       }
       return pending.perform(permit -> {
         began[0] = true;
-        commit(connection, pending.guard(), tickets, isOpen);
+        commit(connection, pending, isOpen);
         return true;
       });
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
@@ -170,28 +248,40 @@ final class CommitHooks {
   }
 
   /** The driver's own commit of a transaction that has failed rolls it back. */
-  private static void commit(
-      Connection connection, Guard guard, List<Ticket> tickets, boolean isOpen)
+  private static void commit(Connection connection, Pending pending, boolean isOpen)
       throws SQLException, Refused {
+    List<Ticket> tickets = List.copyOf(pending.tickets());
     if (isOpen && !tickets.isEmpty()) {
-      PlainCommit.commit(connection, guard, tickets);
+      PlainCommit.commit(connection, pending.guard(), tickets, pending.mayHoldData().get());
+    } else if (connection.getAutoCommit()) {
+      try (Permit.Scope own = PlainCommit.sending();
+          Statement statement = connection.createStatement()) {
+        statement.execute("COMMIT");
+      }
     } else {
       connection.commit();
     }
   }
 
-  /** Throws unless the transaction has only read. No data goes out, so this needs no permit. */
-  private static void rollBack(Connection connection, Exception why) throws SQLException {
-    boolean wrote = true;
+  /**
+   * Throws unless a ticket is revoked and the transaction has only read. No data goes out, so this
+   * needs no permit.
+   */
+  private static void rollBack(Connection connection, Exception why)
+      throws SQLException, ReflectiveOperationException {
+    boolean isLoss = true;
     try (Permit.Scope own = Gate.exempt()) {
       try {
-        wrote = hasWritten(connection);
+        isLoss =
+            !(why instanceof Refused refused && refused.reason() == Refused.Reason.REVOKED)
+                || hasWritten(connection)
+                || notificationsOf(executorOf(connection)).mayBeQueued(connection);
       } catch (SQLException failedAlready) {
         why.addSuppressed(failedAlready);
       }
-      connection.rollback();
+      PlainCommit.rollBack(connection);
     }
-    if (wrote) {
+    if (isLoss) {
       throw refusal(why);
     }
   }
@@ -237,8 +327,13 @@ final class CommitHooks {
     return EXECUTOR.get(connection.getClass()).invoke(connection);
   }
 
-  private static boolean isIdle(Object executor) throws ReflectiveOperationException {
+  static boolean isIdle(Object executor) throws ReflectiveOperationException {
     return stateOf(executor).equals("IDLE");
+  }
+
+  /** Whether it has a transaction that has not failed. */
+  static boolean isOpen(Object executor) throws ReflectiveOperationException {
+    return stateOf(executor).equals("OPEN");
   }
 
   private static String stateOf(Object executor) throws ReflectiveOperationException {
@@ -261,13 +356,13 @@ final class CommitHooks {
 
   private static boolean hasWritten(Connection connection) throws SQLException {
     try (Statement ask = connection.createStatement();
-        ResultSet answer = ask.executeQuery("SELECT txid_current_if_assigned() IS NOT NULL")) {
+        ResultSet answer = ask.executeQuery("SELECT " + CommitWindow.HAS_WRITTEN)) {
       return answer.next() && answer.getBoolean(1);
     }
   }
 
   /** With the states that a guarded data source gives. */
-  private static SQLException refusal(Exception why) {
+  static SQLException refusal(Exception why) {
     String state =
         !(why instanceof Refused refused)
             ? "FL003"

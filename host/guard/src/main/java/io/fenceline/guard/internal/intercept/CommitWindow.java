@@ -2,9 +2,11 @@ package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.EffectOptions;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How PostgreSQL is made to refuse a late commit. The client reads the server's clock, gets a
@@ -38,21 +40,58 @@ public final class CommitWindow {
   public static final String MISSED =
       "the commit missed its window of " + MILLIS + " ms, and was rolled back";
 
+  public static final String UNCONFIRMED =
+      "the commit was not confirmed as durable, and may or may not have happened";
+
+  /** Whether this release's protect.sql has been run in the database. */
+  public static final String IS_INSTALLED =
+      "to_regproc('fenceline_guard.serves_version_4') IS NOT NULL";
+
+  public static final String NOT_INSTALLED =
+      "a table that is written under a ticket must be protected, or declared to hold no patient"
+          + " data; run this release's protect.sql in this database";
+
+  /** Whether the transaction has written. A write to a foreign table takes no transaction id. */
+  public static final String HAS_WRITTEN =
+      """
+      (txid_current_if_assigned() IS NOT NULL OR EXISTS (SELECT FROM pg_foreign_table) AND EXISTS (
+        SELECT FROM pg_locks JOIN pg_foreign_table ON ftrelid = relation WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
+      """;
+
   private CommitWindow() {}
+
+  /** Throws if the statement's wait for a standby was cancelled, which ends with a mere warning. */
+  public static void requireReplicated(Statement statement) throws SQLException {
+    for (SQLWarning next = statement.getWarnings(); next != null; next = next.getNextWarning()) {
+      if (next.getClass().getName().equals("org.postgresql.util.PSQLWarning")
+          && "SyncRepWaitForLSN".equals(routineOf(next))) {
+        throw new SQLException(UNCONFIRMED, "08007", next);
+      }
+    }
+  }
+
+  private static @Nullable Object routineOf(SQLWarning warning) {
+    try {
+      Object message = warning.getClass().getMethod("getServerErrorMessage").invoke(warning);
+      return message.getClass().getMethod("getRoutine").invoke(message);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the guard does not know this PostgreSQL driver", e);
+    }
+  }
 
   /**
    * The message. It makes the time that is left its limit for locks, one of which NOTIFY takes
    * inside COMMIT. A negative limit is an error, and the odd bit keeps it from being 0, which means
-   * none.
+   * none. More time than the window has shows that the clock has stepped back, and is an error too.
    */
   public static String commit(long openedMillis) {
-    return "SAVEPOINT fenceline_commit; SELECT set_config('lock_timeout', (least("
+    return "SAVEPOINT fenceline_commit; SELECT set_config('lock_timeout', CASE WHEN rest > "
+        + MILLIS
+        + " THEN '-1' ELSE (rest | 1)::text END, true) FROM CAST("
         + (openedMillis + MILLIS)
         + " - "
         + NOW_MILLIS
-        + ", "
-        + MILLIS
-        + ") | 1)::text, true); COMMIT";
+        + " AS int8) AS rest; COMMIT";
   }
 
   /**

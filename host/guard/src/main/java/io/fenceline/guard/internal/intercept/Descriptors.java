@@ -16,6 +16,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.channels.WritableByteChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,11 +70,18 @@ final class Descriptors {
 
   private Descriptors() {}
 
+  static boolean isLink(Class<?> type) {
+    return LINK_TYPES.stream().anyMatch(link -> link.isAssignableFrom(type));
+  }
+
   private static List<Field> declaredLinks(Class<?> type) {
+    return declaredFields(type, field -> isLink(field.getType()));
+  }
+
+  static List<Field> declaredFields(Class<?> type, Predicate<Field> wanted) {
     return Stream.of(type.getDeclaredFields())
         .filter(field -> !Modifier.isStatic(field.getModifiers()))
-        .filter(
-            field -> LINK_TYPES.stream().anyMatch(link -> link.isAssignableFrom(field.getType())))
+        .filter(wanted)
         .map(field -> Interception.field(type, field.getName()))
         .toList();
   }

@@ -9,8 +9,6 @@ import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.sink.SocketSink;
 import java.io.Flushable;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one effect has done without a sink. Other threads use it only as the buffers' owner. */
@@ -19,17 +17,15 @@ final class EffectIo implements Buffers.Owner {
   final Buffers buffers = new Buffers(this);
 
   // What an entry hook leaves for its exit hook.
-  Permit.@Nullable Scope statement;
+  @Nullable AutoCloseable statement;
   Permit.@Nullable Scope request;
 
-  /** Sockets whose bytes have no permit but the effect's own. It is fixed once that is over. */
-  private final Set<SocketSink> borrowers = new HashSet<>(0);
-
-  private volatile boolean over;
+  private final PermitLoans loans;
   private boolean flushIsDue;
 
   private EffectIo(OpenEffect effect) {
     this.effect = effect;
+    loans = new PermitLoans(effect);
   }
 
   /** The state of the direct effect that this thread is performing, or null if there is none. */
@@ -83,7 +79,7 @@ final class EffectIo implements Buffers.Owner {
 
   @Override
   public void lose(IOException why) {
-    if (!over) {
+    if (!loans.isOver()) {
       effect.lose(why);
     }
   }
@@ -91,19 +87,11 @@ final class EffectIo implements Buffers.Owner {
   @Override
   public Permit.Scope cover(SocketSink sink) throws IOException {
     try (Permit.Scope working = new Origin(effect).enter()) {
-      return over ? () -> {} : sink.writing(effect.guard(), effect.tickets());
+      return loans.isOver() ? () -> {} : sink.writing(effect.guard(), effect.tickets());
     } catch (Refused | IllegalStateException noNewPermit) {
-      return lend(sink);
+      // The effect's own permit is still open, and an aborted effect may have a ROLLBACK to send.
+      return loans.lend(sink);
     }
-  }
-
-  /** The effect's own permit is still open, and an aborted effect may have a ROLLBACK to send. */
-  private synchronized Permit.Scope lend(SocketSink sink) throws IOException {
-    if (over) {
-      return () -> {};
-    }
-    borrowers.add(sink);
-    return sink.writingUnder(effect);
   }
 
   private void end() {
@@ -113,10 +101,7 @@ final class EffectIo implements Buffers.Owner {
       // If the effect has failed already, its own exception says more.
       effect.lose(new IOException(e));
     }
-    synchronized (this) {
-      over = true;
-    }
-    borrowers.forEach(sink -> sink.drain(effect));
+    loans.end();
     effect.attach(null);
   }
 

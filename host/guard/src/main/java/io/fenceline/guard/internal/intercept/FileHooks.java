@@ -80,7 +80,8 @@ final class FileHooks {
         || (out != null
             && out.getClass().getClassLoader() == null
             && !(out instanceof ByteArrayOutputStream))
-        || Descriptors.beneath(out) != null;
+        || Descriptors.beneath(out) != null
+        || (out != null && !SideWays.from(Descriptors.stack(out)).isEmpty());
   }
 
   static void flushed(@Nullable Object buffer) {

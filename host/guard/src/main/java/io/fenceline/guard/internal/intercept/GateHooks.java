@@ -19,6 +19,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +47,74 @@ final class GateHooks {
     if (entry != null) {
       writingZip(entry);
       ZipHooks.writing(entry);
-    } else {
+    } else if (passes || !(stream instanceof Flushable buffer) || !holdBranches(buffer)) {
       write(passes ? null : Descriptors.beneath(stream), stream);
     }
+  }
+
+  /**
+   * Holds a write to a buffer for its own descriptor and for each {@linkplain SideWays side way}
+   * that needs a permit. Its bytes then do not stay in the buffer, and no branch is refused once
+   * another has them. Returns false if it has no such side way.
+   */
+  private static boolean holdBranches(Flushable buffer) throws IOException {
+    if (Permit.current() == null || WriteGate.passesThread()) {
+      return false;
+    }
+    List<Object> stack = Descriptors.stack(buffer);
+    List<FileDescriptor> sides = new ArrayList<>();
+    for (FileDescriptor aside : SideWays.from(stack)) {
+      if (!Outputs.peek(aside).isFree()) {
+        sides.add(aside);
+      }
+    }
+    if (sides.isEmpty() || WriteGate.tickets().isEmpty()) {
+      return false;
+    }
+    Object bottom = Descriptors.bottom(stack);
+    holdAll(buffer, bottom, sides);
+    HeldWrite.filling(bottom, buffer);
+    return true;
+  }
+
+  private static void holdAll(Flushable buffer, Object bottom, List<FileDescriptor> sides)
+      throws IOException {
+    List<Object> targets = new ArrayList<>(List.of(bottom));
+    var side = new SideHold();
+    Permit.Scope all = null;
+    boolean entered = false;
+    try {
+      FileDescriptor own = Descriptors.beneath(buffer);
+      all = own == null ? null : admitUnlessHeld(own, buffer);
+      for (FileDescriptor aside : sides) {
+        if (!side.isHeld() && !HeldWrite.covers(aside)) {
+          all = both(all, WriteGate.admit(Outputs.peek(aside), side));
+        }
+        if (side.isHeld() || HeldWrite.covers(aside)) {
+          targets.add(aside);
+        }
+      }
+      HeldWrite.enterAll(targets, all, side);
+      entered = true;
+    } catch (IOException refusal) {
+      throw Losses.recordIfPrinting(refusal);
+    } finally {
+      if (!entered && all != null) {
+        all.close();
+      }
+    }
+  }
+
+  private static Permit.@Nullable Scope both(
+      Permit.@Nullable Scope first, Permit.@Nullable Scope second) {
+    if (first == null || second == null) {
+      return first == null ? second : first;
+    }
+    return () -> {
+      try (first) {
+        second.close();
+      }
+    };
   }
 
   static @Nullable Object writingDescriptor(@Nullable Object unused, @Nullable Object arguments)
@@ -72,16 +139,30 @@ final class GateHooks {
       return;
     }
     try {
-      RefusedRequest.forget(descriptor);
-      Outputs.requireSound(descriptor);
-      boolean passes = WriteGate.passesThread() || HeldWrite.covers(descriptor);
-      HeldWrite.enter(descriptor, passes ? null : admit(descriptor, stream));
+      HeldWrite.enter(descriptor, admitUnlessHeld(descriptor, stream));
     } catch (IOException refusal) {
       throw Losses.recordIfPrinting(refusal);
     }
     if (stream instanceof Flushable buffer) {
       HeldWrite.filling(descriptor, buffer);
     }
+  }
+
+  private static Permit.@Nullable Scope admitUnlessHeld(
+      FileDescriptor descriptor, @Nullable Object stream) throws IOException {
+    RefusedRequest.forget(descriptor);
+    Outputs.requireSound(descriptor);
+    if (WriteGate.passesThread()) {
+      return null;
+    }
+    if (!HeldWrite.covers(descriptor)) {
+      return admit(descriptor, stream);
+    }
+    // The permit that a stream above has got would not end a child.
+    if (stream != null && !Outputs.of(descriptor).isFree()) {
+      ChildInputs.check(stream, WriteGate::tickets);
+    }
+    return null;
   }
 
   private static Permit.@Nullable Scope admit(FileDescriptor descriptor, @Nullable Object stream)

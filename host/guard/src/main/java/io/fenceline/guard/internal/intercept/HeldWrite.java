@@ -20,22 +20,39 @@ final class HeldWrite implements Buffers.Owner {
   private static final ThreadLocal<@Nullable HeldWrite> CURRENT = new ThreadLocal<>();
 
   private final @Nullable HeldWrite outer = CURRENT.get();
-  private final @Nullable Object target;
+  private final List<Object> targets;
   private final Permit.Scope permit;
+  private final @Nullable SideHold side;
   private final Permit work = requireNonNull(Permit.current());
   private final Buffers buffers = new Buffers(this);
   private int innerCalls;
   private volatile @Nullable IOException lost;
 
-  private HeldWrite(@Nullable Object target, Permit.Scope permit) {
-    this.target = target;
+  private HeldWrite(List<Object> targets, Permit.Scope permit, @Nullable SideHold side) {
+    this.side = side;
+    this.targets = targets;
     this.permit = permit;
   }
 
-  @SuppressWarnings("ReferenceEquality")
   static boolean covers(Object target) {
     HeldWrite current = CURRENT.get();
-    return current != null && current.target == target;
+    return current != null && current.isFor(target);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean isFor(Object target) {
+    return targets.stream().anyMatch(held -> held == target);
+  }
+
+  /** Those of this thread's calls that have side ways, and may lead to that descriptor. */
+  static List<Buffers> buffersWithSideWaysTo(Object descriptor) {
+    List<Buffers> all = new ArrayList<>(0);
+    for (HeldWrite call = CURRENT.get(); call != null; call = call.outer) {
+      if (call.side != null && call.isFor(descriptor)) {
+        all.add(call.buffers);
+      }
+    }
+    return all;
   }
 
   static boolean isUnderWay() {
@@ -46,9 +63,15 @@ final class HeldWrite implements Buffers.Owner {
    * @param permit null if the call needs none of its own
    */
   static void enter(@Nullable Object target, Permit.@Nullable Scope permit) {
+    enterAll(target == null ? List.of() : List.of(target), permit, null);
+  }
+
+  /** The same for a call that leads to several outputs, for all of which the permit counts. */
+  static void enterAll(
+      List<Object> targets, Permit.@Nullable Scope permit, @Nullable SideHold side) {
     HeldWrite current = CURRENT.get();
     if (permit != null) {
-      CURRENT.set(new HeldWrite(target, permit));
+      CURRENT.set(new HeldWrite(targets, permit, side));
     } else if (current != null) {
       current.innerCalls++;
     }
@@ -100,9 +123,9 @@ final class HeldWrite implements Buffers.Owner {
     lost = why;
   }
 
-  /** Its own permit holds the socket's queue until its bytes have been flushed. */
+  /** Its permit holds its own socket's queue until its bytes have been flushed. */
   @Override
-  public Permit.Scope cover(SocketSink sink) {
-    return () -> {};
+  public Permit.Scope cover(SocketSink sink) throws IOException {
+    return side == null ? () -> {} : side.cover(sink);
   }
 }

@@ -46,6 +46,8 @@ record HookPoint(
      * Nothing. If the hook gives a result, it has done the method's work, which then returns it.
      */
     INSTEAD,
+    /** As {@link #INSTEAD}, with the operand of {@link #ALL_ARGUMENTS}. */
+    INSTEAD_WITH_ARGUMENTS,
     /** The first argument, which the result replaces. The third comes in the receiver's place. */
     COMMAND
   }
@@ -168,7 +170,10 @@ record HookPoint(
           at(ZIP, "copyFile")
               .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::copying)
               .onExit(ZipHooks::copied),
-          at(ZIP, "close").onEnter(ZipHooks::closing).onExit(DeferredOutput::sent),
+          at(ZIP, "close").onEnter(Operand.INSTEAD, ZipHooks::closing),
+          at(ZIP, "copyLOCEntry").onEnter(ZipClose::startingEntry),
+          at(ZIP + "$Entry", "writeLOC").onEnter(ZipClose::startingEntry),
+          at(ZIP, "writeTo").onEnter(Operand.ALL_ARGUMENTS, ZipClose::writingEntry),
           at("sun/net/www/http/PosterOutputStream", "write").onEnter(DeferredOutput::writing),
           at(CIPHER, "write")
               .onEnter(Operand.ALL_ARGUMENTS, DeferredOutput::encrypting)
@@ -272,6 +277,7 @@ record HookPoint(
           at("java/util/Timer", "sched").onEnter(Operand.ARGUMENT, TaskHooks::scheduling),
           at("java/lang/Thread", "start").onEnter(TaskHooks::starting),
           at(List.of(), "run").onEnter(Operand.INSTEAD, NamedTasks::running),
+          at(MapperCaches.STATEMENT, "isUseCache").onEnter(Operand.INSTEAD, MapperCaches::isUsed),
           at("org/postgresql/jdbc/PgConnection", "commit")
               .onEnter(Operand.INSTEAD, CommitHooks::committing),
           at(STATEMENT, "executeBatch").onEnter(Operand.INSTEAD, CommitHooks::sendingBatch),
@@ -281,7 +287,19 @@ record HookPoint(
               .onEnter(CommitHooks::filling),
           at(STATEMENT, "clearBatch").onEnter(CommitHooks::clearing),
           at(EXECUTOR, "startCopy", "fastpathCall").onEnter(CommitHooks::startingCall),
-          at(EXECUTOR, "writeToCopy").onEnter(CommitHooks::filling),
+          at(
+                  "org/postgresql/copy/CopyManager",
+                  "copyIn(Ljava/lang/String;)Lorg/postgresql/copy/CopyIn;",
+                  "copyOut(Ljava/lang/String;)Lorg/postgresql/copy/CopyOut;")
+              .onEnter(CopyHooks::starting)
+              .onExit(CopyHooks::started),
+          at(EXECUTOR, "endCopy", "readFromCopy")
+              .onEnter(CopyHooks::mayEnd)
+              .onExit(CopyHooks::mayHaveEnded),
+          at(EXECUTOR, "cancelCopy").onEnter(CopyHooks::mayEnd).onExit(CopyHooks::cancelled),
+          at(EXECUTOR, "writeToCopy").onEnter(Operand.ALL_ARGUMENTS, CopyHooks::writing),
+          at(STATEMENT, "executeInternal", "internalExecuteBatch")
+              .onEnter(Operand.INSTEAD_WITH_ARGUMENTS, SelfCommits::sending),
           at(STATEMENT, "executeInternal", "internalExecuteBatch")
               .onEnter(Operand.ALL_ARGUMENTS, CommitHooks::sending)
               .onExit(CommitHooks::sent),
@@ -305,7 +323,7 @@ record HookPoint(
 
   private static HookPoint statement(String method) {
     return at(STATEMENT, method)
-        .onEnter(StatementHooks::executing)
+        .onEnter(Operand.ALL_ARGUMENTS, StatementHooks::executing)
         .onExit(StatementHooks::executed);
   }
 

@@ -146,11 +146,11 @@ public final class Interception implements ClassFileTransformer {
     }
   }
 
-  /** A method of the JDK that takes no arguments, and is not public. */
-  static Method method(Class<?> type, String name) {
+  /** A method of the JDK that is not public. */
+  static Method method(Class<?> type, String name, Class<?>... parameters) {
     requireNonNull(installed).open(type.getModule(), type.getPackageName());
     try {
-      Method method = type.getDeclaredMethod(name);
+      Method method = type.getDeclaredMethod(name, parameters);
       method.setAccessible(true);
       return method;
     } catch (NoSuchMethodException e) {
@@ -159,9 +159,9 @@ public final class Interception implements ClassFileTransformer {
   }
 
   /** Calls such a method, and passes its exception on as it is. */
-  static void call(Method method, Object owner) throws IOException {
+  static void call(Method method, Object owner, Object... arguments) throws IOException {
     try {
-      method.invoke(owner);
+      method.invoke(owner, arguments);
     } catch (InvocationTargetException e) {
       if (e.getCause() instanceof IOException failure) {
         throw failure;
@@ -175,7 +175,7 @@ public final class Interception implements ClassFileTransformer {
     }
   }
 
-  static void write(Field field, Object owner, Object value) {
+  static void write(Field field, Object owner, @Nullable Object value) {
     try {
       field.set(owner, value);
     } catch (IllegalAccessException e) {

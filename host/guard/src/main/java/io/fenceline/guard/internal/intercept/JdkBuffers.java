@@ -49,7 +49,7 @@ final class JdkBuffers {
     if (count == null && !ENCODER.isInstance(stream)) {
       return;
     }
-    locked(
+    JdkBuffers.<RuntimeException>locked(
         stream,
         () -> {
           if (holdsBytes(stream)) {
@@ -84,7 +84,11 @@ final class JdkBuffers {
     return (ByteBuffer) requireNonNull(Interception.read(ENCODED, encoder));
   }
 
-  private static void locked(Object buffer, Runnable step) {
+  interface Step<X extends Exception> {
+    void run() throws X;
+  }
+
+  static <X extends Exception> void locked(Object buffer, Step<X> step) throws X {
     Field field = buffer instanceof Writer ? WRITER_LOCK : STREAM_LOCK;
     Object lock = field == null ? null : Interception.read(field, buffer);
     if (lock == null || !lock.getClass().getName().equals(INTERNAL_LOCK)) {

@@ -42,18 +42,27 @@ final class Outputs {
   static Output of(FileDescriptor descriptor) throws IOException {
     Output output = KNOWN.get(descriptor);
     if (output == null) {
-      int number = Descriptors.number(descriptor);
-      Destination named = NAMED.get(descriptor);
-      if (named != null) {
-        output = new Output(named);
-      } else if (Output.isStandardStream(Path.of(OPEN, Integer.toString(number)))) {
-        output = Output.standardStream();
-      } else {
-        output = new Output(askKernel(number));
-      }
+      output = describe(descriptor);
       KNOWN.put(descriptor, output);
     }
     return output;
+  }
+
+  /** The same, for a caller that is not its writer, and must not be noted as that. */
+  static Output peek(FileDescriptor descriptor) throws IOException {
+    Output known = KNOWN.get(descriptor);
+    return known != null ? known : describe(descriptor);
+  }
+
+  private static Output describe(FileDescriptor descriptor) throws IOException {
+    Destination named = NAMED.get(descriptor);
+    if (named != null) {
+      return new Output(named);
+    }
+    int number = Descriptors.number(descriptor);
+    return Output.isStandardStream(Path.of(OPEN, Integer.toString(number)))
+        ? Output.standardStream()
+        : new Output(askKernel(number));
   }
 
   static Output of(Path path) {

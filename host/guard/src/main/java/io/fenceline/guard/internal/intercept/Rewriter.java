@@ -203,7 +203,15 @@ final class Rewriter {
           case DIVERTED -> divert();
           case ARGUMENT -> replace(receiverSlot, argumentSlot, String.valueOf(argument));
           case ALL_ARGUMENTS -> observeArguments();
-          case INSTEAD -> returnIfDone();
+          case INSTEAD -> {
+            super.visitVarInsn(ALOAD, 0);
+            super.visitInsn(ACONST_NULL);
+            returnIfDone();
+          }
+          case INSTEAD_WITH_ARGUMENTS -> {
+            loadArguments();
+            returnIfDone();
+          }
           case COMMAND -> replace(2, 0, "[Ljava/lang/String;");
         }
       }
@@ -218,6 +226,12 @@ final class Rewriter {
     }
 
     private void observeArguments() {
+      loadArguments();
+      apply();
+      super.visitInsn(POP);
+    }
+
+    private void loadArguments() {
       if (isStatic) {
         super.visitInsn(ACONST_NULL);
       } else {
@@ -240,18 +254,16 @@ final class Rewriter {
           super.visitInsn(AASTORE);
         }
       }
-      apply();
-      super.visitInsn(POP);
     }
 
     private void returnIfDone() {
       Label notDone = new Label();
-      super.visitVarInsn(ALOAD, 0);
-      super.visitInsn(ACONST_NULL);
       apply();
       super.visitInsn(DUP);
       super.visitJumpInsn(IFNULL, notDone);
       if (returned.equals(Type.VOID_TYPE)) {
+        // An exit hook around this one turns the return into a jump, which needs an empty stack.
+        super.visitInsn(POP);
         super.visitInsn(RETURN);
       } else if (returned.equals(Type.BOOLEAN_TYPE)) {
         super.visitTypeInsn(CHECKCAST, "java/lang/Boolean");

@@ -28,6 +28,9 @@ final class SharedOutput {
     /** Null for a buffer that keeps nothing between calls. */
     final @Nullable SharedOutput output;
 
+    /** The outputs that the buffer may also reach, whose writes take its bytes along. */
+    final List<SharedOutput> aside;
+
     /** The streams beneath the buffer that the writer had locked, from the top down. */
     final List<Object> monitors;
 
@@ -36,8 +39,9 @@ final class SharedOutput {
      */
     volatile boolean failed;
 
-    Share(Buffers holder, @Nullable SharedOutput output, List<Object> monitors) {
-      this.monitors = monitors;
+    Share(Buffers holder, @Nullable SharedOutput output, List<Object> stack) {
+      monitors = Monitors.heldBeneath(stack);
+      aside = SideWays.from(stack).stream().map(SharedOutput::of).toList();
       this.holder = holder;
       this.output = output;
     }

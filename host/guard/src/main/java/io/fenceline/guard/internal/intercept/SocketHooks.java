@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts an effect's writes to the JDK's TCP sockets through a {@link SocketSink}. */
@@ -71,9 +72,17 @@ public final class SocketHooks {
 
   /** Those who have bytes in the buffers above the socket, which any write may take along. */
   private static List<Buffers> holders(Object socket) {
-    FileDescriptor descriptor = SharedOutput.anyExists() ? Descriptors.beneath(socket) : null;
-    SharedOutput output = descriptor == null ? null : SharedOutput.find(descriptor);
-    return output == null ? List.of() : output.holders();
+    FileDescriptor descriptor =
+        SharedOutput.anyExists() || HeldWrite.isUnderWay() ? Descriptors.beneath(socket) : null;
+    if (descriptor == null) {
+      return List.of();
+    }
+    SharedOutput output = SharedOutput.find(descriptor);
+    List<Buffers> shared = output == null ? List.of() : output.holders();
+    List<Buffers> own = HeldWrite.buffersWithSideWaysTo(descriptor);
+    return own.isEmpty()
+        ? shared
+        : Stream.concat(shared.stream(), own.stream()).distinct().toList();
   }
 
   /** Whether the hooks hold writes to the socket for this thread's effect, even in a sink. */
@@ -153,7 +162,12 @@ public final class SocketHooks {
 
   private static void stopIfIgnoring(EffectIo io, Object socket, HeldSocket held)
       throws IOException {
-    if (EffectIo.ignoresAbort(io.effect, io.effect.graceNanos()) && !Outputs.isFree(socket)) {
+    long graceNanos = io.effect.graceNanos();
+    if (!EffectIo.ignoresAbort(io.effect, graceNanos) || Outputs.isFree(socket)) {
+      return;
+    }
+    // One of the JDK's buffers has let these bytes in, and refuses the next. Others may share it.
+    if (io.effect.remaining().toNanos() <= graceNanos || !FileHooks.isBeneathBuffer()) {
       // A buffer above the socket would keep these bytes, and send them later.
       held.sink.reset(io.effect);
       throw io.refusal();

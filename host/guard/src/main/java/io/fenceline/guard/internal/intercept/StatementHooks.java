@@ -17,10 +17,10 @@ final class StatementHooks {
 
   private StatementHooks() {}
 
-  static void executing(@Nullable Object statement)
+  static @Nullable Object executing(@Nullable Object statement, @Nullable Object arguments)
       throws SQLException, ReflectiveOperationException {
     if (statement instanceof Statement any) {
-      CommitHooks.executing(any);
+      CommitHooks.executing(any, arguments);
     }
     EffectIo io = EffectIo.current();
     if (io != null
@@ -35,15 +35,20 @@ final class StatementHooks {
           () -> {
             done.countDown();
             hook.close();
+            if (!running.isClosed()) {
+              CommitWindow.requireReplicated(running);
+            }
           };
     }
+    return null;
   }
 
-  static void executed(@Nullable Object result) {
+  static void executed(@Nullable Object result) throws Exception {
     EffectIo io = EffectIo.existing();
     if (io != null && io.statement != null) {
-      io.statement.close();
+      AutoCloseable ending = io.statement;
       io.statement = null;
+      ending.close();
     }
   }
 

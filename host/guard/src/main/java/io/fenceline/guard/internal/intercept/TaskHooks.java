@@ -4,6 +4,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.sink.HandOff;
 import java.lang.StackWalker.StackFrame;
@@ -13,7 +14,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.BaseStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +42,44 @@ final class TaskHooks {
           "org.springframework.util.concurrent.FutureUtils$",
           "org.springframework.scheduling.support.DelegatingErrorHandlingRunnable");
 
+  /** {@code Executors.callable} and its kin, and what {@code andThen} and {@code compose} give. */
+  private static final Pattern ADAPTERS =
+      Pattern.compile("java\\.util\\.(concurrent\\.Executors\\$|function\\.).*");
+
+  private static final ClassValue<List<Field>> INNER_TASKS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          boolean wraps = isAgents(type) || ADAPTERS.matcher(type.getName()).matches();
+          return Stream.of(wraps ? type.getDeclaredFields() : new Field[0])
+              .filter(field -> isTask(field.getType()))
+              .map(field -> Interception.field(type, field.getName()))
+              .toList();
+        }
+      };
+
   private TaskHooks() {}
+
+  private static boolean isTask(Class<?> type) {
+    return type == Runnable.class
+        || type == Callable.class
+        || type.getPackageName().equals("java.util.function");
+  }
 
   static @Nullable Object handingOff(@Nullable Object unused, @Nullable Object task) {
     if (task instanceof ForkJoinTask) {
       ForkJoinHooks.forking(task);
       return task;
     }
+    if (task != null && isOwnFunction(task)) {
+      return TaskWrapper.awaited(task, null);
+    }
     return task != null && isHandedOff(task) ? TaskWrapper.of(task) : task;
+  }
+
+  /** A {@code HandOff} of a function cannot know how often it is to be called, but a stage does. */
+  private static boolean isOwnFunction(Object task) {
+    return task instanceof Function && task.getClass().getNestHost() == HandOff.class;
   }
 
   /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
@@ -95,13 +129,20 @@ final class TaskHooks {
   }
 
   static @Nullable Object streaming(@Nullable Object stream, @Nullable Object action) {
-    return stream instanceof BaseStream<?, ?> elements && elements.isParallel()
-        ? handingOff(null, action)
+    boolean isParallel = stream instanceof BaseStream<?, ?> elements && elements.isParallel();
+    return isParallel && action != null && isHandedOff(action)
+        ? TaskWrapper.ofAction(action)
         : action;
   }
 
   static @Nullable Object handling(@Nullable Object future, @Nullable Object handler) {
-    return handler != null && isHandedOff(handler) ? TaskWrapper.ofHandler(handler) : handler;
+    var source = (CompletionStage<?>) future;
+    if (handler != null && isOwnFunction(handler)) {
+      return TaskWrapper.awaited(handler, source);
+    }
+    return handler != null && isHandedOff(handler)
+        ? TaskWrapper.ofHandler(handler, source)
+        : handler;
   }
 
   static boolean isHandedOff(Object task) {
@@ -109,17 +150,19 @@ final class TaskHooks {
     if (effect != null) {
       return effect.isDirect() && isEffectsOwn(effect, classOf(task));
     }
-    return Permit.current() instanceof UnitOfWork
-        && ApplicationCode.contains(classOf(task))
+    return Permit.current() instanceof UnitOfWork unit
+        && (ApplicationCode.contains(classOf(task))
+            || (isWrapper(classOf(task))
+                && unit.owner() instanceof TaskOwner owner
+                && owner.answersForEveryTask()))
         && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())));
   }
 
-  /** Another Java agent, such as a tracer, may have wrapped the task already. */
+  /** One of the JDK's adapters, or another Java agent such as a tracer, may have wrapped it. */
   private static Class<?> classOf(Object task) {
     Class<?> type = task.getClass();
-    for (Field field : isAgents(type) ? type.getDeclaredFields() : new Field[0]) {
-      boolean isTask = field.getType() == Runnable.class || field.getType() == Callable.class;
-      Object inner = isTask && field.trySetAccessible() ? Interception.read(field, task) : null;
+    for (Field field : INNER_TASKS.get(type)) {
+      Object inner = Interception.read(field, task);
       if (inner != null) {
         return classOf(inner);
       }
@@ -133,7 +176,7 @@ final class TaskHooks {
   }
 
   private static boolean isEffectsOwn(OpenEffect open, Class<?> task) {
-    boolean isWrapper = WRAPPERS.stream().anyMatch(task.getName()::startsWith);
+    boolean isWrapper = isWrapper(task);
     if (!isWrapper && isPlumbing(task)) {
       return false;
     }
@@ -159,6 +202,10 @@ final class TaskHooks {
             task.getProtectionDomain().getCodeSource())
         && ApplicationCode.organisation(effect.getPackageName())
             .equals(ApplicationCode.organisation(task.getPackageName()));
+  }
+
+  private static boolean isWrapper(Class<?> task) {
+    return WRAPPERS.stream().anyMatch(task.getName()::startsWith);
   }
 
   private static boolean isPlumbing(Class<?> type) {

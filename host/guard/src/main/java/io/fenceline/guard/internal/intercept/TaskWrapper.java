@@ -7,9 +7,11 @@ import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.guard.sink.HandOff;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -34,18 +36,42 @@ final class TaskWrapper {
           IntConsumer.class);
 
   private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff;
+  private final Runnable atEnd;
 
   /** Takes the current permit's tickets. */
   TaskWrapper() {
+    this(true);
+  }
+
+  /** Its owner waits only for a task that runs if all goes well. */
+  private TaskWrapper(boolean isAwaited) {
+    atEnd = isAwaited ? TaskOwner.announceTask() : TaskOwner.UNAWAITED;
     UnitOfWork unit = currentUnit();
     handOff =
         unit == null
             ? HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get)
-            : task -> {
-              try (Permit.Scope scope = enter(unit)) {
-                return task.get();
-              }
-            };
+            : task -> TaskWrapper.<RuntimeException>runIn(unit, task::get);
+  }
+
+  private static <X extends Exception> @Nullable Object runIn(
+      UnitOfWork unit, TaskOwner.Task<@Nullable Object, X> task) throws X {
+    if (unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask()) {
+      return owner.<@Nullable Object, X>runTask(unit.tickets(), task);
+    }
+    try (Permit.Scope scope = enter(unit)) {
+      return task.run();
+    }
+  }
+
+  private static Callable<@Nullable Object> ofCallable(UnitOfWork unit, Callable<?> task) {
+    Runnable atEnd = TaskOwner.announceTask();
+    return () -> {
+      try {
+        return TaskWrapper.<Exception>runIn(unit, task::call);
+      } finally {
+        atEnd.run();
+      }
+    };
   }
 
   /** Null inside an effect, whose tasks are effects too. */
@@ -68,7 +94,11 @@ final class TaskWrapper {
   }
 
   @Nullable Object get(Supplier<@Nullable Object> task) {
-    return handOff.apply(task);
+    try {
+      return handOff.apply(task);
+    } finally {
+      atEnd.run();
+    }
   }
 
   void run(Runnable task) {
@@ -80,21 +110,23 @@ final class TaskWrapper {
   }
 
   static Object of(Object task) {
+    return of(task, true);
+  }
+
+  /** For a stream's action, which runs once for each element, if there is any. */
+  static Object ofAction(Object action) {
+    return of(action, false);
+  }
+
+  private static Object of(Object task, boolean isAwaited) {
     if (isAmbiguous(task)) {
       return task;
     }
     if (task instanceof Callable<?> callable) {
       UnitOfWork unit = currentUnit();
-      return unit == null
-          ? HandOff.callable(callable)
-          : (Callable<@Nullable Object>)
-              () -> {
-                try (Permit.Scope scope = enter(unit)) {
-                  return callable.call();
-                }
-              };
+      return unit == null ? HandOff.callable(callable) : ofCallable(unit, callable);
     }
-    TaskWrapper carried = new TaskWrapper();
+    TaskWrapper carried = new TaskWrapper(isAwaited);
     if (task instanceof Runnable runnable) {
       return (Runnable) () -> carried.run(runnable);
     } else if (task instanceof Supplier<?> supplier) {
@@ -117,11 +149,16 @@ final class TaskWrapper {
    * it may not run as an effect it is told of a failure, and runs as a unit of work with the same
    * tickets. So its writes are refused, even on a thread that is in another patient's effect.
    */
-  static Object ofHandler(Object handler) {
+  static Object ofHandler(Object handler, @Nullable CompletionStage<?> source) {
     if (isAmbiguous(handler)) {
       return handler;
     }
-    TaskWrapper carried = new TaskWrapper();
+    return handler instanceof Function
+        ? awaited(carryHandler(handler, new TaskWrapper(false)), source)
+        : carryHandler(handler, new TaskWrapper());
+  }
+
+  private static Object carryHandler(Object handler, TaskWrapper carried) {
     Permit origin = requireNonNull(Permit.current());
     return around(
         handler,
@@ -148,6 +185,32 @@ final class TaskWrapper {
                 return recovered;
               }
             });
+  }
+
+  /**
+   * Has the current permit's owner wait for one call of a function that carries its tickets
+   * already.
+   *
+   * @param source if not null, the function is not called once this has completed normally
+   */
+  static Object awaited(Object task, @Nullable CompletionStage<?> source) {
+    Runnable atEnd = TaskOwner.announceTask();
+    if (atEnd.equals(TaskOwner.UNAWAITED)) {
+      return task;
+    }
+    if (source != null) {
+      // The lambda is the guard's own code, which no hook takes for a task.
+      var unused = source.thenRun(() -> atEnd.run());
+    }
+    var function = (Function<@Nullable Object, @Nullable Object>) task;
+    return (Function<@Nullable Object, @Nullable Object>)
+        argument -> {
+          try {
+            return function.apply(argument);
+          } finally {
+            atEnd.run();
+          }
+        };
   }
 
   /** A {@code BiFunction} or a {@code BiConsumer}. */

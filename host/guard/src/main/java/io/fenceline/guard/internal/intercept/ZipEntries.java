@@ -1,12 +1,18 @@
 package io.fenceline.guard.internal.intercept;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
+import java.nio.file.CopyOption;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -27,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * system, which could then never be collected.
  */
 final class ZipEntries {
+  private static final String DISPLACED = ".displaced";
   private static final Map<List<Object>, Field> FIELDS = new ConcurrentHashMap<>();
 
   /** What has happened under one name. */
@@ -47,6 +54,7 @@ final class ZipEntries {
   private final Map<ByteBuffer, Name> names = new HashMap<>();
   private final WeakIdentityMap<Set<Ticket>> byEntry = new WeakIdentityMap<>();
   private int leftOut;
+  private boolean anyDisplaced;
   private @Nullable Refused whyLeftOut;
 
   /** Holds back every change to the file system's entries until the scope is closed. */
@@ -59,6 +67,11 @@ final class ZipEntries {
   /** Whether the file system has been written to its file and closed. */
   static boolean isSaved(Object zip) {
     return inodes(zip) == null;
+  }
+
+  /** The entries that are not as the file has them. The caller holds the {@link #lock}. */
+  static List<Object> changed(Object zip) {
+    return requireNonNull(inodes(zip)).values().stream().filter(entry -> !isStored(entry)).toList();
   }
 
   /** Bytes under those tickets, which may be none, are going into an entry that is still open. */
@@ -104,7 +117,7 @@ final class ZipEntries {
    * Takes out the entries that have any of those tickets, and puts back what the file had before
    * them. The caller holds the {@link #lock}.
    */
-  synchronized void leaveOut(Object zip, Set<Ticket> revoked, Refused why) {
+  synchronized void leaveOut(Object zip, Set<Ticket> revoked, Refused why) throws IOException {
     Map<Object, Object> inodes = requireNonNull(inodes(zip));
     List<Object> stale =
         inodes.values().stream().filter(entry -> hasAny(savedUnder(entry), revoked)).toList();
@@ -113,17 +126,54 @@ final class ZipEntries {
       putBack(inodes, name(nameOf(entry)));
     }
     leftOut += stale.size();
-    for (Name name : names.values()) {
+    for (Name name : List.copyOf(names.values())) {
       Object stored = hasAny(name.movedTo, revoked) ? name.stored : null;
-      // A new entry that has taken the name can be written again, and the stored one cannot.
-      Object displaced = stored == null ? null : inodes.put(stored, stored);
-      leftOut += displaced == null || isStored(displaced) ? 0 : 1;
+      Object newer = stored == null ? null : inodes.put(stored, stored);
+      if (newer != null && !isStored(newer)) {
+        try {
+          copyAside(zip, nameOf(newer).array());
+        } finally {
+          inodes.put(newer, newer);
+        }
+      }
     }
     whyLeftOut = why;
   }
 
-  synchronized int leftOut() {
-    return leftOut;
+  /**
+   * A new entry has taken this stored one's name, and the name that a revoked job gave it may not
+   * be saved. The copy has the new entry's tickets, as it is needless if that is left out too.
+   */
+  private void copyAside(Object zip, byte[] name) throws IOException {
+    Set<ByteBuffer> taken =
+        requireNonNull(inodes(zip)).values().stream().map(ZipEntries::nameOf).collect(toSet());
+    byte[] free = name;
+    while (taken.contains(ByteBuffer.wrap(free))) {
+      free =
+          ByteBuffer.allocate(free.length + DISPLACED.length())
+              .put(free)
+              .put(DISPLACED.getBytes(US_ASCII))
+              .array();
+    }
+    Method copy =
+        Interception.method(
+            zip.getClass(),
+            "copyFile",
+            boolean.class,
+            byte[].class,
+            byte[].class,
+            CopyOption[].class);
+    Interception.call(copy, zip, false, name, free, new CopyOption[] {COPY_ATTRIBUTES});
+    anyDisplaced = true;
+  }
+
+  /** What {@link #leaveOut} has done, for a message. */
+  synchronized String changes() {
+    return "without %d of its new entries".formatted(leftOut)
+        + (anyDisplaced
+            ? ". A stored entry that a revoked job had moved, and whose name is taken, has %s added"
+                .formatted(DISPLACED)
+            : "");
   }
 
   synchronized @Nullable Refused whyLeftOut() {

@@ -5,18 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.gate.Exemptions;
 import io.fenceline.guard.internal.intercept.DeferredOutput.Writer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -24,8 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A zip file system keeps its new entries until it is closed. That call leaves out those with a
- * revoked ticket, and runs as an effect under the tickets of the rest.
+ * A zip file system keeps its new entries until it is closed. These note whose they are, for {@link
+ * ZipClose}.
  */
 final class ZipHooks {
   private static final List<String> ENTRY_STREAMS =
@@ -161,84 +157,13 @@ final class ZipHooks {
     return writer.tickets();
   }
 
-  static void closing(@Nullable Object zip) throws IOException {
+  static @Nullable Object closing(@Nullable Object zip, @Nullable Object unused)
+      throws IOException {
     Guard guard = zip == null ? null : GUARDS.get(zip);
-    DeferredOutput.enterCall(
-        zip instanceof FileSystem files && guard != null && files.isOpen()
-            ? new Closing(zip, guard).begin()
-            : () -> {});
-  }
-
-  /** One call of {@code close}. */
-  private static final class Closing {
-    private final Object zip;
-    private final Guard guard;
-    private final ZipEntries entries;
-
-    Closing(Object zip, Guard guard) {
-      this.zip = zip;
-      this.guard = guard;
-      entries = entries(zip);
+    if (guard == null || !(zip instanceof FileSystem files) || ZipClose.isSaving(files)) {
+      return null;
     }
-
-    /** Each round that fails has left out an entry, or met a new ticket. */
-    Permit.Scope begin() throws IOException {
-      while (true) {
-        List<Ticket> tickets;
-        try (Permit.Scope locked = ZipEntries.lock(zip)) {
-          tickets = entries.tickets(zip);
-        }
-        try {
-          Permit.Scope held = hold(tickets);
-          if (held != null) {
-            return held;
-          }
-        } catch (Refused refused) {
-          leaveOut(tickets, refused);
-        }
-      }
-    }
-
-    /** Null if an entry with another ticket has come meanwhile. */
-    private Permit.@Nullable Scope hold(List<Ticket> tickets) throws Refused {
-      Permit.Scope permit =
-          tickets.isEmpty() ? Exemptions.enter() : DeferredOutput.beginUnder(guard, tickets);
-      Permit.Scope locked = ZipEntries.lock(zip);
-      if (!Set.copyOf(tickets).containsAll(entries.tickets(zip))) {
-        locked.close();
-        permit.close();
-        return null;
-      }
-      return () -> {
-        locked.close();
-        permit.close();
-        reportLeftOut();
-      };
-    }
-
-    private void leaveOut(List<Ticket> tickets, Refused refused) throws IOException {
-      Ticket named = refused.ticket();
-      if (refused.reason() != Refused.Reason.REVOKED || named == null) {
-        throw DeferredOutput.unsent(refused);
-      }
-      Set<Ticket> revoked = new HashSet<>(List.of(named));
-      guard.findRevoked(tickets).stream().forEach(i -> revoked.add(tickets.get(i)));
-      try (Permit.Scope locked = ZipEntries.lock(zip)) {
-        if (!ZipEntries.isSaved(zip)) {
-          entries.leaveOut(zip, revoked, refused);
-        }
-      }
-    }
-
-    private void reportLeftOut() {
-      Refused why = entries.whyLeftOut();
-      if (why != null && ZipEntries.isSaved(zip)) {
-        throw new UncheckedIOException(
-            DeferredOutput.failure(
-                "the zip file is saved, but without %d of its new entries"
-                    .formatted(entries.leftOut()),
-                why));
-      }
-    }
+    new ZipClose(files, guard, entries(zip)).run();
+    return true;
   }
 }

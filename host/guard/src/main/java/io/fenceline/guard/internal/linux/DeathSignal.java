@@ -1,13 +1,16 @@
 package io.fenceline.guard.internal.linux;
 
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Ties another process's life to this one's: if this one ends, the kernel sends the other SIGKILL.
  * It is a pipe whose ends both signal that process when the opposite end closes. The kernel keeps
  * the process and not its number, so a number that is used again is safe.
+ *
+ * <p>There are two such pipes, one of them in the {@link SecondTable}, since either table may be
+ * the one that stays open while this process dies.
  */
 public final class DeathSignal {
   private static final int F_SETFL = 4;
@@ -16,7 +19,8 @@ public final class DeathSignal {
   private static final int O_ASYNC = 0x2000;
   private static final int SIGKILL = 9;
 
-  private final List<Descriptor> ends;
+  private final List<Descriptor> ends = new ArrayList<>();
+  private final List<EarlyPipeEnd> earlyEnds = new ArrayList<>();
 
   /** Throws unless this process may kill that one. */
   public DeathSignal(long pid) throws IOException {
@@ -31,30 +35,48 @@ public final class DeathSignal {
   }
 
   private DeathSignal(long pid, long owner) throws IOException {
-    ends = Arrays.stream(SystemCalls.pipe()).mapToObj(Descriptor::new).toList();
-    if (pid <= 1
-        || !SystemCalls.canSignal(pid)
-        || !set(F_SETOWN, owner)
-        || !set(F_SETSIG, SIGKILL)
-        || !set(F_SETFL, O_ASYNC)) {
+    try {
+      openPipes();
+      if (pid <= 1
+          || !SystemCalls.canSignal(pid)
+          || !set(F_SETOWN, owner)
+          || !set(F_SETSIG, SIGKILL)
+          || !set(F_SETFL, O_ASYNC)) {
+        throw new IOException(
+            "cannot send signals to process " + pid + ": it must be this user's, and not PID 1");
+      }
+    } catch (IOException e) {
       release();
-      throw new IOException(
-          "cannot send signals to process " + pid + ": it must be this user's, and not PID 1");
+      throw e;
+    }
+  }
+
+  private void openPipes() throws IOException {
+    int[] early = SystemCalls.pipe();
+    try (var read = new Descriptor(early[0]);
+        var write = new Descriptor(early[1])) {
+      earlyEnds.add(new EarlyPipeEnd(read, Descriptor.Access.READ));
+      earlyEnds.add(new EarlyPipeEnd(write, Descriptor.Access.WRITE_ONLY));
+    }
+    for (int end : SystemCalls.pipe()) {
+      ends.add(new Descriptor(end));
     }
   }
 
   /** Kills the process now. */
   public synchronized void kill() {
     ends.forEach(Descriptor::close);
+    earlyEnds.forEach(EarlyPipeEnd::close);
   }
 
   /** Lets the process go, unless it has been killed. */
   public synchronized void release() {
     set(F_SETFL, 0);
-    ends.forEach(Descriptor::close);
+    kill();
   }
 
   private boolean set(int command, long value) {
-    return ends.stream().allMatch(end -> Linux.FCNTL.call(end.number(), command, value, 0) == 0);
+    return ends.stream().allMatch(end -> Linux.FCNTL.call(end.number(), command, value, 0) == 0)
+        && earlyEnds.stream().allMatch(end -> end.control(command, value));
   }
 }

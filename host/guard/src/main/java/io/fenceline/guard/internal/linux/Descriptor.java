@@ -53,13 +53,23 @@ public final class Descriptor implements AutoCloseable {
 
   /** Each opening has locks of its own. */
   public static Descriptor open(Path path, Access access) throws IOException {
+    return new Descriptor(open(path, access, Linux::call));
+  }
+
+  /** The thread that makes a system call, and so the table that its descriptors are in. */
+  interface Table {
+    long call(Linux call, long a, long b, long c, long d);
+  }
+
+  static int open(Path path, Access access, Table table) throws IOException {
     try (NativeBuffer name = NativeBuffer.of(path.toString())) {
       long result =
-          Linux.OPENAT.call(AT_FDCWD, name.address(), access.flags | O_CLOEXEC | O_NONBLOCK, 0);
+          table.call(
+              Linux.OPENAT, AT_FDCWD, name.address(), access.flags | O_CLOEXEC | O_NONBLOCK, 0);
       if (result < 0 && Files.notExists(path)) {
         throw new NoSuchFileException(path.toString());
       }
-      return from(result, "open ".concat(path.toString()));
+      return from(result, "open ".concat(path.toString())).number;
     }
   }
 

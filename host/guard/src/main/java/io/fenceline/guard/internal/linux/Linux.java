@@ -28,6 +28,7 @@ public enum Linux {
   GETPGID(121, 155),
   GETSID(124, 156),
   SETPRIORITY(141, 140),
+  GETTID(186, 178),
   FUTEX(202, 98),
   TIMER_CREATE(222, 107),
   TIMER_SETTIME(223, 110),
@@ -44,6 +45,7 @@ public enum Linux {
   PIPE2(293, 59),
   MEMFD_CREATE(319, 279),
   PIDFD_OPEN(434, 434),
+  CLOSE_RANGE(436, 436),
   PIDFD_GETFD(438, 438);
 
   private final long number;

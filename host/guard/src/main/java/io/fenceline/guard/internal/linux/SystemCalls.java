@@ -57,21 +57,6 @@ public final class SystemCalls {
     }
   }
 
-  /** Writes an empty line to a pipe that has room for it. */
-  public static void writeLine(int pipe) {
-    NativeBuffer line = SOCKET_BUFFER.get();
-    line.bytes.put(0, (byte) '\n');
-    Linux.WRITE.call(pipe, line.address(), 1, 0);
-  }
-
-  /** Whether any process has the read end of the pipe whose write end this is. */
-  public static boolean hasReader(int pipe) {
-    // A pollfd that asks for nothing, as errors are always given, and then a timeout of zero.
-    NativeBuffer poll = SOCKET_BUFFER.get();
-    poll.bytes.putInt(0, pipe).putInt(4, 0).putLong(8, 0).putLong(16, 0);
-    return Linux.PPOLL.call(poll.address(), 1, poll.address() + 8, 0) <= 0;
-  }
-
   /** The group that a process is in, or -1 if there is no such process. */
   public static long groupOf(long pid) {
     return Linux.GETPGID.call(pid, 0, 0, 0);

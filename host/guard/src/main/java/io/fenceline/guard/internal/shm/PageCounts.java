@@ -9,14 +9,14 @@ import java.util.BitSet;
  * low bits of those counts.
  *
  * <p>A page's count is in an entry that stays free, whose other words no agent reads. So guards and
- * agents that know nothing of this work with those that do. A guard that needs those entries too
- * stops counting.
+ * agents that know nothing of this work with those that do. An agent of revision 0 reads no entries
+ * in place of those, so under one, a guard that needs them too stops counting.
  */
 public final class PageCounts {
   private static final int PAGE_BYTES = SlotLayout.FIRST_BYTES;
   private static final int LAST_PAGE = pageOf(SlotLayout.MAPPED_BYTES - 1);
 
-  /** How many tickets may be open while the pages are counted. */
+  /** How many tickets may be open while the pages are counted for an agent of revision 0. */
   public static final int MAX_TICKETS = SlotLayout.MAX_OPEN_TICKETS - LAST_PAGE;
 
   private static final int COPY_BITS = 16;
@@ -37,13 +37,13 @@ public final class PageCounts {
 
   /** Call it before so many tickets are open. Returns how many entries they may be spread over. */
   public int prepareFor(int tickets) {
-    if (counting && tickets > MAX_TICKETS) {
+    if (counting && tickets > MAX_TICKETS && read(memory, SlotLayout.AGENT_REVISION, id) < 1) {
       counting = false;
       CheckedWords.write(memory, SlotLayout.PAGES_COUNTED, id, 0);
     }
     return lastPageOf(tickets - 1) == 0
         ? tickets
-        : Math.min(tickets + LAST_PAGE + 2, SlotLayout.MAX_OPEN_TICKETS);
+        : Math.min(tickets + LAST_PAGE + 2, SlotLayout.MAX_ENTRIES);
   }
 
   /** Whether a count has that entry. */

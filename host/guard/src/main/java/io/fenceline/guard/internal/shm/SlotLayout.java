@@ -7,7 +7,10 @@ import io.fenceline.guard.internal.linux.Memory;
 import java.util.Arrays;
 import java.util.List;
 
-/** A slot, format 2: what one incarnation of a component and its agent tell each other. */
+/**
+ * A slot, format 2: what one incarnation of a component and its agent tell each other. Guards and
+ * agents of the format's revisions work together, since each says which one it has.
+ */
 public final class SlotLayout {
   public static final int MAX_OPEN_TICKETS = 16_384;
 
@@ -19,9 +22,21 @@ public final class SlotLayout {
   /** The part that is always backed by storage. It has room for 128 open tickets. */
   public static final int FIRST_BYTES = 4096;
 
-  public static final long MAPPED_BYTES = entry(MAX_OPEN_TICKETS);
+  /** One more for each later page's count. Revision 0 has only one for each ticket. */
+  public static final int MAX_ENTRIES = MAX_OPEN_TICKETS + 96;
+
+  public static final long MAPPED_BYTES = entry(MAX_ENTRIES);
+
+  /** The length of a slot's file in which no effect has been counted. */
+  public static final long LEAST_LENGTH = entry(MAX_OPEN_TICKETS);
+
+  /** Where a guard's count starts, so that its file is long enough for every entry. */
+  public static final long FIRST_SHOWN = (MAPPED_BYTES - LEAST_LENGTH) / 2;
 
   public static final Format FORMAT = new Format("slot", 0x4c534c46, 2);
+
+  /** Revision 1 has the pages' counts, the entries that they take, and the guard's times. */
+  public static final int LATEST_REVISION = 1;
 
   /** Ties the slot to its id, its table's generation and its texts. */
   public static final long BINDING = 8;
@@ -39,6 +54,9 @@ public final class SlotLayout {
   /** A plain flag: some thread of the component waits for the table's position to move. */
   public static final long LISTENING = 112;
 
+  /** When the guard's kill timer will fire, as in {@link #ASKED_AT}, or 0 if it is not armed. */
+  public static final long KILL_AT = 120;
+
   // The agent writes this one.
   public static final long ANSWER_POSITION = 128;
   public static final long ANSWER_MICROS = 136;
@@ -49,12 +67,21 @@ public final class SlotLayout {
   /** The table's position at the last scan. A guard that was not woken knows it only from here. */
   public static final long SCANNED = 152;
 
+  /** The latest revision that the agent reads. Zeroes mean revision 0. */
+  public static final long AGENT_REVISION = 160;
+
   /** The incarnation of the last agent that served the slot, or 0 once one has given it up. */
   static final long SERVED_BY = 184;
 
   // The guard writes these, after the texts: 32 words of copies, and whether it keeps them.
   static final long PAGE_COUNTS = 712;
   static final long PAGES_COUNTED = 968;
+
+  /** The guard's clock at its last request, in milliseconds from an origin of its own. */
+  public static final long ASKED_AT = 976;
+
+  /** Zeroes mean revision 0. */
+  public static final long REVISION = 984;
 
   public static final long NO_SUSPECT = 1L << 32;
 
@@ -116,12 +143,12 @@ public final class SlotLayout {
 
   /** The length of a slot's file that records that count of shown effects. */
   public static long fileLength(long shown) {
-    return MAPPED_BYTES + 2 * shown + 1;
+    return LEAST_LENGTH + 2 * shown + 1;
   }
 
   /** The least that a slot's own count must be, given its file's length. */
   public static long leastShown(long length) {
-    return (length - MAPPED_BYTES) / 2;
+    return (length - LEAST_LENGTH) / 2;
   }
 
   /**
@@ -129,6 +156,6 @@ public final class SlotLayout {
    * that it does not, as a busy one of release 0.2.0 does.
    */
   public static boolean isExact(long length) {
-    return (length - MAPPED_BYTES) % 2 == 1;
+    return (length - LEAST_LENGTH) % 2 == 1;
   }
 }

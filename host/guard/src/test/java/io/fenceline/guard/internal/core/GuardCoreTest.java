@@ -19,7 +19,6 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.LinkTimings;
-import io.fenceline.guard.internal.shm.PageCounts;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
@@ -397,6 +396,23 @@ class GuardCoreTest {
   }
 
   @Test
+  void commitInAFullGuardSharesTheEntriesOfTheEffectAroundIt() throws Exception {
+    host.lease(3_000);
+    Permit job = begin(direct, ticket(2, 0), ticket(3, 0));
+    Permit full =
+        guard.tryBegin(Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS - 2, ticket(1, 0)), remote);
+    Permit commit;
+    try (Permit.Scope inside = job.makeCurrent()) {
+      commit = begin(remote, ticket(2, 0));
+    }
+    full.close();
+    job.close();
+    assertThat(host.openGrants()).containsExactly(2);
+    commit.close();
+    assertThat(host.openGrants()).isEmpty();
+  }
+
+  @Test
   void effectThatCanNeverFitIsNotToldToRetry() throws Exception {
     host.lease(3_000);
     List<Ticket> tooMany = Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS + 1, ticket(1, 0));
@@ -410,17 +426,22 @@ class GuardCoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {128, 297, 298, 299, 5_000, 16_287})
+  @ValueSource(ints = {128, 297, 298, 299, 5_000, 16_287, 16_288, 16_383})
   void laterPageOfTheSlotThatGoesBackHidesNoEffect(int others) throws Exception {
     assertThat(outlastsRollback(others)).as("the agent sees the effect, or the damage").isTrue();
   }
 
   @Test
-  @KnownBug(name = "later-page-rollback-hides-effect", failsWith = "the agent sees the effect")
-  void norInAGuardThatIsNearlyFull() throws Exception {
-    assertThat(outlastsRollback(PageCounts.MAX_TICKETS))
-        .as("the agent sees the effect, or the damage")
-        .isTrue();
+  void fullGuardUsesNoEntryThatAnAgentOfRevision0CannotRead() throws Exception {
+    host.lease(3_000);
+    host.slotMemory.setLongRelease(SlotLayout.AGENT_REVISION, 0);
+    List<Ticket> all = Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS - 200, ticket(1, 0));
+    try (Permit counted = guard.tryBegin(all, remote);
+        Permit rest = guard.tryBegin(all.subList(0, 200), remote)) {
+      assertThat(host.slot.entriesUsed()).isEqualTo(SlotLayout.MAX_OPEN_TICKETS);
+      assertThat(host.openGrants()).hasSize(SlotLayout.MAX_OPEN_TICKETS);
+      assertThat(host.slot.isComplete()).isTrue();
+    }
   }
 
   /** Puts back the pages after the first, as they were before an effect beyond so many others. */

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import ca.uhn.fhir.context.FhirContext;
 import ca.uhn.fhir.interceptor.api.IAnonymousInterceptor;
-import ca.uhn.fhir.interceptor.api.IInterceptorService;
 import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.jpa.api.dao.DaoRegistry;
-import ca.uhn.fhir.jpa.api.dao.IFhirResourceDao;
 import ca.uhn.fhir.jpa.api.dao.IFhirSystemDao;
 import ca.uhn.fhir.jpa.api.model.ExpungeOptions;
 import ca.uhn.fhir.jpa.delete.ThreadSafeResourceDeleterSvc;
@@ -21,20 +19,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
-import io.fenceline.client.ListedGrant;
 import io.fenceline.client.Targets;
 import io.fenceline.fhir.ConsentBatch;
 import io.fenceline.fhir.ConsentInterceptor;
 import io.fenceline.fhir.Outcome;
-import io.fenceline.harness.FaultProxy;
-import io.fenceline.harness.KnownBug;
-import io.fenceline.testkit.DocExamples;
-import io.fenceline.testkit.TestCluster;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.time.Clock;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +31,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -51,7 +39,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import javax.sql.DataSource;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.hl7.fhir.r4.model.Bundle;
 import org.hl7.fhir.r4.model.Bundle.HTTPVerb;
@@ -65,16 +52,10 @@ import org.hl7.fhir.r4.model.Organization;
 import org.hl7.fhir.r4.model.Patient;
 import org.hl7.fhir.r4.model.Provenance;
 import org.hl7.fhir.r4.model.Reference;
-import org.hl7.fhir.r4.model.Resource;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.PlatformTransactionManager;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -82,55 +63,11 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 import org.springframework.transaction.support.TransactionTemplate;
 
 /** Each test writes one patient's Consents to HAPI's JPA storage. */
-class HapiJpaIT {
-  private static final String APP = "Organization/diary";
-
-  private static TestCluster cluster;
-  private static Path profileFile;
-  private static FaultProxy proxy;
-  private static FencelineClient client;
-  private static AnnotationConfigApplicationContext hapi;
-  private static DaoRegistry daos;
-  private static IFhirResourceDao<Consent> consents;
-  private static IInterceptorService interceptors;
-
-  private final String patient = "p" + UUID.randomUUID();
-
+class HapiJpaIT extends OnJpaStorage {
+  /** {@link HapiCommitsIT} uses the other constructor. */
   @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    cluster = new TestCluster(directory, 1);
-    profileFile = directory.resolve("cluster/client.json");
-    proxy =
-        new FaultProxy(Integer.parseInt(cluster.profile().nodes().get(0).replaceAll(".*:", "")));
-    client =
-        FencelineClient.open(
-            cluster
-                .profile()
-                .withNodes(List.of("127.0.0.1:" + proxy.port()))
-                .withPatience(Duration.ofSeconds(5)));
-    hapi = new AnnotationConfigApplicationContext(JpaStorage.class);
-    daos = hapi.getBean(DaoRegistry.class);
-    consents = daos.getResourceDao(Consent.class);
-    interceptors = hapi.getBean(IInterceptorService.class);
+  static void intercept() {
     interceptors.registerInterceptor(new ConsentInterceptor(client));
-    Organization diary = new Organization();
-    diary.addIdentifier().setSystem("urn:apps").setValue("d");
-    put(diary.setId(APP));
-  }
-
-  @AfterAll
-  static void stop() throws Exception {
-    hapi.close();
-    client.close();
-    proxy.close();
-    cluster.close();
-  }
-
-  @BeforeEach
-  void storePatient() {
-    Patient resource = new Patient();
-    resource.addIdentifier().setSystem("urn:mrn").setValue(patient);
-    put(resource.setId(patient));
   }
 
   @Test
@@ -259,38 +196,6 @@ class HapiJpaIT {
     assertThat(liveApps()).isEmpty();
     put(permit("c", APP).setDateTimeElement(new DateTimeType(Instant.now().toString())));
     assertThat(liveApps()).containsExactly(APP);
-  }
-
-  @Test
-  void aGrantWaitsForItsCommitAndAFailedCommitLeavesLessAccess() throws Exception {
-    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
-    Consent permit = permit("a", APP);
-    assertRefused(403, () -> transaction.executeWithoutResult(status -> putThenFail(permit)));
-    put(denial("other", APP).setDateTimeElement(new DateTimeType("2020")));
-    assertThat(liveApps()).isEmpty();
-
-    put(permit("a", APP));
-    assertThat(liveApps()).containsExactly(APP);
-    Consent withdrawal = withdrawal("a");
-    assertRefused(403, () -> transaction.executeWithoutResult(status -> putThenFail(withdrawal)));
-    assertThat(liveApps()).isEmpty();
-    put(permit("a", APP).setLanguage("en"));
-    assertThat(liveApps()).containsExactly(APP);
-  }
-
-  @Test
-  void aWithdrawalThatTheLogDidNotTakeIsNotStored() throws Exception {
-    put(permit("a", APP));
-    proxy.hold();
-    try {
-      assertRefused(503, () -> put(withdrawal("a")));
-    } finally {
-      proxy.heal();
-    }
-    assertThat(consents.read(id("a"), new SystemRequestDetails()).getStatus())
-        .isEqualTo(ConsentState.ACTIVE);
-    put(withdrawal("a"));
-    assertThat(liveApps()).isEmpty();
   }
 
   @Test
@@ -486,45 +391,6 @@ class HapiJpaIT {
   }
 
   @Test
-  @KnownBug(name = "failed-commit-still-revokes", failsWith = "the stored Consent's grant")
-  void aWithdrawalWhoseCommitFailsLeavesTheGrant() throws Exception {
-    put(permit("a", APP));
-    GrantState before = state();
-    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
-    Consent withdrawal = withdrawal("a");
-    assertRefused(403, () -> transaction.executeWithoutResult(status -> putThenFail(withdrawal)));
-    assertThat(state()).as("the stored Consent's grant").isEqualTo(before);
-  }
-
-  @Test
-  @KnownBug(name = "stored-consent-lacks-grant", failsWith = "the grants of a stored Consent")
-  void aConsentWhoseGrantFailedAfterItsCommitGetsItLater() throws Exception {
-    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
-    try {
-      assertRefused(503, () -> transaction.executeWithoutResult(status -> putThenCutOff()));
-    } finally {
-      proxy.heal();
-    }
-    assertThat(consents.read(id("a"), new SystemRequestDetails()).getStatus())
-        .isEqualTo(ConsentState.ACTIVE);
-    Thread.sleep(2_000);
-    assertThat(liveApps()).as("the grants of a stored Consent").containsExactly(APP);
-  }
-
-  /** The REST server gives every request an id, which HAPI keeps in {@code meta.source}. */
-  @Test
-  void savingAConsentAgainGivesTheGrantThatFailedAfterItsCommit() throws Exception {
-    var transaction = new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class));
-    try {
-      assertRefused(503, () -> transaction.executeWithoutResult(status -> putThenCutOff()));
-    } finally {
-      proxy.heal();
-    }
-    put(permit("a", APP));
-    assertThat(liveApps()).containsExactly(APP);
-  }
-
-  @Test
   void anOldPermitUndoesNoWithdrawalByAnEndInThePast() throws Exception {
     put(permit("a", APP));
     Consent cutShort = permit("a", APP);
@@ -590,7 +456,7 @@ class HapiJpaIT {
     assertThat(liveApps()).isEmpty();
   }
 
-  /** Replaces a by b, and runs a task once the log has been told and before HAPI commits. */
+  /** Replaces a by b, and runs a task once that has been checked and before HAPI commits. */
   private void replaceThen(Runnable task) {
     new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class))
         .executeWithoutResult(status -> {
@@ -642,28 +508,6 @@ class HapiJpaIT {
         .allSatisfy((rule, n) -> assertThat(n).isGreaterThan(histories / 20));
   }
 
-  private void putThenCutOff() {
-    SystemRequestDetails request = new SystemRequestDetails();
-    request.setRequestId("first");
-    consents.update(permit("a", APP), request);
-    TransactionSynchronizationManager.registerSynchronization(
-        new TransactionSynchronization() {
-          @Override
-          public void beforeCompletion() {
-            proxy.hold();
-          }
-        });
-  }
-
-  private GrantState grantByOtherMeans(@Nullable Instant ends) {
-    var grant = Targets.grant(patient, APP, "patient/Observation.read");
-    return await(client.grantState(new Grant(grant, state().epoch()).until(ends)));
-  }
-
-  private static DateTimeType time(Instant time) {
-    return new DateTimeType(time.toString());
-  }
-
   private void race(int turn) {
     try {
       put(
@@ -673,17 +517,6 @@ class HapiJpaIT {
     } catch (BaseServerResponseException lost) {
       assertThat(lost.getStatusCode()).as(lost.getMessage()).isIn(409, 422);
     }
-  }
-
-  private static void putThenFail(Consent consent) {
-    put(consent);
-    TransactionSynchronizationManager.registerSynchronization(
-        new TransactionSynchronization() {
-          @Override
-          public void beforeCommit(boolean readOnly) {
-            throw new ForbiddenOperationException("the commit fails");
-          }
-        });
   }
 
   /** The patient and the app exist, and the Consent reaches them through conditional creates. */
@@ -709,80 +542,7 @@ class HapiJpaIT {
     return add(bundle, consent);
   }
 
-  private Consent permit(String name, String app) {
-    Consent consent = manuals();
-    consent.setId(id(name));
-    consent.getPatient().setReference("Patient/" + patient);
-    consent.getProvision().getActorFirstRep().setReference(new Reference(app));
-    return consent;
-  }
-
-  private static Consent manuals() {
-    try {
-      String json = DocExamples.blocks(Path.of("../../../docs/fhir.md"), "json").get(0);
-      return hapi.getBean(FhirContext.class).newJsonParser().parseResource(Consent.class, json);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private Consent withdrawal(String name) {
-    return permit(name, APP).setStatus(ConsentState.INACTIVE);
-  }
-
-  private Consent denial(String name, String app) {
-    Consent consent = permit(name, app);
-    consent
-        .getProvision()
-        .setType(Consent.ConsentProvisionType.DENY)
-        .setPeriod(null)
-        .setClass_(null);
-    return consent;
-  }
-
-  private IdType id(String name) {
-    return new IdType("Consent", name + patient);
-  }
-
   private void deleteByPatient() {
     consents.deleteByUrl("Consent?patient=Patient/" + patient, new SystemRequestDetails());
-  }
-
-  private static Bundle add(Bundle bundle, Resource resource) {
-    String url = resource.fhirType() + "/" + resource.getIdPart();
-    bundle.addEntry().setResource(resource).getRequest().setMethod(HTTPVerb.PUT).setUrl(url);
-    return bundle;
-  }
-
-  /** Goes through text, as a request does, since the parser links references within a Bundle. */
-  private static Bundle commit(Bundle bundle) {
-    var json = hapi.getBean(FhirContext.class).newJsonParser();
-    String text = json.encodeResourceToString(bundle.setType(Bundle.BundleType.TRANSACTION));
-    @SuppressWarnings("unchecked")
-    IFhirSystemDao<Bundle, ?> system = daos.getSystemDao();
-    return system.transaction(new SystemRequestDetails(), json.parseResource(Bundle.class, text));
-  }
-
-  private static void put(Resource resource) {
-    daos.getResourceDao(resource).update(resource, new SystemRequestDetails());
-  }
-
-  private static void assertRefused(int status, ThrowingCallable write) {
-    assertThatThrownBy(write)
-        .isInstanceOfSatisfying(
-            BaseServerResponseException.class,
-            refusal ->
-                assertThat(refusal.getStatusCode()).as(refusal.getMessage()).isEqualTo(status));
-  }
-
-  private GrantState state() {
-    return await(cluster.client().lookUp(Targets.grant(patient, APP, "patient/Observation.read")));
-  }
-
-  private List<String> liveApps() {
-    return await(cluster.client().grantsOf(Targets.patient(patient))).stream()
-        .filter(ListedGrant::live)
-        .map(grant -> grant.target().app())
-        .toList();
   }
 }

@@ -86,6 +86,12 @@ class Lookups {
     return given(notes.findById(id).map(note -> note.body).orElse("none"));
   }
 
+  @GetMapping("/jpa-in-transaction")
+  @Transactional
+  String jpaInTransaction(String id) {
+    return jpa(id);
+  }
+
   @GetMapping("/jdbc")
   String jdbc(String id) {
     List<String> found =

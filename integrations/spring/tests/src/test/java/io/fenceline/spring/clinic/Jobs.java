@@ -241,6 +241,22 @@ class Jobs {
       topics = "${topic}-shaky",
       autoStartup = "false",
       containerFactory = "shaky")
+  @KafkaListener(
+      id = "${topic}-dropped",
+      topics = "${topic}-dropped",
+      autoStartup = "false",
+      properties = {Queues.RARE_HEARTBEATS, Queues.LONG_SESSION})
+  @KafkaListener(
+      id = "${topic}-fresh",
+      topics = "${topic}-fresh",
+      autoStartup = "false",
+      properties = {Queues.RARE_HEARTBEATS, Queues.LONG_SESSION})
+  @KafkaListener(
+      id = "${topic}-rejoins",
+      topics = "${topic}-rejoins",
+      autoStartup = "false",
+      containerFactory = "quickToRejoin",
+      properties = {Queues.RARE_HEARTBEATS, Queues.LONG_SESSION})
   void runInOrder(ConsumerRecord<String, String> job) {
     awaitAbortOnce(job.topic());
     Clinic.say("ran " + job.topic() + " " + job.partition() + " " + job.value());
@@ -399,7 +415,7 @@ class Jobs {
       case "part" -> {
         try (var part = Work.begin(guard)) {
           if (charts.findById(id).isPresent()) {
-            awaitRevoke(id);
+            awaitRevoke(guard, id);
           }
           charts.save(new Chart(id + "-done", ""));
         } catch (RuntimeException logged) {
@@ -466,8 +482,36 @@ class Jobs {
       topics = "${topic}-hand-made",
       autoStartup = "false",
       containerFactory = "handMade")
+  @KafkaListener(
+      id = "${topic}-delegating",
+      topics = "${topic}-delegating",
+      autoStartup = "false",
+      containerFactory = "delegating")
   void parse(ConsumerRecord<String, String> job) {
     Clinic.say("parsed " + Double.parseDouble(load(job.key()).body));
+  }
+
+  /** It has no constructor that takes a message, and makes its own from a field. */
+  static final class Unreadable extends RuntimeException {
+    final String text;
+
+    Unreadable(Chart chart) {
+      text = chart.body;
+    }
+
+    @Override
+    public String getMessage() {
+      return "cannot read " + text;
+    }
+  }
+
+  @KafkaListener(
+      id = "${topic}-annotated",
+      topics = "${topic}-annotated",
+      autoStartup = "false",
+      containerFactory = "annotating")
+  void reject(ConsumerRecord<String, String> job) {
+    throw new Unreadable(load(job.key()));
   }
 
   /** The job's value is a number, which the container reads before the starter sees the job. */
@@ -524,7 +568,7 @@ class Jobs {
       String first = jobs.get(0).key();
       Clinic.say(first + " is known: " + charts.findById(first).isPresent());
       if (jobs.get(0).value().equals("hold") && tried.add(first)) {
-        awaitRevoke(first);
+        awaitRevoke(guard, first);
       }
       for (var job : jobs) {
         Chart chart = new Chart(job.key() + "-done", job.value());
@@ -549,21 +593,7 @@ class Jobs {
     Clinic.say(jobs.get(0).key() + " ran with " + texts);
   }
 
-  @KafkaListener(id = "${topic}-leaves", topics = "${topic}-leaves", autoStartup = "false")
-  void leaveUnacknowledged(ConsumerRecord<String, String> job) {
-    worker.execute(() -> {
-      if (charts.findById(job.key()).isPresent()) {
-        awaitRevoke(job.key());
-      }
-      try {
-        charts.save(new Chart(job.key() + "-done", ""));
-      } finally {
-        Clinic.say("ended " + job.key());
-      }
-    });
-  }
-
-  private void awaitRevoke(String name) {
+  static void awaitRevoke(Guard guard, String name) {
     Clinic.say("at " + name);
     Clinic.until(() -> !guard.findRevoked(Work.current().tickets()).isEmpty());
   }

@@ -22,9 +22,17 @@ class Ledger {
 
   @KafkaListener(id = "single", topics = "single", containerFactory = "lettered")
   public void store(ConsumerRecord<String, String> job) {
+    requireValid(job);
+    save(charts, job);
+  }
+
+  static void requireValid(ConsumerRecord<String, String> job) {
     if (job.value().equals("invalid")) {
       throw new BatchListenerFailedException("it is invalid", job);
     }
+  }
+
+  static void save(Charts charts, ConsumerRecord<String, String> job) {
     LockSupport.parkNanos(20_000_000);
     Chart chart = new Chart(job.key(), job.value());
     chart.carry(Tickets.parse(job.headers().lastHeader(Tickets.HEADER).value()));

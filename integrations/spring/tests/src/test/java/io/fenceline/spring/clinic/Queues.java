@@ -1,14 +1,20 @@
 package io.fenceline.spring.clinic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.data.Tickets;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.context.annotation.Bean;
@@ -20,7 +26,9 @@ import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.core.DefaultKafkaConsumerFactory;
 import org.springframework.kafka.core.KafkaTemplate;
 import org.springframework.kafka.core.ProducerFactory;
+import org.springframework.kafka.listener.CommonDelegatingErrorHandler;
 import org.springframework.kafka.listener.CommonErrorHandler;
+import org.springframework.kafka.listener.CommonLoggingErrorHandler;
 import org.springframework.kafka.listener.ContainerProperties.AckMode;
 import org.springframework.kafka.listener.DeadLetterPublishingRecoverer;
 import org.springframework.kafka.listener.DefaultErrorHandler;
@@ -32,6 +40,11 @@ import org.springframework.util.backoff.FixedBackOff;
 @Configuration(proxyBeanMethods = false)
 @ConditionalOnProperty("topic")
 class Queues {
+  /** With both, a consumer hears from its group only when it commits. */
+  static final String RARE_HEARTBEATS = "heartbeat.interval.ms=600000";
+
+  static final String LONG_SESSION = "session.timeout.ms=900000";
+
   @Bean
   @Primary
   KafkaTemplate<String, String> kafka(
@@ -74,9 +87,18 @@ class Queues {
     return factory;
   }
 
+  /** It commits its consumer's position whenever that is ahead of its last commit. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> fixing(
+      ConsumerFactory<Object, Object> consumers) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.getContainerProperties().setFixTxOffsets(true);
+    return factory;
+  }
+
   /** Its consumer's first poll in a pause, which is the first that does not wait, fails. */
   @Bean
-  @SuppressWarnings("unchecked")
   ConcurrentKafkaListenerContainerFactory<Object, Object> shaky(
       ConsumerFactory<Object, Object> consumers) {
     var failed = new AtomicBoolean();
@@ -90,10 +112,54 @@ class Queues {
           }
           return call.proceed();
         };
+    return advised(consumers, failOnce);
+  }
+
+  /** A poll in a pause that loses the consumer's partitions goes on until they are back. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> quickToRejoin(
+      ConsumerFactory<Object, Object> consumers) {
+    return advised(
+        consumers,
+        call -> {
+          Object result = call.proceed();
+          var consumer = (Consumer<?, ?>) call.getThis();
+          while (call.getMethod().getName().equals("poll")
+              && Duration.ZERO.equals(call.getArguments()[0])
+              && consumer.assignment().isEmpty()) {
+            result = consumer.poll(Duration.ofMillis(50));
+          }
+          return result;
+        });
+  }
+
+  /** A poll that fetches a record for the second time returns only when the test says so. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> slowToRefetch(
+      ConsumerFactory<Object, Object> consumers) {
+    Set<Long> fetched = new HashSet<>();
+    return advised(
+        consumers,
+        call -> {
+          Object result = call.proceed();
+          if (result instanceof ConsumerRecords<?, ?> records) {
+            for (var record : records) {
+              if (!fetched.add(record.offset())) {
+                Clinic.awaitTest(record.topic());
+              }
+            }
+          }
+          return result;
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static ConcurrentKafkaListenerContainerFactory<Object, Object> advised(
+      ConsumerFactory<Object, Object> consumers, MethodInterceptor advice) {
     var own =
         new DefaultKafkaConsumerFactory<Object, Object>(consumers.getConfigurationProperties());
     own.addPostProcessor(consumer -> {
-      var proxy = new ProxyFactory(Consumer.class, failOnce);
+      var proxy = new ProxyFactory(Consumer.class, advice);
       proxy.setTarget(consumer);
       return (Consumer<Object, Object>) proxy.getProxy();
     });
@@ -127,6 +193,33 @@ class Queues {
     var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
     factory.setConsumerFactory(consumers);
     factory.setCommonErrorHandler(new Explaining(kafka));
+    return factory;
+  }
+
+  /** It chooses its error handler by the exception's class. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> delegating(
+      ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
+    var errors = new CommonDelegatingErrorHandler(new CommonLoggingErrorHandler());
+    errors.addDelegate(NumberFormatException.class, new Explaining(kafka));
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(errors);
+    return factory;
+  }
+
+  /** Spring's recoverer, with a header of the application's own. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> annotating(
+      ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
+    var letters = new DeadLetterPublishingRecoverer(kafka);
+    letters.setHeadersFunction((job, failure) -> {
+      String reason = failure.getCause() instanceof Jobs.Unreadable own ? own + " " + own.text : "";
+      return new RecordHeaders().add("reason", reason.getBytes(UTF_8));
+    });
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(new DefaultErrorHandler(letters, new FixedBackOff(0, 0)));
     return factory;
   }
 
@@ -168,6 +261,13 @@ class Queues {
           charts.save(new Chart("parked-" + job.key(), ""));
         }));
     return factory;
+  }
+
+  @Bean
+  ThreadPoolTaskExecutor workers() {
+    var workers = new ThreadPoolTaskExecutor();
+    workers.setCorePoolSize(4);
+    return workers;
   }
 
   @Bean

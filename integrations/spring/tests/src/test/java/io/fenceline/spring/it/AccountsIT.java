@@ -18,8 +18,9 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * One service under each version of Boot shares two groups, while jobs and revokes keep coming.
@@ -39,13 +40,14 @@ class AccountsIT {
 
   private record Job(String key, Patient patient, boolean isValid) {}
 
-  @Test
-  void everyJobIsAccountedFor(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"ledger", "task-ledger"})
+  void everyJobIsAccountedFor(String listeners, @TempDir Path directory) throws Exception {
     try (var ownSite = new Site(directory);
         var ownBroker = new Broker(directory)) {
       site = ownSite;
       broker = ownBroker;
-      start();
+      start(listeners);
       for (Boot boot : Boot.values()) {
         App app = site.app(boot);
         loadUntilItStores(app);
@@ -66,7 +68,7 @@ class AccountsIT {
     }
   }
 
-  private void start() throws Exception {
+  private void start(String listeners) throws Exception {
     for (String topic : TOPICS) {
       broker.createWithPartitions(topic, PARTITIONS);
       broker.createGuarded(topic + "-dlt");
@@ -74,7 +76,7 @@ class AccountsIT {
     site.startClinics(boot ->
         List.of(
             "--topic=" + boot.id(),
-            "--ledger=true",
+            "--" + listeners + "=true",
             "--spring.kafka.consumer.max-poll-records=20",
             "--spring.kafka.consumer.heartbeat-interval=200ms",
             "--spring.kafka.consumer.properties.session.timeout.ms=6000",

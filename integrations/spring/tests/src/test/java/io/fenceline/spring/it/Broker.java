@@ -15,8 +15,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -92,6 +94,21 @@ final class Broker implements AutoCloseable {
     var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
     var offset = offsets.get(new TopicPartition(topic, partition));
     return offset == null ? 0 : offset.offset();
+  }
+
+  /** As when their sessions have timed out. */
+  void dropMembers(String group) throws Exception {
+    admin
+        .removeMembersFromConsumerGroup(group, new RemoveMembersFromConsumerGroupOptions())
+        .all()
+        .get();
+  }
+
+  /** As when a session has timed out, and the partition's next owner has got to that offset. */
+  void dropMembers(String topic, long offset) throws Exception {
+    dropMembers(topic);
+    var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
+    admin.alterConsumerGroupOffsets(topic, offsets).all().get();
   }
 
   int members(String group) throws Exception {

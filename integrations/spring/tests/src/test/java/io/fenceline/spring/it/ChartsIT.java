@@ -370,7 +370,6 @@ class ChartsIT {
   }
 
   @Test
-  @KnownBug(name = "mapper-cache-serves-revoked", failsWith = "what the mapper gave")
   void myBatisWithoutTheStarterServesNoRevokedRow() throws Exception {
     Patient patient = site.patientWithChart();
     try (Child child =

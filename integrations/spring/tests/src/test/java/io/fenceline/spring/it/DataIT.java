@@ -343,6 +343,8 @@ class DataIT {
       for (Boot boot : Boot.values()) {
         App app = site.app(boot);
         app.awaitHealth("OUT_OF_SERVICE");
+        long missing = app.printed("given none");
+        assertThat(app.get(read("jpa-in-transaction", patient)).statusCode()).isEqualTo(503);
         for (String way : READS) {
           double refusals = app.metric("fenceline.refusals?tag=reason:lease-expired");
           // With no reader, nothing is checked before the read itself.
@@ -352,6 +354,7 @@ class DataIT {
               .isGreaterThan(refusals);
         }
         assertThat(app.metric("fenceline.lease.remaining")).isZero();
+        assertThat(app.printed("given none")).as("rows taken for missing").isEqualTo(missing);
         assertThat(app.printed("given of-" + patient.id())).isEqualTo(READS.size());
       }
     } finally {

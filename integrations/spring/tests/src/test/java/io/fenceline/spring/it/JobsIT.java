@@ -13,21 +13,18 @@ import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.GuardedTable;
 import io.fenceline.kafka.GuardedConsumer;
 import io.fenceline.spring.it.Site.Patient;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.postgresql.ds.PGSimpleDataSource;
@@ -36,34 +33,7 @@ import org.postgresql.ds.PGSimpleDataSource;
  * What becomes of valid jobs beside revokes, outages and failures, and which tickets they leave.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class JobsIT {
-  private static Site site;
-  private static Broker broker;
-
-  @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
-    site = new Site(directory);
-    broker = new Broker(directory);
-    site.startClinics(boot ->
-        List.of(
-            "--topic=" + boot.id(),
-            "--fenceline.kafka.unguarded=" + topic(boot, "open"),
-            "--spring.kafka.consumer.properties.max.poll.interval.ms=300000",
-            "--spring.kafka.consumer.heartbeat-interval=200ms",
-            broker.setting()));
-    for (Boot boot : Boot.values()) {
-      broker.createGuarded(topic(boot, "edits-out"));
-      broker.create(topic(boot, "edits"));
-      listen(boot, topic(boot, "edits"));
-    }
-  }
-
-  @AfterAll
-  static void stop() throws IOException {
-    site.close();
-    broker.close();
-  }
-
+class JobsIT extends ClinicWithBroker {
   @ParameterizedTest
   @EnumSource
   void aDeletionMarkerIsNotOvertakenByTheNextValue(Boot boot) throws Exception {
@@ -161,6 +131,42 @@ class JobsIT {
 
   @ParameterizedTest
   @EnumSource
+  void aTasksAcknowledgementDoesNotTakeTheOffsetBack(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "overtakes");
+    Patient patient = site.patient();
+    queue(topic, patient, "keep");
+    queue(topic, patient, "after-kept");
+    listen(boot, topic);
+    app.awaitSaid("acknowledged " + patient.id());
+    assertThat(app.post("/stop?to=" + topic).statusCode()).isEqualTo(200);
+    assertThat(broker.committed(topic, 0)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobThatIsRevokedInItsTaskIsAcknowledgedAfterThoseBeforeIt(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "abandons");
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    queue(topic, ann, "task");
+    queue(topic, site.patient(), "keep");
+    queue(topic, bob, "task");
+    queue(topic, revokedPatient(), "task");
+    listen(boot, topic);
+    app.awaitSaid("at " + ann.id());
+    app.awaitSaid("at " + bob.id());
+    site.revoke(bob);
+    site.revoke(ann);
+    awaitCommitted(boot, topic, 1);
+    assertThat(broker.committed(topic, 0)).as("the offset before the unfinished job").isOne();
+    assertThat(app.post("/acknowledge-kept").statusCode()).isEqualTo(200);
+    awaitCommitted(boot, topic, 4);
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aJobsTaskThatLosesTheLeaseRunsAgain(Boot boot) throws Exception {
     App app = site.app(boot);
     String topic = newTopic(boot, "tasks");
@@ -220,6 +226,30 @@ class JobsIT {
       assertThat(broker.committed(topic, moved)).isZero();
       assertThat(app.said("ran " + topic + " " + kept + " old")).isEqualTo(3);
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andOneThatItHasNotYetHeardOfLosing(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "dropped");
+    String ticket = site.patient().ticket().toString();
+    for (int i = 0; i < 3; i++) {
+      broker.send(topic, "key", "old", ticket);
+    }
+    listen(boot, topic);
+    app.awaitSaid("holding " + topic);
+    app.host.cutOff();
+    try {
+      app.child.awaitOutput("paused at " + topic);
+      broker.dropMembers(topic, 3);
+    } finally {
+      heal(app);
+    }
+    broker.send(topic, "key", "end", ticket);
+    app.awaitSaid("ran " + topic + " 0 end");
+
+    assertThat(app.said("ran " + topic + " 0 old")).as("jobs of the lost partition").isZero();
   }
 
   @ParameterizedTest
@@ -484,7 +514,7 @@ class JobsIT {
     App app = site.app(boot);
     for (String way : List.of("async", "async-send", "submit", "future")) {
       Patient patient = site.patient();
-      edit(boot, patient.id(), way, patient.ticket());
+      queue(topic(boot, "edits"), patient, way);
       app.awaitSaid("holding " + patient.id());
       app.host.cutOff();
       try {
@@ -603,20 +633,366 @@ class JobsIT {
         .noneMatch(header -> Broker.header(letter, header.key()).contains("of-" + patient.id()));
   }
 
-  @Test
-  @KnownBug(name = "moved-partition-loses-refused-task", failsWith = "the job's offset")
-  void aJobWhoseTaskIsRefusedAfterItsPartitionHasLeftIsNotCommitted() throws Exception {
-    App app = site.app(Boot.BOOT4);
-    String topic = newTopic(Boot.BOOT4, "leaves");
+  @ParameterizedTest
+  @EnumSource
+  void aJobWhoseTaskIsRefusedAfterItsPartitionHasLeftIsNotCommitted(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "leaves");
     Patient source = site.patientWithChart();
     broker.send(topic, source.id(), "", site.reader(source, "importer").toString());
-    listen(Boot.BOOT4, topic);
+    listen(boot, topic);
     app.awaitSaid("at " + source.id());
     app.post("/stop?to=" + topic);
     site.revoke(source);
     app.awaitSaid("ended " + source.id());
     assertThat(site.rows("chart", source.id() + "-done")).isZero();
     assertThat(broker.committed(topic, 0)).as("the job's offset").isZero();
+
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    assertThat(site.rows("chart", source.id() + "-done")).as("rows of its next run").isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOffsetWaitsForEachKindOfTaskAndNoLonger(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "waits");
+    Patient patient = site.patient();
+    listen(boot, topic);
+    int offset = 0;
+    for (String way : List.of("async", "submit", "chain", "nested", "thread")) {
+      String gate = topic + "-" + way;
+      broker.send(topic, gate, way, patient.ticket().toString());
+      app.awaitSaid("at " + gate);
+      // With one record in a poll, the container has committed the first when it runs this.
+      broker.send(topic, gate, "none", patient.ticket().toString());
+      app.awaitSaid("took " + gate + " none");
+      try {
+        assertThat(broker.committed(topic, 0)).as("the offset during " + way).isEqualTo(offset);
+      } finally {
+        site.open(gate);
+      }
+      offset += 2;
+      awaitCommitted(boot, topic, offset);
+      assertThat(app.said("took " + gate + " " + way)).as("runs of " + way).isOne();
+    }
+    broker.send(topic, topic, "never", patient.ticket().toString());
+    app.awaitSaid("took " + topic + " never");
+    long end = offset + 1L;
+    app.child.await(
+        "the offset of a job whose task can never run",
+        () -> app.post("/collect").statusCode() == 200 && broker.committed(topic, 0) == end);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQueuedTaskIsLeftToItsPartitionsNextOwner(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "queues");
+    String ticket = site.patient().ticket().toString();
+    List<String> queued = List.of(topic + "-job", topic + "-marker");
+    broker.send(topic, topic + "-first", "job", ticket);
+    broker.send(topic, queued.get(0), "job", ticket);
+    broker.send(topic, queued.get(1), null, null);
+    for (String gate : queued) {
+      site.open(gate);
+    }
+    listen(boot, topic);
+    app.awaitSaid("at " + topic + "-first");
+    app.awaitSaid("took " + queued.get(1));
+    try (var other = nextOwner(topic)) {
+      awaitPartition(app, other);
+      app.child.awaitOutput("leaving the queued tasks of " + topic + "-0");
+      site.open(topic + "-first");
+      assertThat(app.post("/after-queue?say=" + topic).statusCode()).isEqualTo(200);
+      app.awaitSaid(topic);
+      for (String job : queued) {
+        assertThat(app.said("ran " + job)).as("the old owner's runs of " + job).isZero();
+      }
+    }
+    awaitCommitted(boot, topic, 3);
+    for (String job : queued) {
+      assertThat(app.said("ran " + job)).as("the next owner's runs of " + job).isOne();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "rebalance-refuses-tasks-of-kept-partition", failsWith = "the tasks given up")
+  void butNotOneWhosePartitionStaysThroughARebalance() throws Exception {
+    Boot boot = Boot.BOOT4;
+    App app = site.app(boot);
+    String topic = newTopic(boot, "stays");
+    broker.send(topic, topic + "-first", null, null);
+    listen(boot, topic);
+    app.awaitSaid("at " + topic + "-first");
+    try (var other = nextOwner(topic)) {
+      other.subscribe(List.of(newTopic(boot, "beside")));
+      awaitPartition(app, other);
+    } finally {
+      site.open(topic + "-first");
+    }
+    awaitCommitted(boot, topic, 1);
+    assertThat(app.child.output().contains("leaving the queued tasks of " + topic + "-0"))
+        .as("the tasks given up")
+        .isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "cut-off-listener-overwrites-newer-rows", failsWith = "the old owner's runs")
+  void andSoIsOneWhoseConsumerHasNotYetHeardOfTheMove() throws Exception {
+    Boot boot = Boot.BOOT4;
+    App app = site.app(boot);
+    String topic = newTopic(boot, "unaware");
+    String ticket = site.patient().ticket().toString();
+    broker.send(topic, topic + "-first", "job", ticket);
+    broker.send(topic, topic + "-job", "job", ticket);
+    site.open(topic + "-job");
+    listen(boot, topic);
+    app.awaitSaid("at " + topic + "-first");
+    app.awaitSaid("took " + topic + "-job");
+    try {
+      broker.dropMembers(topic, 2);
+    } finally {
+      site.open(topic + "-first");
+    }
+    assertThat(app.post("/after-queue?say=" + topic).statusCode()).isEqualTo(200);
+    app.awaitSaid(topic);
+
+    assertThat(app.said("ran " + topic + "-job")).as("the old owner's runs").isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anOffsetWaitsForAStageThatIsStillQueued(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "stages");
+    String ticket = site.patient().ticket().toString();
+    listen(boot, topic);
+    int offset = 0;
+    for (String way : List.of("fallback", "function")) {
+      String gate = topic + "-" + way;
+      broker.send(topic, gate, way, ticket);
+      broker.send(topic, gate, "none", ticket);
+      app.awaitSaid("took " + gate + " none");
+      assertThat(broker.committed(topic, 0)).as("the offset before " + way).isEqualTo(offset);
+      site.open(gate);
+      assertThat(app.post("/run-queued").statusCode()).isEqualTo(200);
+      offset += 2;
+      awaitCommitted(boot, topic, offset);
+      assertThat(app.said("at " + gate)).as("runs of " + way).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPoolsThreadKeepsNothingOfAnEarlierJob(Boot boot) throws Exception {
+    String topic = newTopic(boot, "pooled");
+    Patient ann = site.patientWithChart();
+    Patient bob = site.patient();
+    queue(topic, ann, "save");
+    queue(topic, bob, "save");
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 2);
+    assertThat(site.chartCarries(bob.id(), bob.ticket())).as("the later job's row").isTrue();
+    assertThat(site.app(boot).get("/work-after-transaction").body()).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatATaskSavesOrSendsGainsTheTicketsOfWhatItRead(Boot boot) throws Exception {
+    String topic = newTopic(boot, "copies");
+    broker.createGuarded(topic + "-out");
+    Patient patient = site.patientWithChart();
+    Ticket job = site.reader(patient, "importer");
+    broker.send(topic, patient.id(), "copy", job.toString());
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    assertThat(Tickets.parse(Broker.header(broker.read(topic + "-out").get(0), Tickets.HEADER)))
+        .containsExactlyInAnyOrder(job, patient.ticket());
+    assertThat(site.chartCarries(patient.id() + "-copy", job, patient.ticket())).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobMayPassThroughAnyNumberOfTasks(Boot boot) throws Exception {
+    String topic = newTopic(boot, "relays");
+    listen(boot, topic);
+    int jobs = 0;
+    for (String way : List.of("relay", "spring-relay")) {
+      Patient patient = site.patient();
+      queue(topic, patient, way);
+      awaitCommitted(boot, topic, ++jobs);
+      assertThat(site.chartCarries(patient.id(), patient.ticket())).as(way).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTaskCannotWriteARowThatItReadOnceThatIsRevoked(Boot boot) throws Exception {
+    assertThat(printedAfterRevoke(boot, "prints", "print")).hasContent("gone");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEffectCannotWriteARowThatItReadOnceThatIsRevoked(Boot boot) throws Exception {
+    assertThat(printedAfterRevoke(boot, "effects", "here")).hasContent("gone");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEffectsTaskCannotWriteARowThatItReadOnceThatIsRevoked(Boot boot) throws Exception {
+    assertThat(printedAfterRevoke(boot, "effects-task", "in-task")).hasContent("gone");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEffectWithNoWorkReadsOnlyWhatItsTicketsCover(Boot boot) throws Exception {
+    Patient patient = site.patientWithChart();
+    String path = "/read-without-work?id=" + patient.id() + "&ticket=";
+    assertThat(site.app(boot).get(path + site.reader(patient, "importer")).body())
+        .isEqualTo("refused, refused, refused, refused, read, read");
+    assertThat(site.app(boot).get(path + patient.ticket()).body())
+        .isEqualTo("read, read, read, read, read, read");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andSoDoesItsTaskThatATimerGivesToSpring(Boot boot) throws Exception {
+    Patient patient = site.patientWithChart();
+    String path = "/read-later-without-work?id=" + patient.id() + "&ticket=";
+    assertThat(site.app(boot).get(path + site.reader(patient, "importer")).body())
+        .isEqualTo("refused, refused, read");
+    assertThat(site.app(boot).get(path + patient.ticket()).body()).isEqualTo("read, read, read");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andSoDoesATaskThatOutlivesThatOne(Boot boot) throws Exception {
+    assertLastTaskReadsOnlyWhatIsNamed(boot, false);
+  }
+
+  @Test
+  @KnownBug(name = "bare-effects-second-task-reads-any-row", failsWith = "another grant's row")
+  void evenOnAPoolOfTheJdk() throws Exception {
+    assertLastTaskReadsOnlyWhatIsNamed(Boot.BOOT4, true);
+  }
+
+  private static void assertLastTaskReadsOnlyWhatIsNamed(Boot boot, boolean onJdk)
+      throws Exception {
+    Patient patient = site.patientWithChart();
+    String path = "/read-last-without-work?onJdk=" + onJdk + "&id=" + patient.id() + "&ticket=";
+    assertThat(site.app(boot).get(path + patient.ticket()).body()).isEqualTo("read");
+    assertThat(site.app(boot).get(path + site.reader(patient, "importer")).body())
+        .as("another grant's row")
+        .isEqualTo("refused");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobRunsAgainIfItsTaskCatchesTheRefusalOfAWrite(Boot boot) throws Exception {
+    assertThat(printedAfterRevoke(boot, "logs", "print")).hasContent("gone");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theTaskOfAJobWithNoTicketsIsWaitedForAndRunsAgain(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "removes");
+    List<String> gates = new ArrayList<>();
+    List<Patient> patients = new ArrayList<>();
+    for (String way : List.of("callable", "execute", "future", "hand-off")) {
+      Patient patient = site.patientWithChart();
+      patients.add(patient);
+      gates.add(patient.id() + "-" + way);
+      broker.send(topic, patient.id() + " " + way, null, null);
+    }
+    listen(boot, topic);
+    for (int i = 0; i < gates.size() - 1; i++) {
+      app.awaitSaid("at " + gates.get(i));
+      assertThat(broker.committed(topic, 0)).as("the offset at " + gates.get(i)).isLessThan(i + 1L);
+      site.open(gates.get(i));
+    }
+    String last = gates.get(gates.size() - 1);
+    app.awaitSaid("at " + last);
+    String named = newTopic(boot, "names");
+    broker.send(named, site.patient().ticket().toString(), null, null);
+    listen(boot, named);
+    app.awaitSaid("at " + named);
+    app.host.cutOff();
+    try {
+      app.child.await("the lease to end", () -> app.metric("fenceline.lease.remaining") == 0);
+      site.open(last);
+      site.open(named);
+      app.child.awaitOutput("paused at " + named + "-0@0");
+      app.child.awaitOutput("paused at " + topic + "-0@3");
+      assertThat(app.said("at " + last)).as("the runs during the outage").isOne();
+    } finally {
+      heal(app);
+    }
+    awaitCommitted(boot, named, 1);
+    assertThat(app.said("ran " + named)).as("the runs of the task's own effect").isOne();
+    awaitCommitted(boot, topic, gates.size());
+    for (Patient patient : patients) {
+      assertThat(site.rows("chart", patient.id())).as("rows of " + patient.id()).isZero();
+    }
+  }
+
+  /** The file to which a job writes a chart that is revoked after the job has read it. */
+  private static Path printedAfterRevoke(Boot boot, String name, String way) throws Exception {
+    String topic = newTopic(boot, name);
+    Patient patient = site.patientWithChart();
+    broker.send(topic, patient.id(), way, site.reader(patient, "importer").toString());
+    listen(boot, topic);
+    site.app(boot).awaitSaid("at " + topic);
+    site.revoke(patient);
+    site.open(topic);
+    awaitCommitted(boot, topic, 1);
+    return site.directory.resolve(topic + ".txt");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aJobWhoseTaskCatchesARefusedSendInATransactionRunsAgain(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "announces");
+    broker.createGuarded(topic + "-out");
+    Patient patient = site.patient();
+    queue(topic, patient, "announce");
+    listen(boot, topic);
+    app.child.await("a send", () -> !broker.read(topic + "-out").isEmpty());
+    app.host.cutOff();
+    try {
+      app.awaitSaid("logged " + patient.id());
+    } finally {
+      heal(app);
+    }
+    awaitCommitted(boot, topic, 1);
+    assertThat(broker.read(topic + "-out")).extracting(ConsumerRecord::value).endsWith("last");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTaskThatIsRefusedDuringTheFetchForALaterOneRunsAgainToo(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "refetches");
+    List<Patient> sources = List.of(site.patientWithChart(), site.patientWithChart());
+    for (Patient source : sources) {
+      broker.send(topic, source.id(), "", site.reader(source, "importer").toString());
+    }
+    listen(boot, topic);
+    for (Patient source : sources) {
+      app.awaitSaid("at " + source.id());
+    }
+    site.revoke(sources.get(1));
+    app.awaitSaid("at " + topic);
+    site.revoke(sources.get(0));
+    app.child.awaitOutput("going back to " + topic + "-0@0");
+    site.open(topic);
+    for (Patient source : sources) {
+      app.child.await("a row of " + source, () -> site.rows("chart", source.id() + "-done") == 1);
+    }
+    awaitCommitted(boot, topic, 2);
   }
 
   @ParameterizedTest
@@ -636,18 +1012,40 @@ class JobsIT {
     }
   }
 
-  @Test
-  @KnownBug(name = "own-error-handler-quotes-another-grant", failsWith = "the handler's letter")
-  void anErrorHandlerOfTheApplicationsOwnIsToldNothingOfAnotherGrantsRow() throws Exception {
-    String topic = newTopic(Boot.BOOT4, "hand-made");
-    broker.createGuarded(topic + "-dlt");
+  @ParameterizedTest
+  @EnumSource
+  void anErrorHandlerOfTheApplicationsOwnIsToldNothingOfAnotherGrantsRow(Boot boot)
+      throws Exception {
+    for (String name : List.of("hand-made", "delegating")) {
+      Patient patient = site.patientWithChart();
+      assertThat(letterForRowOf(patient, boot, name).value())
+          .as("the letter of the handler that is " + name)
+          .contains("java.lang.NumberFormatException")
+          .doesNotContain("of-" + patient.id());
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aDeadLettersOwnHeaderQuotesNoRowOfAnotherGrant(Boot boot) throws Exception {
     Patient patient = site.patientWithChart();
-    broker.send(topic, patient.id(), "job", site.reader(patient, "importer").toString());
-    listen(Boot.BOOT4, topic);
-    awaitCommitted(Boot.BOOT4, topic, 1);
-    assertThat(broker.read(topic + "-dlt").get(0).value())
-        .as("the handler's letter")
+    var letter = letterForRowOf(patient, boot, "annotated");
+    assertThat(letter.value()).isEqualTo("job");
+    assertThat(Broker.header(letter, "reason"))
+        .as("the reason, which only an exception of the listener's own class has")
+        .contains("Unreadable")
         .doesNotContain("of-" + patient.id());
+  }
+
+  /** For a job of another grant, which fails with the text of the patient's chart. */
+  private static ConsumerRecord<String, String> letterForRowOf(
+      Patient patient, Boot boot, String name) throws Exception {
+    String topic = newTopic(boot, name);
+    broker.createGuarded(topic + "-dlt");
+    broker.send(topic, patient.id(), "job", site.reader(patient, "importer").toString());
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    return broker.read(topic + "-dlt").get(0);
   }
 
   @ParameterizedTest
@@ -810,34 +1208,5 @@ class JobsIT {
     Patient patient = site.patient();
     site.revoke(patient);
     return patient;
-  }
-
-  private static String topic(Boot boot, String name) {
-    return boot.id() + "-" + name;
-  }
-
-  private static String newTopic(Boot boot, String name) throws Exception {
-    broker.create(topic(boot, name));
-    return topic(boot, name);
-  }
-
-  private static void queue(String topic, Patient patient, String value) {
-    broker.send(topic, patient.id(), value, patient.ticket().toString());
-  }
-
-  private static void listen(Boot boot, String topic) {
-    broker.flush();
-    assertThat(site.app(boot).post("/listen?to=" + topic).statusCode()).isEqualTo(200);
-  }
-
-  private static void heal(App app) throws Exception {
-    app.host.heal();
-    app.awaitHealth("UP");
-  }
-
-  private static void awaitCommitted(Boot boot, String topic, long offset) throws Exception {
-    site.app(boot)
-        .child
-        .await("offset " + offset + " of " + topic, () -> broker.committed(topic, 0) >= offset);
   }
 }

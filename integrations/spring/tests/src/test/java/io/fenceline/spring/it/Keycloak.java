@@ -208,7 +208,7 @@ final class Keycloak implements AutoCloseable {
     child.close();
   }
 
-  private String token(String realm, String client, String user) throws Exception {
+  String token(String realm, String client, String user) throws Exception {
     var response =
         post(
             url("/realms/" + realm + "/protocol/openid-connect/token"),

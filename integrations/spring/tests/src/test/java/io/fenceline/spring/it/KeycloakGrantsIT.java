@@ -12,6 +12,7 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
+import io.fenceline.receipt.Target;
 import io.fenceline.testkit.TestPostgres;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -20,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,13 +29,17 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that overlap or come late in a real Keycloak, judged by the log's grants. */
@@ -198,6 +204,31 @@ class KeycloakGrantsIT {
   }
 
   @Test
+  void aWriteThatKeepsARevokedScopeIsAnsweredWithoutItAndTheNextCanGiveIt() throws Exception {
+    Login login = login(BOTH);
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
+    String read = keycloak.account(patient, "GET", CONSENT, "").body();
+    var answer = keycloak.account(patient, "PUT", CONSENT, read);
+    assertThat(live()).containsExactly(DRUGS);
+    assertThat(answer.body())
+        .contains(keycloak.scopeId(DRUGS))
+        .doesNotContain(keycloak.scopeId(LABS));
+    keycloak.account(patient, "PUT", CONSENT, adding(LABS, answer.body()));
+    assertThat(live()).containsExactlyInAnyOrder(LABS, DRUGS);
+    assertThat(login.refresh().statusCode()).as("a refresh from before the revoke").isEqualTo(400);
+  }
+
+  @Test
+  @KnownBug(name = "keycloak-read-lists-revoked-scope", failsWith = "the consent as it is read")
+  void aReadOfAConsentListsNoRevokedScope() throws Exception {
+    login(BOTH);
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
+    assertThat(keycloak.account(patient, "GET", CONSENT, "").body())
+        .as("the consent as it is read")
+        .doesNotContain(keycloak.scopeId(LABS));
+  }
+
+  @Test
   void anAppCannotUseThePatientsRolesToGiveItselfConsent() throws Exception {
     String token = login("roles").accessToken();
     var answer = keycloak.as(token, "PUT", "/realms/exchange/account" + CONSENT, only(LABS));
@@ -264,6 +295,11 @@ class KeycloakGrantsIT {
     new Login(keycloak, patient, app, scope).accessToken();
     client.revoke(Targets.grant(patient, app, scope)).await();
     String newer = await(client.grant(new Grant(Targets.grant(patient, app, scope), 1)));
+    endInTheBackground(how, app, scope);
+    assertThat(state(app, scope)).isEqualTo(new GrantState(1, newer));
+  }
+
+  private void endInTheBackground(String how, String app, String scope) throws Exception {
     String ofScope = "/client-scopes/" + keycloak.scopeId(scope);
     String ofApp = "/clients/" + keycloak.clientId(app);
     switch (how) {
@@ -273,8 +309,7 @@ class KeycloakGrantsIT {
       case "app renamed" -> keycloak.admin("PUT", ofApp, "{\"clientId\":\"new-" + app + "\"}");
       default -> keycloak.admin("DELETE", ofApp, "");
     }
-    keycloak.child.await("an empty outbox", () -> !isRevokeOwed());
-    assertThat(state(app, scope)).isEqualTo(new GrantState(1, newer));
+    keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
   }
 
   @Test
@@ -324,29 +359,123 @@ class KeycloakGrantsIT {
     assertThat(old.refresh().statusCode()).isEqualTo(400);
   }
 
-  @Test
-  @KnownBug(name = "unused-consent-ends-newer-grant", failsWith = "the grant that was given since")
-  void anImportedConsentThatNoTokenHasUsedTakesNoNewerGrantWithIt() throws Exception {
-    keycloak.importUser(
-        patient,
-        ",\"clientConsents\":[{\"clientId\":\"app\",\"grantedClientScopes\":[\"" + LABS + "\"]}]");
-    client.revoke(Targets.grant(patient, APP, LABS)).await();
-    String newer = await(client.grant(new Grant(Targets.grant(patient, APP, LABS), 1)));
-    link("[]");
-    keycloak.child.await("an empty outbox", () -> !isRevokeOwed());
-    assertThat(state(APP, LABS).ticket()).as("the grant that was given since").isEqualTo(newer);
+  @ParameterizedTest
+  @ValueSource(strings = {"unlinked", "scope deleted", "app renamed", "app deleted"})
+  void anImportedConsentThatNoTokenHasUsedTakesNoNewerGrantWithIt(String how) throws Exception {
+    String app = "app-" + patient;
+    String scope = "scope-" + patient;
+    keycloak.addApp(app, true);
+    keycloak.addScope(scope, app);
+    importConsent(app, scope);
+    client.revoke(Targets.grant(patient, app, scope)).await();
+    String newer = await(client.grant(new Grant(Targets.grant(patient, app, scope), 1)));
+    endInTheBackground(how, app, scope);
+    assertThat(state(app, scope).ticket()).as("the grant that was given since").isEqualTo(newer);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anImportedConsentThatNoTokenHasUsedEndsItsOwnGrant(boolean loadedLater) throws Exception {
+    Target labs = Targets.grant(patient, APP, LABS);
+    if (loadedLater) {
+      importConsent(APP, LABS);
+      await(client.grant(new Grant(labs, 0)));
+    } else {
+      client.revoke(labs).await();
+      await(client.grant(new Grant(labs, 1)));
+      importConsent(APP, LABS);
+    }
+    assertThat(live()).containsExactly(LABS);
+    endInTheBackground("unlinked", APP, LABS);
+    assertThat(live()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"unlinked,true", "unlinked,false", "app deleted,true"})
+  void aFastClockAtTheImportEndsNoNewerGrant(String how, boolean liveThen) throws Exception {
+    String app = "app-" + patient;
+    Target labs = Targets.grant(patient, app, LABS);
+    keycloak.addApp(app, true);
+    client.revoke(labs).await();
+    if (liveThen) {
+      await(client.grant(new Grant(labs, 1)));
+    }
+    importConsent(app, LABS);
+    moveTheImport(Duration.ofHours(1));
+    client.revoke(labs).await();
+    String newer = await(client.grant(new Grant(labs, 2)));
+    endInTheBackground(how, app, LABS);
+    assertThat(state(app, LABS).ticket()).isEqualTo(newer);
   }
 
   @Test
-  @KnownBug(name = "undated-write-grants-again", failsWith = "the scope that was revoked")
+  void aSlowClockAtTheImportDoesNotSpareTheConsentsOwnGrant() throws Exception {
+    Target labs = Targets.grant(patient, APP, LABS);
+    client.revoke(labs).await();
+    await(client.grant(new Grant(labs, 1)));
+    importConsent(APP, LABS);
+    moveTheImport(Duration.ofHours(-1));
+    endInTheBackground("unlinked", APP, LABS);
+    assertThat(live()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConsentFromBeforeTheProviderEndsOnlyAGrantThatIsOlder(boolean older) throws Exception {
+    String ticket = unlinkAfterAnUnnotedImport(older, Duration.ofSeconds(older ? 10 : -10));
+    assertThat(state(APP, LABS).ticket()).isEqualTo(older ? null : ticket);
+  }
+
+  @Test
+  @KnownBug(name = "import-is-timed-by-two-clocks", failsWith = "the grant that was given since")
+  void aFastClockEndsNoNewerGrantOfAConsentFromBeforeTheProvider() throws Exception {
+    String newer = unlinkAfterAnUnnotedImport(false, Duration.ofHours(1));
+    assertThat(state(APP, LABS).ticket()).as("the grant that was given since").isEqualTo(newer);
+  }
+
+  /** Returns the ticket of a grant that was made again, before the consent or after it. */
+  private String unlinkAfterAnUnnotedImport(boolean grantFirst, Duration clockError)
+      throws Exception {
+    Target labs = Targets.grant(patient, APP, LABS);
+    client.revoke(labs).await();
+    if (grantFirst) {
+      await(client.grant(new Grant(labs, 1)));
+    }
+    importConsent(APP, LABS);
+    execute("DELETE FROM fenceline_import");
+    moveTheImport(clockError);
+    String ticket = await(client.grant(new Grant(labs, 1)));
+    endInTheBackground("unlinked", APP, LABS);
+    return ticket;
+  }
+
+  /** Leaves the user's consents as a Keycloak whose clock is that far ahead stores them. */
+  private void moveTheImport(Duration clockError) throws SQLException {
+    execute(
+        "UPDATE user_consent SET created_date = created_date + %d WHERE user_id = '%s'"
+            .formatted(clockError.toMillis(), patient));
+  }
+
+  private void importConsent(String app, String scope) throws Exception {
+    keycloak.importUser(
+        patient,
+        ",\"clientConsents\":[{\"clientId\":\"%s\",\"grantedClientScopes\":[\"%s\"]}]"
+            .formatted(app, scope));
+  }
+
+  @Test
   void aListThatIsWrittenBackLateWithoutItsDateGrantsNoRevokedScopeAgain() throws Exception {
     Login login = login(LABS);
     String read = only(LABS);
     client.revoke(Targets.grant(patient, APP, LABS)).await();
     assertThat(login.refresh().statusCode()).isEqualTo(400);
-    keycloak.account(patient, "PUT", CONSENT, adding(DRUGS, read));
+    var answer = keycloak.account(patient, "PUT", CONSENT, adding(DRUGS, read));
     assertThat(live()).contains(DRUGS);
     assertThat(live()).as("the scope that was revoked").doesNotContain(LABS);
+    assertThat(answer.statusCode()).isEqualTo(428);
+    assertThat(answer.body()).contains("lastUpdatedDate");
+    assertThat(keycloak.account(patient, "PUT", CONSENT, read).statusCode()).isEqualTo(428);
+    assertThat(live()).as("after a write that also takes a scope out").isEmpty();
   }
 
   @Test
@@ -381,6 +510,194 @@ class KeycloakGrantsIT {
       } finally {
         keycloak.admin("DELETE", ldap.provider, "");
       }
+    }
+  }
+
+  /** The directory has corrected the user's patient id, and Keycloak's imported copy has not. */
+  @Nested
+  class WithADirectory {
+    private final String user = "ldap-" + patient;
+    private final String consent = "/realms/exchange/account" + CONSENT;
+    private LdapDirectory ldap;
+    private String portal;
+
+    @BeforeEach
+    void correctTheId() throws Exception {
+      ldap = new LdapDirectory(keycloak, true);
+      ldap.add(user);
+      keycloak.token("exchange", "portal", user);
+      ldap.link(user, patient);
+      keycloak.admin("POST", "/clear-user-cache", "");
+      portal = keycloak.token("exchange", "portal", user);
+    }
+
+    @AfterEach
+    void removeTheDirectory() throws Exception {
+      ldap.close();
+      keycloak.admin("DELETE", ldap.provider, "");
+    }
+
+    @Test
+    void aConsentDuringAnOutageGrantsNothingForTheFormerPatient() throws Exception {
+      fail("down");
+      var answer = keycloak.as(portal, "PUT", consent, only(LABS));
+      assertThat(formersTicket()).isNull();
+      assertThat(answer.statusCode()).isEqualTo(503);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"down", "silent"})
+    void aWithdrawalDuringAnOutageEndsThePatientsGrantAndNoOther(String how) throws Exception {
+      new Login(keycloak, user, APP, LABS).accessToken();
+      String formers = await(client.grant(Grant.of(user, APP, LABS)));
+      assertThat(live()).containsExactly(LABS);
+      fail(how);
+      assertThat(keycloak.as(portal, "DELETE", consent, "").statusCode()).isEqualTo(204);
+      assertThat(live()).isEmpty();
+      assertThat(formersTicket()).isEqualTo(formers);
+    }
+
+    @Test
+    void aWithdrawalWhosePatientOnlyTheDirectoryKnowsFailsDuringAnOutage() throws Exception {
+      await(client.grant(Grant.of(patient, APP, LABS)));
+      fail("down");
+      assertThat(keycloak.as(portal, "DELETE", consent, "").statusCode()).isEqualTo(503);
+    }
+
+    @Test
+    void aDeletionFromTheDirectoryEndsNoGrantOfTheFormerPatient() throws Exception {
+      new Login(keycloak, user, APP, LABS).accessToken();
+      String formers = await(client.grant(Grant.of(user, APP, LABS)));
+      ldap.delete(user);
+      keycloak.admin("POST", "/clear-user-cache", "");
+      keycloak.admin("GET", "/users?exact=true&username=" + user, "");
+      awaitRevoked(APP, LABS);
+      keycloak.child.await("the outbox", () -> !isRevokeOwed(user));
+      assertThat(formersTicket()).isEqualTo(formers);
+    }
+
+    @Test
+    void deletingAUserWhomTheDirectoryHasLostEndsNoGrantOfTheFormerPatient() throws Exception {
+      new Login(keycloak, user, APP, LABS).accessToken();
+      await(client.grant(Grant.of(user, APP, LABS)));
+      String id =
+          keycloak.admin("GET", "/users?exact=true&username=" + user, "").at("/0/id").asText();
+      configure("removeInvalidUsersEnabled", "false");
+      ldap.delete(user);
+      keycloak.admin("POST", "/clear-user-cache", "");
+      keycloak.admin("GET", "/users/" + id, "");
+      keycloak.admin("DELETE", "/users/" + id, "");
+      assertThat(patientsLeftTo(APP)).containsExactly(user);
+    }
+
+    @Test
+    void answersThatWereLostHoldUpNoConsentOnceTheDirectoryIsBack() throws Exception {
+      assertThat(keycloak.as(portal, "GET", consent, "").statusCode()).isBetween(200, 204);
+      ldap.link.drop();
+      List<Future<HttpResponse<String>>> lost = new ArrayList<>();
+      for (int i = 0; i < 8; i++) {
+        lost.add(Threads.submit(() -> keycloak.as(portal, "DELETE", consent, "")));
+      }
+      for (var answer : lost) {
+        assertThat(answer.get().statusCode()).isEqualTo(503);
+      }
+      ldap.link.heal();
+      String body = only(LABS);
+      keycloak.child.await(
+          "a consent", () -> keycloak.as(portal, "PUT", consent, body).statusCode() == 200);
+      assertThat(live()).containsExactly(LABS);
+    }
+
+    @Test
+    void anAppsDeletionEndsThePresentPatientsGrantThoughNoTokenHasUsedTheConsent()
+        throws Exception {
+      String app = addAppWithAnUnusedConsent();
+      keycloak.admin("DELETE", "/clients/" + keycloak.clientId(app), "");
+      assertThat(patientsLeftTo(app)).containsExactly(user);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PUT", "DELETE"})
+    void anAppWithAnUnusedConsentStaysWhileItsDirectoryIsAwayAndSwitchedOn(String method)
+        throws Exception {
+      String app = addAppWithAnUnusedConsent();
+      String address = "/clients/" + keycloak.clientId(app);
+      String body = method.equals("PUT") ? "{\"clientId\":\"new-" + app + "\"}" : "";
+      ldap.stop();
+      var answer = keycloak.asAdmin(method, address, body);
+      assertThat(patientsLeftTo(app)).containsExactly(user, patient);
+      assertThat(answer.statusCode()).isEqualTo(503);
+      assertThat(keycloak.admin("GET", address, "").get("clientId").asText()).isEqualTo(app);
+
+      configure("enabled", "false");
+      keycloak.admin(method, address, body);
+    }
+
+    @Test
+    void deletingAUserWithAnUnusedConsentFailsDuringAnOutageAndEndsNoGrant() throws Exception {
+      String app = addAppWithAnUnusedConsent();
+      String id =
+          keycloak.admin("GET", "/users?exact=true&username=" + user, "").at("/0/id").asText();
+      keycloak.admin("POST", "/clear-user-cache", "");
+      ldap.stop();
+      var answer = keycloak.asAdmin("DELETE", "/users/" + id, "");
+      assertThat(patientsLeftTo(app)).containsExactly(user, patient);
+      assertThat(answer.statusCode()).isEqualTo(503);
+
+      configure("enabled", "false");
+      keycloak.admin("DELETE", "/clients/" + keycloak.clientId(app), "");
+    }
+
+    @Test
+    void theDirectorysRemovalEndsThePresentPatientsGrantToo() throws Exception {
+      String app = addAppWithAnUnusedConsent();
+      keycloak.admin("POST", "/user-storage/directory/remove-imported-users", "");
+      assertThat(patientsLeftTo(app)).containsExactly(user);
+    }
+
+    @Test
+    void anAppsDeletionGoesThroughIfTheDirectoryHasLostTheUser() throws Exception {
+      String app = addAppWithAnUnusedConsent();
+      ldap.delete(user);
+      keycloak.admin("DELETE", "/clients/" + keycloak.clientId(app), "");
+      assertThat(keycloak.admin("GET", "/clients?clientId=" + app, "")).isEmpty();
+    }
+
+    private void configure(String setting, String value) throws Exception {
+      var provider = (ObjectNode) keycloak.admin("GET", ldap.provider, "");
+      provider.withObjectProperty("config").putArray(setting).add(value);
+      keycloak.admin("PUT", ldap.provider, provider.toString());
+    }
+
+    /** Both patients have granted it. A consent from before the provider has no row. */
+    private String addAppWithAnUnusedConsent() throws Exception {
+      String app = "app-" + patient;
+      keycloak.addApp(app, true);
+      new Login(keycloak, user, app, LABS).accessToken();
+      execute("DELETE FROM fenceline_grant WHERE app = '" + app + "'");
+      await(client.grant(Grant.of(user, app, LABS)));
+      return app;
+    }
+
+    private List<String> patientsLeftTo(String app) throws Exception {
+      keycloak.child.await("the outbox", () -> !isRevokeOwed(user) && !isRevokeOwed(patient));
+      return Stream.of(user, patient)
+          .filter(one -> await(client.lookUp(Targets.grant(one, app, LABS))).ticket() != null)
+          .toList();
+    }
+
+    /** The user is in Keycloak's cache by then, so their requests get as far as the provider. */
+    private void fail(String how) throws Exception {
+      assertThat(keycloak.as(portal, "GET", consent, "").statusCode()).isBetween(200, 204);
+      if (how.equals("silent")) {
+        ldap.link.hold();
+      } else {
+        ldap.stop();
+      }
+    }
+
+    private @Nullable String formersTicket() {
+      return await(client.lookUp(Targets.grant(user, APP, LABS))).ticket();
     }
   }
 
@@ -441,6 +758,50 @@ class KeycloakGrantsIT {
       assertThat(keycloak.admin("GET", "/users/" + patient + "/consents", "").toString())
           .doesNotContain(LABS, DRUGS);
       assertThat(live()).isEmpty();
+    }
+
+    @Test
+    void aNodeThatMissedAChangeOfPatientEndsNoValidGrantAndMakesNoneForTheOldPatient()
+        throws Exception {
+      assertThat(login(LABS).refreshAt(second, LABS).statusCode()).isEqualTo(200);
+      String right = patient + "-right";
+      link("[\"" + right + "\"]");
+      awaitRevoked(APP, LABS);
+      // The first login finds that the grant has ended, so that the next one asks.
+      assertThat(login(LABS).answer.statusCode()).isEqualTo(400);
+      Login anew = login(LABS);
+      GrantState valid = await(client.lookUp(Targets.grant(right, APP, LABS)));
+      assertThat(valid.ticket()).isNotNull();
+
+      var refreshed = anew.refreshAt(second, LABS);
+      second.account(patient, "PUT", CONSENT, adding(DRUGS, only(LABS)));
+
+      assertThat(await(client.lookUp(Targets.grant(right, APP, LABS)))).isEqualTo(valid);
+      assertThat(live()).as("the former patient's grants").isEmpty();
+      assertThat(await(client.lookUp(Targets.grant(right, APP, DRUGS))).ticket()).isNotNull();
+      assertThat(Login.field(refreshed, "patient")).isEqualTo(right);
+    }
+
+    @Test
+    void aNodeThatMissedARenameEndsNoValidGrant() throws Exception {
+      String scope = "scope-" + patient;
+      String renamed = "new-" + scope;
+      keycloak.addScope(scope, APP);
+      second.admin("POST", "/clear-realm-cache", "");
+      assertThat(login(scope).refreshAt(second, scope).statusCode()).isEqualTo(200);
+      keycloak.admin(
+          "PUT", "/client-scopes/" + keycloak.scopeId(scope), "{\"name\":\"" + renamed + "\"}");
+      awaitRevoked(APP, scope);
+      keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
+      assertThat(login(renamed).answer.statusCode()).isEqualTo(400);
+      Login anew = login(renamed);
+      GrantState valid = state(APP, renamed);
+
+      var stale = anew.againAt(second, patient, scope).answer;
+
+      keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
+      assertThat(state(APP, renamed)).isEqualTo(valid).extracting(GrantState::ticket).isNotNull();
+      assertThat(stale.statusCode()).isEqualTo(503);
     }
 
     @Test
@@ -516,7 +877,7 @@ class KeycloakGrantsIT {
     }
   }
 
-  private boolean isRevokeOwed() throws SQLException {
+  private static boolean isRevokeOwed(String patient) throws SQLException {
     String owed = "SELECT FROM fenceline_grant WHERE withdrawn AND patient = '" + patient + "'";
     try (var database = DriverManager.getConnection(databaseUrl());
         var statement = database.createStatement();

@@ -56,6 +56,11 @@ final class Login {
     return new Login(keycloak, app, cookies).open(user, scope, "code");
   }
 
+  /** Logs in again in the same browser, at a node that needs to show no page. */
+  Login againAt(Keycloak node, String user, String scope) throws Exception {
+    return new Login(node, app, cookies).open(user, scope, "code").redeem();
+  }
+
   /** Approves a device in a new browser. */
   static Login approveDevice(Keycloak keycloak, String user, String app, String address)
       throws Exception {

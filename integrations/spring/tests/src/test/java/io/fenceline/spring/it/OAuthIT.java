@@ -119,8 +119,7 @@ class OAuthIT {
     String scopes =
         "{\"grantedScopes\":[{\"id\":\"" + keycloak.scopeId("offline_access") + "\"}%s]}";
     for (String more : List.of("", ",{\"id\":\"" + keycloak.scopeId(LABS) + "\"}")) {
-      var changed = keycloak.account(patient.id(), "PUT", CONSENT, scopes.formatted(more));
-      assertThat(changed.statusCode()).isEqualTo(200);
+      assertThat(writeWithItsDate(patient, "PUT", scopes.formatted(more))).isEqualTo(200);
     }
     assertReads(patient, login(patient, LABS).accessToken());
     assertThat(offline.refresh().statusCode()).isEqualTo(400);
@@ -292,7 +291,9 @@ class OAuthIT {
     Patient patient = user("");
     site.cluster.client().revoke(Targets.patientAndApp(patient.id(), APP)).await();
     String labs = "{\"grantedScopes\":[{\"id\":\"" + keycloak.scopeId(LABS) + "\"}]}";
-    assertThat(keycloak.account(patient.id(), "POST", CONSENT, labs).statusCode()).isEqualTo(200);
+    assertThat(keycloak.account(patient.id(), "POST", CONSENT, labs).statusCode()).isEqualTo(428);
+    assertThat(state(patient, LABS)).isEqualTo(List.of(1, false));
+    assertThat(writeWithItsDate(patient, "POST", labs)).isEqualTo(200);
     assertThat(state(patient, LABS)).isEqualTo(List.of(1, true));
   }
 
@@ -538,5 +539,13 @@ class OAuthIT {
 
   private static boolean isActive(String token, String hint) throws Exception {
     return Boolean.parseBoolean(Login.field(introspect(token, hint), "active"));
+  }
+
+  private static int writeWithItsDate(Patient patient, String method, String consent)
+      throws Exception {
+    var read = Keycloak.JSON.readTree(keycloak.account(patient.id(), "GET", CONSENT, "").body());
+    var dated = (ObjectNode) Keycloak.JSON.readTree(consent);
+    dated.set("lastUpdatedDate", read.get("lastUpdatedDate"));
+    return keycloak.account(patient.id(), method, CONSENT, dated.toString()).statusCode();
   }
 }

@@ -1,0 +1,118 @@
+package io.fenceline.guard.internal.intercept;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Whether a PostgreSQL transaction may have queued a notification, which the server does not show
+ * before the commit. One that has only read is rolled back quietly after a revoke, and one that may
+ * have notified must fail instead. So this keeps its texts, and asks the catalog only in that case.
+ */
+public final class Notifications {
+  /** Beyond this, a transaction counts as having named every function. */
+  private static final int MAX_CHARACTERS = 250_000;
+
+  /** For a function's source or a parsed rule, in lower case. There a colon follows any name. */
+  private static final String NOTIFIES =
+      "('pg_notify|\\mnotify\\s+[^:\\s]|\\{notifystmt|:funcid ' || 'pg_catalog.pg_notify'::regproc::oid || ' ')";
+
+  /** The parameter is what else makes a function count. */
+  private static final String CALLERS =
+      """
+      WITH RECURSIVE sources AS MATERIALIZED (
+        SELECT oid, proname::text COLLATE "C" AS name, prorettype = 'trigger'::regtype AS is_trigger, provolatile, lower(CASE prokind
+          WHEN 'a' THEN (SELECT string_agg(':funcid ' || refobjid || ' ', '') FROM pg_depend WHERE (classid, objid, refclassid) = (p.tableoid, p.oid, p.tableoid))
+          ELSE coalesce(prosqlbody::text, prosrc) END) COLLATE "C" AS source
+        FROM pg_proc p WHERE oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('fenceline_guard') AND NOT pg_is_in_recovery()),
+      notifying(oid, name, is_trigger) AS (
+        SELECT oid, name, is_trigger FROM sources WHERE source ~ %s OR %s
+        UNION SELECT s.oid, s.name, s.is_trigger FROM sources s, notifying n
+        WHERE CASE WHEN NOT n.is_trigger AND strpos(source, lower(n.name)) + strpos(source, n.oid::text) > 0
+          THEN source ~ ('(^|\\W)' || regexp_replace(lower(n.name), '\\W', '.', 'g') || '"?\\s*(\\(|--|/\\*)|(funcid|fnoid) ' || n.oid || ' ') END)
+      """;
+
+  /** Starts a query with {@code notifying}, the functions whose source leads to a notification. */
+  public static final String WITH_FUNCTIONS = CALLERS.formatted(NOTIFIES, "false");
+
+  private static final String RUNS_STRINGS =
+      "provolatile = 'v' AND source ~ '\\m(execute\\M|query_to_xml|spi_)'";
+
+  /**
+   * The names that lead to one, and whether the transaction may have got there by no name. Its
+   * locks show its views, rules and triggers. No trigger has run after a row, as none was written.
+   */
+  private static final String ROUTES =
+      CALLERS.formatted(NOTIFIES, RUNS_STRINGS)
+          + """
+          , used AS (SELECT relation, mode = 'RowExclusiveLock' AS to_write FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384),
+          needing AS (SELECT classid, objid FROM pg_depend JOIN notifying n ON (refclassid, refobjid) = ('pg_proc'::regclass, n.oid))
+          SELECT ARRAY(SELECT name FROM notifying WHERE NOT is_trigger),
+            EXISTS (SELECT FROM used JOIN pg_rewrite r ON ev_class = relation WHERE (ev_type = '1' OR to_write)
+              AND (lower(ev_action::text) ~ %s OR (r.tableoid, r.oid) IN (TABLE needing)))
+            OR EXISTS (SELECT FROM used JOIN pg_trigger t ON tgrelid = relation WHERE to_write AND tgtype & 67 <> 1
+              AND NOT starts_with(tgname, '~fenceline_') AND (t.tableoid, t.oid) IN (TABLE needing))
+            OR EXISTS (SELECT FROM used JOIN pg_policy p ON polrelid = relation WHERE (p.tableoid, p.oid) IN (TABLE needing))
+            OR EXISTS (SELECT FROM needing WHERE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass))
+          """
+              .formatted(NOTIFIES);
+
+  /** A statement that runs SQL which it does not show. */
+  private static final Pattern HIDES_SQL =
+      Pattern.compile(
+          "(?im)(?:^|;|\\*/)[ \\t]*+(?:do\\b(?!\\s++(?:update|nothing)\\b)|execute\\b)|\\bquery_to_xml");
+
+  private final Set<String> texts = new HashSet<>();
+  private int characters;
+  private boolean isIncomplete;
+  private boolean isExpected;
+
+  /** Takes the text of a statement that the transaction runs. */
+  public synchronized void note(String sql) {
+    if (sql.length() > MAX_CHARACTERS - characters && !texts.contains(sql)) {
+      isIncomplete = true;
+      isExpected |= HIDES_SQL.matcher(sql).find();
+    } else if (texts.add(sql)) {
+      characters += sql.length();
+    }
+  }
+
+  /** For a statement that says so itself, or whose text is not known. */
+  synchronized void expect() {
+    isExpected = true;
+  }
+
+  /** Asks within the open transaction. No text is sent, since one may hold revoked data. */
+  public boolean mayBeQueued(Connection connection) throws SQLException {
+    List<String> run;
+    boolean namesAll;
+    synchronized (this) {
+      run = List.copyOf(texts);
+      namesAll = isIncomplete;
+      if (isExpected || isInAny(run, HIDES_SQL)) {
+        return true;
+      }
+    }
+    try (Statement ask = connection.createStatement();
+        ResultSet routes = ask.executeQuery(ROUTES)) {
+      routes.next();
+      return routes.getBoolean(2)
+          || Stream.of((String[]) routes.getArray(1).getArray())
+              .anyMatch(name -> namesAll || isInAny(run, word(name)));
+    }
+  }
+
+  private static Pattern word(String name) {
+    return Pattern.compile("(?i)(?<![\\w$])" + Pattern.quote(name) + "(?![\\w$])");
+  }
+
+  private static boolean isInAny(List<String> run, Pattern pattern) {
+    return run.stream().anyMatch(sql -> pattern.matcher(sql).find());
+  }
+}

@@ -1,0 +1,62 @@
+package io.fenceline.fhir;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.GrantState;
+import io.fenceline.fhir.Reconciler.Mode;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One transaction's Consents, for when their request is gone. It is stored in the {@link Outbox} as
+ * it stands here, so a change to its parts is a new format of {@link RecordStore}.
+ *
+ * @param extensions null if they were not noted
+ */
+record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
+  /** A Consent asks for more of a grant, which had this epoch and this end before the commit. */
+  record Extension(String id, Target grant, int epoch, Instant ends) {
+    boolean stands(FencelineClient client) {
+      GrantState state = FencelineClient.await(client.lookUp(grant));
+      return state.epoch() == epoch && ends.equals(state.ends());
+    }
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ConsentInterceptor.class);
+
+  private static final Outcome LOGGED =
+      new Outcome() {
+        @Override
+        public void unmet(Unmet unmet) {
+          if (!unmet.kind().isUsualInAHistory()) {
+            LOG.warn("Consent/{}: {}", unmet.place(), unmet.why());
+          }
+        }
+      };
+
+  /** Sending them again changes nothing. */
+  void send(FencelineClient client) {
+    List<Extension> noted = extensions == null ? List.of() : extensions;
+    BiPredicate<String, Target> mayExtend =
+        (id, grant) ->
+            noted.stream()
+                .anyMatch(
+                    one -> one.id.equals(id) && one.grant.equals(grant) && one.stands(client));
+    new Reconciler(client, Mode.APPLY, late(mayExtend), LOGGED).run(versions, Runnable::run);
+  }
+
+  /** For writes that were rolled back: see {@link Reconciler#retract}. */
+  static boolean retract(FencelineClient client, List<Retraction> retractions) {
+    return new Reconciler(client, Mode.APPLY, late((id, grant) -> false), LOGGED)
+        .retract(retractions);
+  }
+
+  /** They are no longer the latest word, so they win over nothing that their times do not beat. */
+  private static Standing late(BiPredicate<String, Target> mayExtend) {
+    return new Standing(mayExtend, id -> false, false, true);
+  }
+}

@@ -1,0 +1,159 @@
+package io.fenceline.fhir;
+
+import io.fenceline.client.FencelineClient;
+import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityManagerFactory;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the grants follow what became of each transaction that wrote Consents.
+ *
+ * <p>The log and HAPI's database do not commit together. So a transaction stores an entry with its
+ * Consents, which exists if and only if it has committed. The entry stays until the log has taken
+ * it. Its own request sends it first. If that fails, or its server stops, any server on the
+ * database does. A transaction that has ended without its entry is {@linkplain Retraction
+ * retracted}.
+ */
+final class Outbox {
+  private static final long SWEEP_MILLIS = 1_000;
+
+  /** A write that lies over a failed one for longer is a draft, or its server has stopped. */
+  private static final Duration HIDDEN_AT_MOST = Duration.ofMinutes(10);
+
+  private static final Logger LOG = LoggerFactory.getLogger(ConsentInterceptor.class);
+
+  /** A transaction of this server that did not report a commit. */
+  private record Failed(String id, List<Retraction> retractions, long atNanos) {}
+
+  private final FencelineClient client;
+  private final OutboxTable table;
+
+  /** The entries that the log has taken, until they are removed. */
+  private final Set<String> sent = ConcurrentHashMap.newKeySet();
+
+  /** Newest first, since each may have written over the one before it. */
+  private final Deque<Failed> failed = new ConcurrentLinkedDeque<>();
+
+  /** The entries that the sweeping thread last saw. */
+  private Set<String> lastSwept = Set.of();
+
+  private Outbox(FencelineClient client, OutboxTable table) {
+    this.client = client;
+    this.table = table;
+  }
+
+  /** It works until the client or the database is closed. */
+  static Outbox start(FencelineClient client, EntityManagerFactory database) {
+    Outbox outbox = new Outbox(client, new OutboxTable(database));
+    outbox.keepSweeping("fenceline-consent-outbox", outbox::sendAll);
+    // It waits for transactions that the database still has open, which no grant must do.
+    outbox.keepSweeping("fenceline-consent-retractions", outbox::retractAll);
+    return outbox;
+  }
+
+  EntityManagerFactory database() {
+    return table.database;
+  }
+
+  /** Returns the id of the entry. */
+  String add(EntityManager transaction, LateWrites writes) {
+    String id = UUID.randomUUID().toString();
+    table.add(transaction, id, RecordStore.encode(writes));
+    return id;
+  }
+
+  /** For writes that were committed without an entry. */
+  void addCommitted(LateWrites writes) {
+    table.inOwnTransaction(transaction -> add(transaction, writes));
+  }
+
+  void sent(String id) {
+    sent.add(id);
+  }
+
+  /** A commit that is reported as failed may have landed, or may yet. */
+  void retractUnlessCommitted(String id, List<Retraction> retractions) {
+    if (!retractions.isEmpty()) {
+      failed.push(new Failed(id, retractions, System.nanoTime()));
+    }
+  }
+
+  private void sendAll() {
+    attempt("send what it holds", this::sendOverdue);
+    attempt("remove what has been sent", this::removeSent);
+  }
+
+  private void retractAll() {
+    failed.forEach(one -> attempt("take back a write that failed", () -> retract(one)));
+  }
+
+  private void keepSweeping(String name, Runnable sweep) {
+    Thread thread = new Thread(() -> repeat(sweep), name);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  private void repeat(Runnable sweep) {
+    while (!client.isClosed() && table.database.isOpen()) {
+      sweep.run();
+      try {
+        Thread.sleep(SWEEP_MILLIS);
+      } catch (InterruptedException stop) {
+        return;
+      }
+    }
+  }
+
+  /** An entry is left to its own request until the next sweep. */
+  private void sendOverdue() {
+    Map<String, String> entries = table.read();
+    entries.forEach((id, text) -> {
+      if (lastSwept.contains(id) && !sent.contains(id)) {
+        attempt("send " + id, () -> send(id, text));
+      }
+    });
+    lastSwept = Set.copyOf(entries.keySet());
+  }
+
+  private void send(String id, String text) {
+    RecordStore.decode(text, LateWrites.class).send(client);
+    sent(id);
+  }
+
+  private void removeSent() {
+    List<String> ids = List.copyOf(sent);
+    if (!ids.isEmpty()) {
+      table.remove(ids);
+      ids.forEach(sent::remove);
+    }
+  }
+
+  /** An entry that was committed and is gone has been sent, which leaves nothing to retract. */
+  private void retract(Failed one) {
+    if (!table.read().containsKey(one.id)) {
+      table.requireSettledAndAbsent(one.id);
+      if (!LateWrites.retract(client, one.retractions)
+          && System.nanoTime() - one.atNanos < HIDDEN_AT_MOST.toNanos()) {
+        return;
+      }
+    }
+    failed.remove(one);
+  }
+
+  private static void attempt(String what, Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException failure) {
+      LOG.warn("FENCELINE_OUTBOX cannot {} yet: {}", what, failure.toString());
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.fenceline.jdbc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import io.fenceline.guard.Gate;
+import io.fenceline.harness.KnownBug;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A commit that drops a notification says so, and one that has only read ends quietly. */
+class NotificationsIT extends Patients {
+  private static final String REVOKED = "FL001";
+
+  private static final List<String> NOTIFYING =
+      List.of(
+          "TABLE announced",
+          "TABLE called",
+          "SELECT \"Outer call\"()",
+          "SELECT reads_view()",
+          "SELECT evaluate('SELECT pg_no' || 'tify(''news'', '''')')",
+          "DO $$BEGIN EXECUTE 'NO' || 'TIFY news'; END$$",
+          "SELECT total(1)",
+          "DELETE FROM ruled",
+          "DELETE FROM triggered");
+
+  private static final List<String> READING =
+      List.of("TABLE t", "TABLE quiet", "SELECT twice(1)", "TABLE ruled", "TABLE triggered");
+
+  @BeforeEach
+  void store() throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, notify boolean, tickets text[] NOT NULL); INSERT INTO t VALUES (1, true, $BOB);
+        CREATE VIEW announced AS SELECT pg_notify('news', '')::text;
+        CREATE FUNCTION announce(int, int) RETURNS int LANGUAGE plpgsql AS 'BEGIN NOTIFY news; RETURN 1; END';
+        CREATE FUNCTION "Outer call"() RETURNS int LANGUAGE sql AS 'SELECT announce(1, 1)';
+        CREATE VIEW called AS SELECT "Outer call"();
+        CREATE FUNCTION reads_view() RETURNS text LANGUAGE sql AS 'TABLE announced';
+        CREATE FUNCTION evaluate(query text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE query; END';
+        CREATE AGGREGATE total(int) (SFUNC = announce, STYPE = int);
+        CREATE TABLE ruled (n int); CREATE RULE tell AS ON DELETE TO ruled DO ALSO NOTIFY news;
+        CREATE FUNCTION tell() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM announce(1, 1); RETURN NULL; END';
+        CREATE TABLE triggered (n int); CREATE TRIGGER tell AFTER DELETE ON triggered EXECUTE FUNCTION tell();
+        CREATE FUNCTION twice(n int) RETURNS int LANGUAGE sql RETURN 2 * n; CREATE VIEW quiet AS SELECT twice(1);
+        SELECT fenceline_guard.declare_no_patient_data('ruled', 'triggered')
+        """,
+        "t");
+  }
+
+  @Test
+  void onAGuardedConnection() throws Exception {
+    try (Connection guarded = source("").getConnection()) {
+      assertOnlyLossesFail(guarded, READING);
+    }
+  }
+
+  @Test
+  void onAPlainConnection() throws Exception {
+    try (Connection plain = direct("").getConnection()) {
+      assertOnlyLossesFail(plain, READING.subList(1, READING.size()));
+    }
+  }
+
+  @Test
+  void onAPlainConnectionThatNotifiedBeforeItsFirstEffect() throws Exception {
+    try (Connection plain = direct("").getConnection()) {
+      plain.setAutoCommit(false);
+      try (var harmless = Gate.exempt()) {
+        run(plain, "NOTIFY news");
+      }
+      assertThat(stateOfRevokedCommit(plain, "SELECT 1")).isEqualTo(REVOKED);
+    }
+  }
+
+  @Test
+  @KnownBug(name = "unseen-notify-is-dropped-quietly", failsWith = "the commit's state")
+  void whenADomainsCheckNotifies() throws Exception {
+    create("CREATE DOMAIN told AS int CHECK (announce(VALUE, 1) = 1)");
+    try (Connection plain = direct("").getConnection()) {
+      plain.setAutoCommit(false);
+      assertThat(stateOfRevokedCommit(plain, "SELECT 1::told"))
+          .as("the commit's state")
+          .isEqualTo(REVOKED);
+    }
+  }
+
+  private void assertOnlyLossesFail(Connection on, List<String> reading) throws Exception {
+    on.setAutoCommit(false);
+    assertThat(NOTIFYING)
+        .allSatisfy(sql -> assertThat(stateOfRevokedCommit(on, sql)).isEqualTo(REVOKED));
+    assertThat(reading).allSatisfy(sql -> assertThat(stateOfRevokedCommit(on, sql)).isEmpty());
+  }
+
+  /** Empty if the commit returns. */
+  private String stateOfRevokedCommit(Connection on, String sql) throws Exception {
+    var ticket = cluster.grant(patient, "again");
+    guard.run(ticket, permit -> run(on, sql));
+    cluster.revoke(patient, "again");
+    SQLException failure = catchThrowableOfType(SQLException.class, on::commit);
+    return failure == null ? "" : failure.getSQLState();
+  }
+}

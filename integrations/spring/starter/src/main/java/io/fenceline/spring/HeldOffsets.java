@@ -1,0 +1,268 @@
+package io.fenceline.spring;
+
+import io.fenceline.guard.Guard;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.aopalliance.intercept.MethodInvocation;
+import org.apache.commons.logging.LogFactory;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.WakeupException;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.beans.DirectFieldAccessor;
+import org.springframework.kafka.core.ConsumerFactory;
+import org.springframework.kafka.listener.AbstractMessageListenerContainer;
+
+/**
+ * Stands between a container and its consumer, and does what {@link Redeliveries} decides. Every
+ * commit passes here, whatever the container's mode, and all happens on the consumer's own thread.
+ */
+final class HeldOffsets implements MethodInterceptor {
+  private static final String CONSUMERS = "consumerFactory";
+
+  /** The longest poll while a task's end may release an offset, or take a partition back. */
+  private static final Duration STEP = Duration.ofMillis(100);
+
+  private static final ThreadLocal<@Nullable HeldOffsets> POLLED = new ThreadLocal<>();
+
+  private final Consumer<?, ?> consumer;
+  private final Redeliveries redeliveries = new Redeliveries();
+  private final OwnCommits ownCommits = new OwnCommits();
+  private final Membership membership;
+
+  private HeldOffsets(Guard guard, Consumer<?, ?> consumer) {
+    this.consumer = consumer;
+    membership = new Membership(guard, consumer);
+  }
+
+  /** The container's factory of consumers, for which Spring has no getter. */
+  static ConsumerFactory<?, ?> consumersOf(AbstractMessageListenerContainer<?, ?> container) {
+    return (ConsumerFactory<?, ?>)
+        Objects.requireNonNull(new DirectFieldAccessor(container).getPropertyValue(CONSUMERS));
+  }
+
+  /** Applies to each consumer that the container makes from now on. */
+  static void install(Guard guard, AbstractMessageListenerContainer<?, ?> container) {
+    MethodInterceptor wrap =
+        call -> {
+          Object made = call.proceed();
+          return made instanceof Consumer<?, ?> consumer
+              ? around(Consumer.class, consumer, new HeldOffsets(guard, consumer))
+              : made;
+        };
+    new DirectFieldAccessor(container)
+        .setPropertyValue(CONSUMERS, around(ConsumerFactory.class, consumersOf(container), wrap));
+  }
+
+  private static Object around(Class<?> type, Object target, MethodInterceptor advice) {
+    var proxy = new ProxyFactory(type, advice);
+    proxy.setTarget(target);
+    return proxy.getProxy(type.getClassLoader());
+  }
+
+  /** That of the consumer which polls on this thread. A test may call a listener without one. */
+  static Redeliveries ofThisThread() {
+    HeldOffsets polled = POLLED.get();
+    return polled == null ? new Redeliveries() : polled.redeliveries;
+  }
+
+  /** As {@link #ofThisThread}. */
+  static OwnCommits commitsOfThisThread() {
+    HeldOffsets polled = POLLED.get();
+    return polled == null ? new OwnCommits() : polled.ownCommits;
+  }
+
+  /** As {@link OwnCommits#stepBack}, for the consumer which polls on this thread. */
+  static Runnable stepBack() {
+    HeldOffsets polled = POLLED.get();
+    return polled == null ? () -> {} : polled.ownCommits.stepBack(polled.consumer);
+  }
+
+  /** That of the consumer which polls on this thread, if there is one. */
+  static @Nullable Membership membershipOfThisThread() {
+    HeldOffsets polled = POLLED.get();
+    return polled == null ? null : polled.membership;
+  }
+
+  /** As {@link Membership#takeGivenUp}, for this thread's consumer. */
+  static Set<TopicPartition> takeGivenUp() {
+    Membership membership = membershipOfThisThread();
+    return membership == null ? Set.of() : membership.takeGivenUp();
+  }
+
+  /** Whether the group confirms that this thread's consumer still has its partitions. */
+  static boolean isStillOwner() {
+    Membership membership = membershipOfThisThread();
+    return membership == null || membership.confirm();
+  }
+
+  @Override
+  public @Nullable Object invoke(MethodInvocation call) throws Throwable {
+    switch (call.getMethod().getName()) {
+      case "poll" -> {
+        return poll(call);
+      }
+      case "commitSync", "commitAsync" -> {
+        Runnable commit = commitOf(call.getMethod().getName(), call.getArguments());
+        Work work = Work.orNull();
+        if (work != null && work.isForListener() && equals(POLLED.get())) {
+          ownCommits.hold(commit);
+        } else {
+          commit.run();
+        }
+        return null;
+      }
+      case "subscribe" -> {
+        Object[] arguments = call.getArguments();
+        if (arguments.length > 1 && arguments[1] instanceof ConsumerRebalanceListener container) {
+          arguments[1] = new Rebalances(container);
+        }
+      }
+      case "unsubscribe" -> leave();
+      case "close" -> {
+        membership.stopWatching();
+        leave();
+      }
+      default -> {}
+    }
+    return call.proceed();
+  }
+
+  /**
+   * The assignment does not show every loss: a poll may lose a partition and get it back, and under
+   * the new protocol of groups another thread changes the assignment after the poll.
+   */
+  private final class Rebalances implements ConsumerRebalanceListener {
+    private final ConsumerRebalanceListener container;
+
+    Rebalances(ConsumerRebalanceListener container) {
+      this.container = container;
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      container.onPartitionsAssigned(partitions);
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      giveUp(partitions, () -> container.onPartitionsRevoked(partitions));
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> partitions) {
+      giveUp(partitions, () -> container.onPartitionsLost(partitions));
+    }
+
+    /** The application's own callback comes first, since it may wait for its tasks. */
+    private void giveUp(Collection<TopicPartition> partitions, Runnable tell) {
+      try {
+        tell.run();
+      } finally {
+        membership.gaveUp(partitions);
+        redeliveries.abandon(partitions::contains);
+      }
+    }
+  }
+
+  /** Either method may be given offsets first, and a time limit or a callback last. */
+  @SuppressWarnings("unchecked")
+  private Runnable commitOf(String method, @Nullable Object[] arguments) {
+    Map<TopicPartition, OffsetAndMetadata> named =
+        arguments.length > 0 && arguments[0] instanceof Map<?, ?> given
+            ? Map.copyOf((Map<TopicPartition, OffsetAndMetadata>) given)
+            : null;
+    Object last = arguments.length == 0 ? null : arguments[arguments.length - 1];
+    return () -> {
+      membership.setWithListener(false);
+      var offsets = redeliveries.limit(named != null ? named : ownCommits.finished(consumer));
+      if (method.equals("commitAsync")) {
+        consumer.commitAsync(offsets, last instanceof OffsetCommitCallback then ? then : null);
+      } else if (last instanceof Duration timeout) {
+        consumer.commitSync(offsets, timeout);
+      } else {
+        consumer.commitSync(offsets);
+      }
+    };
+  }
+
+  private Object poll(MethodInvocation call) throws Throwable {
+    POLLED.set(this);
+    membership.setWithListener(false);
+    membership.watch();
+    commitDue();
+    Map<TopicPartition, Long> waysBack = redeliveries.waysBack();
+    // A rebalance may have taken the partition further back already.
+    waysBack.forEach((partition, offset) ->
+        consumer.seek(partition, Math.min(offset, consumer.position(partition))));
+    Object[] arguments = call.getArguments();
+    if (redeliveries.isWaiting()
+        && arguments[0] instanceof Duration timeout
+        && timeout.compareTo(STEP) > 0) {
+      arguments[0] = STEP;
+    }
+    var records = (ConsumerRecords<?, ?>) Objects.requireNonNull(call.proceed());
+    ownCommits.polled(consumer, records);
+    membership.polled(records);
+    redeliveries.abandonAllBut(consumer.assignment());
+    if (membership.isInDoubt() && !membership.confirm()) {
+      putBack(consumer, records);
+      return ConsumerRecords.empty();
+    }
+    waysBack.forEach((partition, offset) -> {
+      var fetched = records.records(partition);
+      if (!fetched.isEmpty()) {
+        redeliveries.wentBack(partition, offset, fetched.get(0).offset());
+      }
+    });
+    return records;
+  }
+
+  /** Has the consumer fetch the records of its last poll again. */
+  static void putBack(Consumer<?, ?> consumer, ConsumerRecords<?, ?> records) {
+    for (TopicPartition partition : records.partitions()) {
+      consumer.seek(partition, records.records(partition).get(0).offset());
+    }
+  }
+
+  private void leave() {
+    if (!equals(POLLED.get())) {
+      return;
+    }
+    POLLED.remove();
+    try {
+      commitDue();
+    } catch (WakeupException | InterruptException stopping) {
+      // The next owner runs those jobs again.
+    } finally {
+      redeliveries.abandonAllBut(Set.of());
+    }
+  }
+
+  private void commitDue() {
+    redeliveries.keepOnly(consumer.assignment());
+    Map<TopicPartition, OffsetAndMetadata> due = redeliveries.due();
+    if (due.isEmpty()) {
+      return;
+    }
+    try {
+      consumer.commitSync(due);
+      redeliveries.committed(due);
+    } catch (WakeupException | InterruptException stopping) {
+      throw stopping;
+    } catch (KafkaException failure) {
+      LogFactory.getLog(HeldOffsets.class).debug("the next poll commits " + due, failure);
+    }
+  }
+}

@@ -1,0 +1,180 @@
+package io.fenceline.spring;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Lease;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.apache.commons.logging.LogFactory;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows whether a consumer may have lost its partitions unawares. One that was cut off or frozen
+ * keeps its assignment until it next hears from its group, and the lease's return would release its
+ * old jobs before that. So from the end of each outage it is in doubt, until the group confirms it.
+ */
+final class Membership {
+  private static final Duration LOOK = Duration.ofMillis(250);
+  private static final Duration STEP = Duration.ofMillis(10);
+  private static final Duration CONFIRMATION = Duration.ofSeconds(5);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+  private final Guard guard;
+  private final Consumer<?, ?> consumer;
+
+  /** The first offset that was fetched of each partition. It passes no job. */
+  private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+
+  private final Set<TopicPartition> givenUp = new HashSet<>();
+  private @Nullable Thread watcher;
+
+  /** The lease's end at the last look. These two are on the guard's clock. */
+  private long leaseEnd = Long.MAX_VALUE;
+
+  /** When the last outage ended, or null if the group has confirmed the consumer since. */
+  private @Nullable Long doubtSince;
+
+  /** Whether the consumer's thread has gone into the listener since it last polled or committed. */
+  private volatile boolean isWithListener;
+
+  /** The doubt that holds no task back any more, since the listener kept it from being settled. */
+  private volatile @Nullable Long waived;
+
+  Membership(Guard guard, Consumer<?, ?> consumer) {
+    this.guard = guard;
+    this.consumer = consumer;
+  }
+
+  /** Has a thread follow the lease, since the consumer's own may be busy for long. */
+  void watch() {
+    if (watcher == null) {
+      look();
+      watcher = new Thread(this::lookUntilInterrupted, "fenceline-membership");
+      watcher.setDaemon(true);
+      watcher.start();
+    }
+  }
+
+  void stopWatching() {
+    if (watcher != null) {
+      watcher.interrupt();
+    }
+  }
+
+  private void lookUntilInterrupted() {
+    while (sleep(LOOK)) {
+      look();
+    }
+  }
+
+  /** Returns {@link #doubtSince}. A lease that ended unseen, as in a freeze, is an outage too. */
+  private synchronized @Nullable Long look() {
+    Lease lease = guard.lease();
+    if (leaseEnd <= lease.nowNanos() && lease.nowNanos() < lease.endNanos()) {
+      doubtSince = lease.nowNanos();
+    }
+    leaseEnd = lease.endNanos();
+    return doubtSince;
+  }
+
+  boolean isInDoubt() {
+    return look() != null;
+  }
+
+  void polled(ConsumerRecords<?, ?> records) {
+    for (TopicPartition partition : records.partitions()) {
+      starts.computeIfAbsent(
+          partition, first -> new OffsetAndMetadata(records.records(first).get(0).offset()));
+    }
+  }
+
+  /** Called when the group takes these from the consumer. */
+  void gaveUp(Collection<TopicPartition> partitions) {
+    givenUp.addAll(partitions);
+  }
+
+  /** The partitions that were taken since this was last called, even if they have come back. */
+  Set<TopicPartition> takeGivenUp() {
+    Set<TopicPartition> taken = Set.copyOf(givenUp);
+    givenUp.clear();
+    return taken;
+  }
+
+  /**
+   * Asks the group whether the consumer still has its partitions. Only a commit makes the broker
+   * check a member, so this commits again what is committed already, or else where it started.
+   */
+  boolean confirm() {
+    Long doubt = look();
+    try {
+      if (!consumer.subscription().isEmpty()) {
+        commitAgain();
+      }
+    } catch (InterruptException stopping) {
+      throw stopping;
+    } catch (KafkaException failure) {
+      LogFactory.getLog(Membership.class).debug("the group has not confirmed its member", failure);
+      return false;
+    }
+    synchronized (this) {
+      doubtSince = Objects.equals(doubt, doubtSince) ? null : doubtSince;
+    }
+    return true;
+  }
+
+  private void commitAgain() {
+    var offsets = new HashMap<>(consumer.committed(consumer.assignment(), CONFIRMATION));
+    offsets.values().removeIf(Objects::isNull);
+    if (offsets.isEmpty()) {
+      offsets.putAll(starts);
+      offsets.keySet().retainAll(consumer.assignment());
+    }
+    if (!offsets.isEmpty()) {
+      consumer.commitSync(offsets, CONFIRMATION);
+    }
+  }
+
+  void setWithListener(boolean isSo) {
+    isWithListener = isSo;
+  }
+
+  /**
+   * Holds a task's thread while there is doubt. Returns false if the task must not start. A
+   * listener that keeps the consumer's thread may be waiting for this very task, which then has to
+   * run.
+   */
+  boolean awaitCertainty(BooleanSupplier isWanted) {
+    for (Long doubt = look(); doubt != null && !doubt.equals(waived); doubt = look()) {
+      boolean isOverdue = guard.lease().nowNanos() - doubt > PATIENCE.toNanos();
+      if (isOverdue && isWithListener) {
+        waived = doubt;
+      } else if (isOverdue || !isWanted.getAsBoolean() || !sleep(STEP)) {
+        return doubt.equals(waived);
+      }
+    }
+    return true;
+  }
+
+  /** False if the thread was interrupted. */
+  private static boolean sleep(Duration time) {
+    try {
+      Thread.sleep(time.toMillis());
+      return true;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.fenceline.spring;
+
+import java.util.Collections;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks that one call of a listener has handed off, and that may still be refused.
+ *
+ * <p>Nothing reports a task that is cancelled, or a future's stage that is never reached. So each
+ * is held weakly, and counts only until the garbage collector has shown that it cannot run.
+ */
+final class OpenTasks {
+  private final Set<End> open = Collections.newSetFromMap(new WeakHashMap<>(1));
+  private boolean abandoned;
+  private boolean outliveCall;
+
+  /** Whether the call and all of its tasks had ended when another began. */
+  private boolean late;
+
+  private @Nullable Membership membership;
+
+  private final class End implements Runnable {
+    @Override
+    public void run() {
+      synchronized (OpenTasks.this) {
+        open.remove(this);
+      }
+    }
+  }
+
+  /** Returns the step that the new task keeps, and runs at its end. */
+  synchronized Runnable add() {
+    late |= outliveCall && open.isEmpty();
+    End end = new End();
+    open.add(end);
+    return end;
+  }
+
+  /** Says that the call has returned. From now on no task starts while this is in doubt. */
+  synchronized void outliveCall(@Nullable Membership ofConsumer) {
+    outliveCall = true;
+    membership = ofConsumer;
+  }
+
+  /** Whether the job was over before its running tasks began, so that no offset waits for them. */
+  synchronized boolean areLate() {
+    return late;
+  }
+
+  /** Whether a task may start. After an outage, it waits to learn who has the job's partition. */
+  boolean awaitTurn() {
+    Membership ofConsumer;
+    synchronized (this) {
+      ofConsumer = late ? null : membership;
+    }
+    return (ofConsumer == null || ofConsumer.awaitCertainty(this::areWanted)) && areWanted();
+  }
+
+  synchronized boolean isEmpty() {
+    return open.isEmpty();
+  }
+
+  /**
+   * For a call whose jobs will be delivered again. A task that started now could undo the work of
+   * later jobs, so none does.
+   */
+  synchronized void abandon() {
+    abandoned = true;
+  }
+
+  private synchronized boolean areWanted() {
+    return !abandoned;
+  }
+
+  /** As {@link #abandon}, for a call whose offsets no longer depend on these tasks. */
+  synchronized void forget() {
+    abandon();
+    open.clear();
+  }
+}

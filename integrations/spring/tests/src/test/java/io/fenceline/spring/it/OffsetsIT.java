@@ -1,0 +1,291 @@
+package io.fenceline.spring.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.harness.KnownBug;
+import io.fenceline.spring.it.Site.Patient;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No offset passes an unfinished job, and no job runs for a partition that an outage has moved. */
+class OffsetsIT extends ClinicWithBroker {
+  @ParameterizedTest
+  @EnumSource
+  void aPausedListenerOfAGroupWithNoOffsetGivesUpALostPartition(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "fresh");
+    broker.send(topic, "key", "old", site.patient().ticket().toString());
+    listen(boot, topic);
+    app.awaitSaid("holding " + topic);
+    try (var other = nextOwner(topic)) {
+      duringOutage(
+          app,
+          () -> {
+            app.child.awaitOutput("paused at " + topic);
+            broker.dropMembers(topic);
+            awaitPartition(app, other);
+          });
+      app.child.await(
+          "the listener to join again",
+          () -> other.poll(Duration.ofMillis(100)) != null && broker.members(topic) == 2);
+      assertThat(app.said("ran " + topic + " 0 old")).as("jobs of the lost partition").isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andOneWhoseAssignmentNeverShowedTheLoss(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "rejoins");
+    String ticket = site.patient().ticket().toString();
+    broker.send(topic, "key", "old", ticket);
+    listen(boot, topic);
+    app.awaitSaid("holding " + topic);
+    duringOutage(
+        app,
+        () -> {
+          app.child.awaitOutput("paused at " + topic);
+          broker.dropMembers(topic, 1);
+        });
+    broker.send(topic, "key", "end", ticket);
+    app.awaitSaid("ran " + topic + " 0 end");
+
+    assertThat(app.said("ran " + topic + " 0 old")).as("jobs of the lost partition").isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aListenerThatAnOutageDidNotPauseTakesNoJobOfALostPartition(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "idles");
+    String ticket = site.patient().ticket().toString();
+    broker.send(topic, "key", null, null);
+    broker.send(topic, "key", "old", ticket);
+    broker.send(topic, "key", "end", ticket);
+    listen(boot, topic);
+    app.awaitSaid("at " + topic);
+    duringOutage(app, () -> broker.dropMembers(topic, 2));
+    site.open(topic);
+    app.awaitSaid("ran " + topic + " end");
+
+    assertThat(app.said("ran " + topic + " old")).as("jobs of the lost partition").isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQueuedTaskIsLeftToWhoeverTookItsPartitionInAnOutage(Boot boot) throws Exception {
+    String topic = newTopic(boot, "outlasts");
+    runQueueAfterOutage(boot, topic, () -> broker.dropMembers(topic, 2));
+    assertThat(site.app(boot).said("ran " + topic + "-job")).as("the old owner's runs").isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQueuedTaskRunsAfterAnOutageThatMovedNothing(Boot boot) throws Exception {
+    String topic = newTopic(boot, "stays");
+    runQueueAfterOutage(boot, topic, () -> {});
+    awaitCommitted(boot, topic, 2);
+    assertThat(site.app(boot).said("ran " + topic + "-job")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andSoDoesOneThatItsListenerIsWaitingFor(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "bounds");
+    for (String key : List.of("-first", "-second", "-third")) {
+      broker.send(topic, topic + key, null, null);
+    }
+    site.open(topic + "-second");
+    site.open(topic + "-third");
+    listen(boot, topic);
+    try {
+      app.awaitSaid("at " + topic + "-first");
+      app.awaitSaid("taking " + topic + "-third");
+      duringOutage(app, () -> {});
+    } finally {
+      site.open(topic + "-first");
+    }
+    assertThat(app.post("/after-queue?say=" + topic).statusCode()).isEqualTo(200);
+    app.awaitSaid(topic);
+    assertThat(app.said("ran " + topic + "-second")).as("runs of the awaited task").isOne();
+    awaitCommitted(boot, topic, 3);
+  }
+
+  /** A job's task is queued throughout, behind a marker's, which no outage aborts. */
+  private static void runQueueAfterOutage(Boot boot, String topic, Step meanwhile)
+      throws Exception {
+    App app = site.app(boot);
+    broker.send(topic, topic + "-first", null, null);
+    broker.send(topic, topic + "-job", "job", site.patient().ticket().toString());
+    site.open(topic + "-job");
+    listen(boot, topic);
+    try {
+      app.awaitSaid("at " + topic + "-first");
+      app.awaitSaid("took " + topic + "-job");
+      duringOutage(app, meanwhile);
+    } finally {
+      site.open(topic + "-first");
+    }
+    assertThat(app.post("/after-queue?say=" + topic).statusCode()).isEqualTo(200);
+    app.awaitSaid(topic);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRefusedTasksFutureCompletesBehindAWrappingExecutor(Boot boot) throws Exception {
+    assertRefusedFutureCompletes(boot, "wraps");
+  }
+
+  @Test
+  @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
+  void andBehindOneThatKeepsItInAList() throws Exception {
+    assertRefusedFutureCompletes(Boot.BOOT4, "hides");
+  }
+
+  private static void assertRefusedFutureCompletes(Boot boot, String name) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, name);
+    Patient patient = site.patient();
+    broker.send(topic, topic + "-first", null, null);
+    queue(topic, patient, "job");
+    listen(boot, topic);
+    try {
+      app.awaitSaid("took " + patient.id());
+      site.revoke(patient);
+    } finally {
+      site.open(topic + "-first");
+    }
+    assertThat(app.post("/after-queue?say=" + topic).statusCode()).isEqualTo(200);
+    app.awaitSaid(topic);
+    assertThat(app.said("ran " + patient.id())).as("runs of the revoked task").isZero();
+    assertThat(app.said("completed " + patient.id())).as("ends of its future").isOne();
+    awaitCommitted(boot, topic, 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aListenersOwnCommitWaitsForItsTasks(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "commits");
+    String ticket = site.patient().ticket().toString();
+    listen(boot, topic);
+    int offset = 0;
+    for (String way : List.of("all", "named", "async")) {
+      String gate = topic + "-" + way;
+      broker.send(topic, gate, way, ticket);
+      broker.send(topic, gate, "plain", ticket);
+      try {
+        app.awaitSaid("took " + gate + " plain");
+        assertThat(broker.committed(topic, 0)).as("the offset during " + way).isEqualTo(offset);
+      } finally {
+        site.open(gate);
+      }
+      offset += 2;
+      awaitCommitted(boot, topic, offset);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void andPassesNoLaterJobOfItsPoll(Boot boot) throws Exception {
+    String topic = newTopic(boot, "commits-poll");
+    String ticket = site.patient().ticket().toString();
+    broker.send(topic, topic, "plain", ticket);
+    broker.send(topic, topic, "wait", ticket);
+    listen(boot, topic);
+    try {
+      site.app(boot).awaitSaid("at " + topic);
+      assertThat(broker.committed(topic, 0)).as("the offset during the second job").isOne();
+    } finally {
+      site.open(topic);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aPausedConsumersPositionPassesNoWaitingJob(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "fixes");
+    Patient patient = site.patient();
+    for (String way : List.of("run", "hold", "run")) {
+      queue(topic, patient, way);
+    }
+    listen(boot, topic);
+    app.awaitSaid("holding " + topic);
+    duringOutage(
+        app,
+        () -> {
+          app.child.awaitOutput("paused at " + topic);
+          assertThat(app.post("/stop?to=" + topic).statusCode()).isEqualTo(200);
+          app.child.await("the consumer to leave", () -> broker.members(topic) == 0);
+        });
+    assertThat(broker.committed(topic, 0)).as("the offset after the stop").isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLaterRunOfARecurringTaskTakesNoPartitionBack(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "recurs");
+    Patient patient = site.patientWithChart();
+    broker.send(topic, patient.id(), null, null);
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    site.revoke(patient);
+    app.child.await(
+        "the task's end, or its job again",
+        () -> app.said("ended " + topic) > 0 || app.said("took " + topic) > 1);
+    assertThat(app.printed("going back to " + topic)).as("ways back to the old job").isZero();
+  }
+
+  @Test
+  @KnownBug(
+      name = "busy-recurring-task-holds-offset",
+      failsWith = "the offset after each first run")
+  void norDoesItHoldTheOffset() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    String topic = newTopic(Boot.BOOT4, "overlaps");
+    broker.send(topic, "key", null, null);
+    listen(Boot.BOOT4, topic);
+    try {
+      app.awaitSaid("repeated " + topic);
+      broker.send(topic, "key", null, null);
+      broker.send(topic, "key", null, null);
+      app.awaitSaid("took " + topic + " 2");
+      assertThat(broker.committed(topic, 0)).as("the offset after each first run").isPositive();
+    } finally {
+      site.open(topic);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCommitOrASendNeedsNoRoomBesideItsJob(Boot boot) throws Exception {
+    String topic = topic(boot, "edits");
+    Patient patient = site.patient();
+    String overHalfTheGuard = String.join(",", site.grants(patient.id() + "-wide", 8_200));
+    broker.send(topic, patient.id(), "code", overHalfTheGuard);
+    broker.send(topic, patient.id(), "zstd", overHalfTheGuard);
+    awaitCommitted(boot, topic, 2);
+    assertThat(site.rows("chart", patient.id() + "-view")).as("the first job's rows").isOne();
+    assertThat(broker.read(topic + "-out")).as("the second job's records").hasSize(1);
+  }
+
+  private interface Step {
+    void run() throws Exception;
+  }
+
+  private static void duringOutage(App app, Step step) throws Exception {
+    app.host.cutOff();
+    try {
+      app.child.await("the lease to end", () -> app.metric("fenceline.lease.remaining") == 0);
+      step.run();
+    } finally {
+      heal(app);
+    }
+  }
+}

@@ -1,0 +1,33 @@
+# K31, fixed as far as room allows: a backup lacks the archived receipts
+
+## Who found it
+
+A reader of the journal and the manual of release 0.3.0, a model.
+
+## How it showed
+
+After the loss of a site with its archive, a backup that had exited with 0 could not bring the older receipts back.
+
+## Cause
+
+A backup only listed the archived files.
+
+## Fix
+
+The node copies each file into the backup, and checks the copy against the era's digest. It tries each directory in
+turn, through the readers that give up on a hung mount. The copies have checksums of their own, so that a bad one does
+not stop a restore, and no node is given them as data. `restore` says when the backup has files that the archive lacks.
+
+A large archive cannot be held: it exists because the history outgrew the node's disk, at about 800 GB a year, and a full
+disk stops the node. So the copies get 2 minutes and half of the free room. Beyond that `backup` exits with 4, unless the
+operator has taken the archive over with `--without-archive`. Nothing can bring back a file whose every copy is gone.
+
+## Test
+
+`ArchiveIT` restores from a backup after the loss of both directories. `ArchiveTest.aBackupsCopyOutlivesTheLossOfTheArchive`
+and `aBackupLeavesTheNodeRoomOnItsDisk` cannot be compiled without the fix. `aSavedStateOutlivesTheLossOfTheArchive`
+remains an expected failure, for a backup without the copies.
+
+## Cost
+
+A backup takes as much more room as the archive has. Scripts that back up a large archive need the new option.

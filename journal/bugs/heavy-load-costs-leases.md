@@ -1,0 +1,25 @@
+# K12 and K17, open: heavy requests and very large fleets cost leases
+
+## Who found it
+
+A reader of the journal and the manual of release 0.3.0, a model.
+
+## How it showed
+
+`HeavyRequestsIT` lost its lease by 0.9 s at a load average of 140. At 10,000 agents, a few guards lost theirs.
+
+## Cause
+
+One legal request can go through 500,000 grants. It is applied whole, on the thread that renews leases, and takes half a
+second of processor. The log's work for a fleet grows with each host.
+
+## Fix
+
+None was tried beyond [the budget for such requests](../leases-and-ends.md#heavy-requests). A lower limit would refuse
+requests that release 0.3.0 takes. Applying one in steps would let a renewal or a read see part of a batch. The fleet's
+part needs a feeder that answers for its hosts as one, and more machines than there were to run it on.
+
+## Test
+
+`WeightsTest.aRenewalWaitsForNoMoreThanATenthOfASecondOfOneRequest` is an expected failure. It counts the work, so that
+it does not depend on the machine. The large fleet has no test.

@@ -1,0 +1,29 @@
+# Keycloak's clock decided which grant an imported consent ended
+
+## Who found it
+A developer, a model, as the cost of [another fix](unused-consent-ends-newer-grant.md).
+
+## How it showed
+A consent was imported with a date an hour ahead, and no token used it. Unlinking its user then ended a grant that a portal had made since. With a date an
+hour behind, the consent's own grant stayed live.
+
+## Cause
+The consent's date, from Keycloak's clock, was compared with the grant's, from the log's.
+
+## Fix
+An import looks each grant up, and notes its ticket, or that it has none, in the table `FENCELINE_IMPORT`. The revoke spares any other ticket, outside
+epoch 0. The log's own time could not serve instead, since no answer to Keycloak's token has it unless a grant is live. A row in the table of grants
+would have changed which ticket the first token gets.
+
+## What stays open
+A consent from before this release, or one that was imported while the log was away, has no note, and still goes by its date. No fix is possible there.
+Nobody recorded the error of Keycloak's clock at that moment, so a grant from just before the import and one from just after it can leave the same two
+dates. Refusing imports while the log is away would keep a Keycloak that imports at its start from starting.
+
+## Test
+In `KeycloakGrantsIT`, `aFastClockAtTheImportEndsNoNewerGrant` and `aSlowClockAtTheImportDoesNotSpareTheConsentsOwnGrant` were seen to fail without the
+fix. They move the stored date, and not the clock. `aFastClockEndsNoNewerGrantOfAConsentFromBeforeTheProvider` is an expected failure.
+
+## Cost
+A new table, whose rows stay for good and name no patient. An import makes one lookup for each consent, whose time was not measured. With the log away, it
+waits 6 s once a minute.

@@ -1,0 +1,17 @@
+# A patient's history stops after 10,000 revokes
+
+## Who found it
+An earlier developer, a model, who listed it as a limit of the design.
+
+## How it showed
+A grant's ending was followed by 10,000 more revokes of its patient. The history did not name it, and said so in `omitted_through`.
+
+## Cause
+A grant's row does not say which revoke ended each epoch, so `EndingSearch` undoes the revokes one by one, newest first, up to a limit.
+
+## Why it is open
+No fix was built. Raising the limit only moves it, and lets one question hold more of a node's memory and time. The cure is to keep each ending's id in
+the grant's row, which is a new format of the ledger and does not help for older endings. The answer is never wrong, since it says what it left out.
+
+## Test
+`EdgesTest.anEndingIsFoundBehindAnyNumberOfLaterRevokes` is an expected failure.

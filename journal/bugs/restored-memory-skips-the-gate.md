@@ -1,0 +1,29 @@
+# K35, second half, no fix possible: a node that is resumed from an old image votes at once
+
+## Who found it
+
+A reader of the journal and the manual of release 0.3.0, a model.
+
+## How it showed
+
+n2 is cut off, and an image of n1's machine is taken. n1 and n3 accept a revoke. n3 dies, n1 is resumed from the image,
+and n2 comes back. n1 and n2 elect a leader that lacks the revoke.
+
+## Cause
+
+The image holds the restart mark as well as the disk, and the two agree.
+
+## Fix
+
+None is possible among the nodes. In a second run, n1 is only paused from the moment of the image, so no revoke is
+accepted. n1 and n2 then have the same memory, disks and clocks as in the first run, and must do the same. To wait in
+both would let one pause beside one dead node stop the log for good. Going by the length of the pause does not help,
+since a guest's clocks may leave it out.
+
+Only the hypervisor knows. Linux's driver for the virtual machine's generation id, as of 6.13, only reseeds the kernel's
+random numbers, and shows nothing to a process. The newer VMClock device has a counter for this. It needs a kernel and a
+hypervisor that have it, and none was at hand to test with.
+
+## Test
+
+`RestartMarkTest.aNodeThatIsResumedFromAnOldImageLosesNothing` is an expected failure.

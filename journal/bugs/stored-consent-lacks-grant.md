@@ -1,0 +1,29 @@
+# A Consent that HAPI had committed got no grant
+
+## Who found it
+An earlier developer, a model, who listed it as a limit of the design.
+
+## How it showed
+The log went out of reach just after HAPI's commit. The caller got 503, and the active Consent had no grant until it was saved again.
+
+## Cause
+Nothing tried again. A first fix did so from memory, which left the case of a server that stops. The log had the write as provisional, and only HAPI's
+database knew whether it was committed.
+
+## Fix
+Each transaction stores its Consents in [an outbox](../hapi-outbox.md), from which any server sends them until the log takes them. A late write overrules
+nothing and moves no end that others have set since it was written, and a revoke that came meanwhile bars it.
+
+## What stays open
+A plain server gets no such retry. Its provider may keep or undo a write whose hook failed, and the interceptor sees the same calls in both cases. So a
+retry would grant for some writes that were undone, and no fix is possible from those calls. Nor can it keep a note for the next start, as it has no
+store that commits with the provider's. `HapiServerIT.aConsentWhoseGrantFailedAfterItWasStoredGetsItLater` is an expected failure.
+
+## Test
+In `HapiCommitsIT`, `aConsentWhoseGrantFailedAfterItsCommitGetsItLater` and `aConsentWhoseServerDiedAfterItsCommitGetsItsGrant` were expected failures.
+They slept for 2 s, which was enough to show that nothing came. They now wait up to 12 s, which follows from the sweeps and the client's patience.
+`aGrantThatIsMadeLateUndoesNoRevoke` and `aWithdrawalThatIsSentLateEndsNoGrantThatWasMadeSince` check the other side.
+`savingAConsentAgainGivesAGrantThatItNeverGot` now stores its Consent without the interceptor, since the outbox would otherwise pass it.
+
+## Cost
+A table in HAPI's database, two threads, and one query a second.

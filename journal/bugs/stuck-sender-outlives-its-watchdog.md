@@ -1,0 +1,21 @@
+# A sender that cannot die outlives its watchdog
+
+## Who found it
+A fixer, a model. `StuckExporterIT`'s reader once saw no reset, at a load average of about 150. That run left no log, so
+a starved watchdog is the likely cause and not a proved one.
+
+## How it showed
+An exporter had a thread stuck on a stalled disk, and the host's watchdog was killed. The reader got the send queue
+after the receipt.
+
+## Cause
+The watchdog has the only other descriptor of the socket. It is killed after 1 s without a processor, and a stuck
+exporter cannot lend its sockets to the next one.
+
+## Why it is open
+Only a running process that has the socket can reset it, and each further holder can be lost in the same way. A holder
+without a kill timer, such as the agent, would keep the socket open whenever it froze
+([export-sockets](../export-sockets.md)). The watchdog now raises its own priority, which it only inherited before.
+
+## Test
+`StuckExporterIT.norIfTheWatchdogDiesMeanwhile` is an expected failure.

@@ -1,0 +1,28 @@
+# K15, no fix possible: clocks that are wrong together move end dates
+
+## Who found it
+
+A reader of the journal and the manual of release 0.3.0, a model.
+
+## How it showed
+
+If most clocks of the log and the hosts are two hours ahead, a grant with one hour left is revoked, for good.
+
+## Cause
+
+The cluster has no source of time but its own machines.
+
+## Fix
+
+None is possible inside the cluster. Take one run in which all machines are off for two hours, and another in which they
+are off for a minute and come back with clocks two hours ahead. Every disk, clock and message is the same in both. The
+grant has ended in the first, so work under it must be refused, and it has not in the second. The same pair of runs with
+clocks that come back behind shows that an end can be late.
+
+What can be seen is used already: a node that sees its wall clock step against its boot clock allows for both readings,
+so a step alone ends nothing early. Refusing work without revoking, for as long as there is doubt, would need a doubt,
+and after a restart there is none. See also [the times in receipts](all-clocks-wrong-together.md).
+
+## Test
+
+`EndDatesTest.clocksThatAreAllAheadEndNoGrantEarly` is an expected failure.

@@ -1,0 +1,38 @@
+# What follows HAPI's commit
+
+## The problem
+The log and HAPI's database do not commit together. A server that stopped after its commit left a Consent without its grant. A commit that failed after
+the log had accepted a revoke left an active Consent without one, and cost its tickets. Only the database knows which way a commit went.
+
+## Where to keep what is owed
+| option | |
+| --- | --- |
+| In memory | The first fix. It dies with the server. |
+| A note in the log, settled by reading the Consent | A version that is missing may be rolled back or still committing, and records cannot be listed. |
+| A `Basic` resource, through `DaoRegistry` | Any client that may create one could forge a grant. Each would stay in the history, and some servers have no such type. |
+| **A table of our own, written in the Consent's transaction** | Chosen. An entry exists if and only if the write committed. It needs a right to create the table. |
+
+Only the first and the last were built. Texts are cut into parts of 4,000 characters, since HAPI's databases share no type for longer ones.
+
+A program of 0.3.0 gives the interceptor no database. It finds HAPI's in the first transaction that it sees, and makes the table on a thread of its own,
+since requests that waited for a second connection could hold the whole pool.
+
+## When to revoke
+The outbox was first built with every revoke after the commit. That passed all 64 cases on JPA storage, among them five kinds of withdrawal whose commit
+fails, each of which kept its tickets. It was rejected all the same, because it breaks the promise that a stored withdrawal never leaves its grant live.
+
+- A server that stopped after its commit left the grant live until some server ran again, without a limit.
+- Meanwhile a read showed the Consent as withdrawn.
+- HAPI calls no storage hook for a deletion or a conditional creation that it finds done. A caller's retry then gets 200 while the grant is live. A hook on
+  the REST server's answers closed that, but not for a program of 0.3.0 or a caller in Java.
+
+So the revoke stays before the commit, and the outbox serves what comes after it.
+
+## Taking a failed write back
+A failed write stays on the patient's record as provisional, which keeps the stored Consent from giving its grant. The server now takes it off again.
+A commit that is reported as failed may have landed, or may yet, so the server first inserts the entry's key once more. The database makes that wait for
+the first transaction, and refuses it if that committed. Each Consent is taken off only if the record still holds exactly what the failed write put there, and
+[is tried again](bugs/retraction-is-dropped.md) while a later write hides it. The record [keeps the ends that others had set](bugs/failed-write-drops-portals-end.md).
+
+## Cost
+One insert and one delete for each transaction with Consents, one query a second for each server, and two threads. Their time was not measured.

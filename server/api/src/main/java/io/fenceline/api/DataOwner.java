@@ -1,0 +1,63 @@
+package io.fenceline.api;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Ties a node's data to its cluster's certificate authority. Raft tells logs apart by terms and
+ * indexes, which two clusters can share, so a member with another cluster's disk would serve it.
+ */
+final class DataOwner {
+  private static final String FILE = "owner";
+
+  private DataOwner() {}
+
+  /**
+   * Refuses another cluster's data, and claims a directory that has no log.
+   *
+   * @return whether it has a log that does not say whose it is, as those of release 0.3.0 do not
+   */
+  static boolean check(ServerConfig config, Credential credential) throws IOException {
+    Path file = config.data().resolve(FILE);
+    if (Files.notExists(file) || !isSound(Files.readString(file, ISO_8859_1))) {
+      if (Files.exists(config.raft())) {
+        return true;
+      }
+      claim(config, credential);
+    } else if (namesAnother(file, hash(credential))) {
+      throw new IOException(
+          "%s belongs to another cluster than the keys in %s; give the node its own data, or none"
+              .formatted(config.data(), config.keys()));
+    }
+    return false;
+  }
+
+  static void claim(ServerConfig config, Credential credential) throws IOException {
+    record(Files.createDirectories(config.data()).resolve(FILE), hash(credential));
+  }
+
+  private static HashCode hash(Credential credential) {
+    return Hashing.sha256().hashBytes(credential.authority().getPublicKey().getEncoded());
+  }
+
+  /** It says the same twice, so that damage to it does not pass for another hash. */
+  static void record(Path file, HashCode hash) throws IOException {
+    DurableFiles.replace(file, (hash + "\n").repeat(2).getBytes(ISO_8859_1));
+  }
+
+  static boolean namesAnother(Path file, HashCode hash) throws IOException {
+    String kept = Files.readString(file, ISO_8859_1);
+    return isSound(kept) && !kept.startsWith(hash.toString());
+  }
+
+  private static boolean isSound(String kept) {
+    return kept.matches("([0-9a-f]{64}\n)\\1");
+  }
+}

@@ -1,0 +1,43 @@
+package io.fenceline.log.intake;
+
+import io.fenceline.log.ledger.EndDates;
+import io.fenceline.log.ledger.Requests;
+import io.fenceline.protocol.pb.Request;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Keeps revokes of whole apps out of the log while a mass of ends is being revoked. Such a revoke
+ * must follow those of all announced ends. If it came first, its own entry would make them all, and
+ * every renewal and other revoke would queue behind that one entry.
+ */
+public final class AppRevokes {
+  private final EndDates ends;
+  private final Deque<Runnable> held = new ArrayDeque<>();
+
+  public AppRevokes(EndDates ends) {
+    this.ends = ends;
+  }
+
+  /** Runs what sends a request on: at once, unless the request has to wait. */
+  public void pass(Request request, Runnable sendOn) {
+    if (Requests.revokes(request) && ends.mustRevokeAnnouncedBefore(Requests.targets(request))) {
+      held.add(sendOn);
+    } else {
+      step();
+      sendOn.run();
+    }
+  }
+
+  public void step() {
+    if (!held.isEmpty() && !ends.hasAnnounced()) {
+      flush();
+    }
+  }
+
+  public void flush() {
+    while (!held.isEmpty()) {
+      held.remove().run();
+    }
+  }
+}

@@ -21,7 +21,7 @@ spec:
       initContainers:
         # The kubelet makes the directory for root, and open to all.
         - name: directory
-          image: fenceline:0.4.0
+          image: fenceline:0.5.0
           command: [install, -d, -o, "7400", -g, "7401", -m, "750", /run/fenceline]
           securityContext:
             runAsUser: 0
@@ -30,7 +30,7 @@ spec:
             - { name: shared, mountPath: /run/fenceline }
       containers:
         - name: agent
-          image: fenceline:0.4.0
+          image: fenceline:0.5.0
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args:
             [agent, --standby, --config, /etc/fenceline/agent/agent.json, --ready-file, /run/probe/ready]

@@ -30,7 +30,7 @@ spec:
       dnsPolicy: ClusterFirstWithHostNet
       containers:
         - name: feeder
-          image: fenceline:0.4.0
+          image: fenceline:0.5.0
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args: [feeder, --config, /etc/fenceline/feeder/feeder.json, --metrics, "0.0.0.0:7405"]
           env:

@@ -41,7 +41,7 @@ spec:
       initContainers:
         # A Secret would be mounted by every replica, and give each machine all the nodes' keys.
         - name: files
-          image: fenceline:0.4.0
+          image: fenceline:0.5.0
           command: [tini, --]
           args: [sh, -c, "until test -f /var/lib/fenceline-log/installed; do sleep 1; done"]
           securityContext:
@@ -51,7 +51,7 @@ spec:
             - { name: data, mountPath: /var/lib/fenceline-log }
       containers:
         - name: log
-          image: fenceline:0.4.0
+          image: fenceline:0.5.0
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args: [log, --config, /var/lib/fenceline-log/node.json]
           env:

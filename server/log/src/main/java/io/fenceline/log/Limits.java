@@ -8,6 +8,8 @@ import io.fenceline.protocol.pb.ConsentRow;
 import io.fenceline.protocol.pb.ConsentRows;
 import io.fenceline.protocol.pb.Declared;
 import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.HoldRequest;
+import io.fenceline.protocol.pb.LiftRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
@@ -41,6 +43,12 @@ public final class Limits {
 
   /** The grants of large rows that one request may go through: see {@link RequestCosts}. */
   public static final int REQUEST_LOAD = 500_000;
+
+  /** The open holds that name one patient. */
+  public static final int HOLDS_PER_PATIENT = 1_000;
+
+  /** The open holds and bars of whole apps, which every node keeps in memory. */
+  public static final int APP_HOLDS = 100_000;
 
   public static final int TABLES = 100_000;
   public static final int COMPONENTS_PER_TABLE = 10_000;
@@ -97,7 +105,10 @@ public final class Limits {
       case WRITE_CONSENTS -> check(request.getWriteConsents());
       case DECLARE -> check(request.getDeclare());
       case MANIFEST -> checkCase(request.getManifest().getCaseReference());
-      case SYNC -> {}
+      case HOLD -> check(request.getHold());
+      case LIFT -> check(request.getLift());
+      case LIST_HOLDS -> checkCount(request.getListHolds().getLimit());
+      case SYNC, FLEET_UPGRADED -> {}
       case KIND_NOT_SET -> throw new IllegalArgumentException("the request is empty");
     }
   }
@@ -132,14 +143,49 @@ public final class Limits {
   private static void check(RevokeRequest revoke) {
     targets(revoke.getTargetsList(), true);
     checkCase(revoke.getCaseReference());
-    if (!revoke.getIdempotencyKey().isEmpty()) {
-      Texts.check("the idempotency key", revoke.getIdempotencyKey());
+    checkIfGiven("the idempotency key", revoke.getIdempotencyKey());
+    checkIfGiven("the key's owner", revoke.getKeyOwner());
+    checkIfGiven("the ticket in 'only'", revoke.getOnlyTicket());
+    if (revoke.hasBar()) {
+      Texts.checkName("the case", revoke.getCaseReference());
+      checkIfGiven("the reason", revoke.getBar().getReason());
+      if (revoke.getTargetsList().stream().anyMatch(target -> !target.getPatient().isEmpty())) {
+        throw new IllegalArgumentException("only a whole app can be barred");
+      }
     }
-    if (!revoke.getKeyOwner().isEmpty()) {
-      Texts.check("the key's owner", revoke.getKeyOwner());
+  }
+
+  private static void check(HoldRequest hold) {
+    Texts.check("the requester", hold.getRequester());
+    targets(hold.getTargetsList(), true);
+    Texts.checkName("the case", hold.getCaseReference());
+    Texts.check("the reason", hold.getReason());
+    checkIfGiven("the idempotency key", hold.getIdempotencyKey());
+    checkIfGiven("the key's owner", hold.getKeyOwner());
+  }
+
+  private static void check(LiftRequest lift) {
+    Texts.check("the requester", lift.getRequester());
+    checkIfGiven("the reason", lift.getReason());
+    checkCount(lift.getHoldsCount());
+    if (lift.getHoldsList().stream().distinct().count() < lift.getHoldsCount()) {
+      throw new IllegalArgumentException("name each hold once");
     }
-    if (!revoke.getOnlyTicket().isEmpty()) {
-      Texts.check("the ticket in 'only'", revoke.getOnlyTicket());
+    if (lift.getBar() && !lift.getRevoke()) {
+      throw new IllegalArgumentException("an app is barred only with its revoke");
+    }
+  }
+
+  private static void checkIfGiven(String what, String text) {
+    if (!text.isEmpty()) {
+      Texts.check(what, text);
+    }
+  }
+
+  private static void checkCount(int items) {
+    if (items < 1 || items > BATCH_ITEMS) {
+      throw new IllegalArgumentException(
+          "a request takes 1 to " + BATCH_ITEMS + " items, not " + items);
     }
   }
 
@@ -184,10 +230,7 @@ public final class Limits {
   }
 
   private static void targets(List<Target> targets, boolean wide) {
-    if (targets.isEmpty() || targets.size() > BATCH_ITEMS) {
-      throw new IllegalArgumentException(
-          "a request takes 1 to " + BATCH_ITEMS + " items, not " + targets.size());
-    }
+    checkCount(targets.size());
     for (int i = 0; i < targets.size(); i++) {
       try {
         check(targets.get(i), wide);

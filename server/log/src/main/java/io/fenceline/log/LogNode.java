@@ -177,6 +177,10 @@ public final class LogNode implements Service, AutoCloseable {
       stamped.getRevokeBuilder().setRequested(now());
     } else if (request.hasGroup()) {
       stamped.getGroupBuilder().setRequested(now());
+    } else if (request.hasHold()) {
+      stamped.getHoldBuilder().setRequested(now());
+    } else if (request.hasLift()) {
+      stamped.getLiftBuilder().setRequested(now());
     }
     return call(Call.newBuilder().setRequest(stamped).setToken(token))
         .thenApply(reply ->

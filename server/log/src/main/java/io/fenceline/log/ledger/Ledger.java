@@ -214,7 +214,8 @@ public final class Ledger {
       case RENEWALS -> {
         return answer.build();
       }
-      case KIND_NOT_SET -> throw new IllegalStateException("a log entry is of an unknown kind");
+      case BEGIN_HOLDS, KIND_NOT_SET ->
+          throw new IllegalStateException("a log entry is of an unknown kind");
     }
     commit(index);
     return answer.setEvent(head.getEvent()).setIndex(index).build();
@@ -476,7 +477,9 @@ public final class Ledger {
           emit(Event.newBuilder().setManifest(manifest.setAt(ordered.getOrdered())));
         }
         // Older logs hold reads.
-        case LOOKUP, PREVIEW, LIST, READ_CONSENTS, SYNC -> {}
+        case LOOKUP, PREVIEW, LIST, LIST_HOLDS, READ_CONSENTS, SYNC -> {}
+        case HOLD, LIFT, FLEET_UPGRADED ->
+            throw new Rejected(Rejection.Kind.KIND_HOLDS_OFF, "this log takes no holds");
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
       }
       calls.remember(request, outcome);

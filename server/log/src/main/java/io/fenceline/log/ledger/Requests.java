@@ -21,6 +21,20 @@ public final class Requests {
     return request.hasRevoke() || request.hasGroup();
   }
 
+  /** Whether it takes positions, and so is fed to hosts and sealed. */
+  public static boolean isFed(Request request) {
+    return revokes(request) || request.hasHold() || request.hasLift();
+  }
+
+  /** Whether a node that knows nothing of holds would misread it. */
+  public static boolean concernsHolds(Request request) {
+    return request.hasHold()
+        || request.hasLift()
+        || request.hasListHolds()
+        || request.hasFleetUpgraded()
+        || request.getRevoke().hasBar();
+  }
+
   /** Whether it holds a revoke that may end only some grants. */
   public static boolean isConditional(Request request) {
     return !request.getRevoke().getOnlyTicket().isEmpty()
@@ -33,6 +47,7 @@ public final class Requests {
     return request.hasLookup()
         || request.hasPreview()
         || request.hasList()
+        || request.hasListHolds()
         || request.hasReadConsents()
         || request.hasSync();
   }
@@ -45,7 +60,17 @@ public final class Requests {
       case LOOKUP -> request.getLookup().getTargetsList();
       case PREVIEW -> request.getPreview().getTargetsList();
       case LIST -> List.of(request.getList());
-      case SETTING, SYNC, DECLARE, MANIFEST, READ_CONSENTS, WRITE_CONSENTS, KIND_NOT_SET ->
+      case HOLD -> request.getHold().getTargetsList();
+      case SETTING,
+          SYNC,
+          DECLARE,
+          MANIFEST,
+          READ_CONSENTS,
+          WRITE_CONSENTS,
+          LIFT,
+          LIST_HOLDS,
+          FLEET_UPGRADED,
+          KIND_NOT_SET ->
           List.of();
     };
   }
@@ -76,7 +101,8 @@ public final class Requests {
       case LOOKUP -> changed.getLookupBuilder().clearTargets().addAllTargets(targets);
       case PREVIEW -> changed.getPreviewBuilder().clearTargets().addAllTargets(targets);
       case LIST -> changed.setList(targets.getFirst());
-      case SETTING, SYNC, DECLARE, MANIFEST, READ_CONSENTS, WRITE_CONSENTS, KIND_NOT_SET -> {}
+      case HOLD -> changed.getHoldBuilder().clearTargets().addAllTargets(targets);
+      default -> throw new IllegalStateException("this kind of request has no targets");
     }
     return changed.build();
   }

@@ -22,6 +22,9 @@ public final class AgentLink {
   /** A log node still serves the agents of the two releases before its own. */
   public static final int OLDEST_VERSION = 2;
 
+  /** An older agent would take a held cell for one that has been revoked very often. */
+  public static final int FIRST_VERSION_OF_HOLDS = 5;
+
   private static final int UNREACHABLE_MILLIS =
       (int) (AgentLinkTimings.UNREACHABLE_NANOS / 1_000_000);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;

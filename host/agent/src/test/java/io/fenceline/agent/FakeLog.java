@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import io.fenceline.base.CellValues;
 import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
 import io.fenceline.protocol.pb.Amend;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntUnaryOperator;
 
 /** The log's side of the link for one host, without Raft. It knows only the latest generation. */
 public final class FakeLog {
@@ -59,6 +61,7 @@ public final class FakeLog {
   private Consumer<ToAgent> subscriber = _ -> {};
   private boolean leasing = true;
   private boolean clockAtFault;
+  private boolean needsHolds;
 
   public FakeLog(Clock clock, int leaseMillis, int grants) {
     this.clock = clock;
@@ -130,7 +133,7 @@ public final class FakeLog {
     Lease.Builder lease =
         Lease.newBuilder().setIncarnation(incarnation).setRequest(request.getRequest());
     lease.setPosition(position).setRosterVersion(rosterVersion).setClockNanos(clock.bootNanos());
-    lease.setClockAtFault(clockAtFault);
+    lease.setClockAtFault(clockAtFault).setNeedsHolds(needsHolds);
     if (leasing) {
       subscriber.accept(ToAgent.newBuilder().setLease(lease).build());
     }
@@ -146,13 +149,29 @@ public final class FakeLog {
 
   /** One revoke for each cell, in one feed. Returns the last one's position. */
   public synchronized long revoke(int... revoked) {
+    return change(value -> CellValues.count(value) + 1, revoked);
+  }
+
+  public synchronized long hold(int... held) {
+    return change(CellValues::held, held);
+  }
+
+  public synchronized long lift(int... held) {
+    return change(CellValues::freed, held);
+  }
+
+  public synchronized void declareFleetUpgraded() {
+    needsHolds = true;
+  }
+
+  private long change(IntUnaryOperator how, int... changed) {
     long after = position;
-    position += revoked.length;
+    position += changed.length;
     Feed.Builder feed = feed(after);
-    for (int i = 0; i < revoked.length; i++) {
-      feed.addOffsets(i + 1)
-          .addCells(revoked[i])
-          .addEpochs(cells.merge(revoked[i], 1, Integer::sum));
+    for (int i = 0; i < changed.length; i++) {
+      int value = how.applyAsInt(cells.getOrDefault(changed[i], 0));
+      cells.put(changed[i], value);
+      feed.addOffsets(i + 1).addCells(changed[i]).addEpochs(value);
     }
     feeds.add(feed.build());
     send(feeds.getLast());
@@ -177,7 +196,11 @@ public final class FakeLog {
   public synchronized Ticket ticket(int grant) {
     int app = grant % APPS;
     return new Ticket(
-        CLUSTER, grant, app, cells.getOrDefault(grant, 0) + cells.getOrDefault(-1 - app, 0));
+        CLUSTER,
+        grant,
+        app,
+        CellValues.count(cells.getOrDefault(grant, 0))
+            + CellValues.count(cells.getOrDefault(-1 - app, 0)));
   }
 
   /** What a receipt would say, by the rules of link.proto, from the agent's word alone. */

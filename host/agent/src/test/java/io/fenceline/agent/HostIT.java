@@ -54,6 +54,41 @@ class HostIT extends OnLiveHost {
   }
 
   @Test
+  void holdAbortsAndRefusesWithoutCallingAnythingRevokedAndItsLiftRestoresTheTicket()
+      throws Exception {
+    Guard guard = host.guard("g");
+    Ticket ticket = log.ticket(5);
+    List<Ticket> stored = List.of(log.ticket(4), ticket);
+    assertThatThrownBy(() ->
+            guard.run(
+                ticket,
+                _ -> {
+                  log.hold(5);
+                  Thread.sleep(LiveHost.PATIENCE);
+                }))
+        .hasMessage("lease expired: the grant is on hold")
+        .hasCauseInstanceOf(InterruptedException.class)
+        .isInstanceOfSatisfying(
+            Refused.class,
+            refused -> {
+              assertThat(refused.heldTicket()).isEqualTo(ticket);
+              assertThat(refused.ticket()).isNull();
+            });
+    assertThat(guard.findRevoked(stored).stream()).isEmpty();
+    assertThat(guard.findHeld(stored).stream()).containsExactly(1);
+    guard.run(log.ticket(4), _ -> {});
+
+    assertThatThrownBy(() -> guard.check(stored)).hasMessageEndingWith("on hold");
+    long before = System.nanoTime();
+    assertThat(guard.awaitLease(LiveHost.PATIENCE)).isTrue();
+    assertThat(System.nanoTime() - before).as("a retry's pause").isGreaterThan(200_000_000);
+
+    guard.awaitPositionAfter(log.lift(5) - 1, LiveHost.PATIENCE);
+    guard.check(stored);
+    assertThat(guard.findHeld(stored).stream()).isEmpty();
+  }
+
+  @Test
   void revokeInterruptsManyVirtualThreadsAndLeavesNoInterruptBehind() throws Exception {
     Guard guard = host.guard("g");
     int count = 2_000;

@@ -48,7 +48,7 @@ final class Checks {
     Refused abort = permit.abortedBy();
     Refused refused = null;
     if (abort != null && failure instanceof Exception) {
-      refused = new Refused(abort.reason(), abort.detail(), abort.ticket(), failure);
+      refused = abort.explaining(failure);
     } else if (failure instanceof Refused
         || failure instanceof UncheckedRefused
         || failure instanceof IOException

@@ -184,7 +184,7 @@ public interface Guard extends AutoCloseable {
   /**
    * Finds the tickets that are known to be revoked, so that queued jobs and stored rows can be
    * dropped early. It needs no lease, and <b>permits nothing</b>: a ticket that is not in the
-   * result may be revoked too.
+   * result may be revoked too. A ticket that is only on hold is never in the result.
    *
    * @return the indexes of the revoked tickets
    */
@@ -193,6 +193,16 @@ public interface Guard extends AutoCloseable {
   /** {@link #findRevoked} for one ticket. False permits nothing. */
   default boolean isKnownRevoked(Ticket ticket) {
     return !findRevoked(List.of(ticket)).isEmpty();
+  }
+
+  /**
+   * Finds the tickets that are known to be on hold, so that their jobs can wait while others run.
+   * Their data must be kept. Like {@link #findRevoked}, it needs no lease and permits nothing.
+   *
+   * @return the indexes of the held tickets. A stand-in for a guard knows of none.
+   */
+  default BitSet findHeld(List<Ticket> tickets) {
+    return new BitSet();
   }
 
   /**
@@ -209,7 +219,8 @@ public interface Guard extends AutoCloseable {
   /**
    * Waits until the lease has room for such an effect, and returns false if it has none in time. If
    * this thread has just found the guard {@linkplain Refused#isGuardFull full}, it also waits until
-   * the refused tickets would fit.
+   * the refused tickets would fit. If it has just been refused for a {@linkplain Refused#isHeld
+   * hold}, it first waits up to 250 ms for the lift, so that a loop of retries does not spin.
    */
   boolean awaitLease(EffectOptions options, Duration timeout) throws InterruptedException;
 

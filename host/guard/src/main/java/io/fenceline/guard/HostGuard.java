@@ -41,6 +41,12 @@ final class HostGuard implements Guard {
   /** How many tickets a full guard last refused this thread, so that its retries do not spin. */
   private static final ThreadLocal<Integer> TURNED_AWAY = ThreadLocal.withInitial(() -> 0);
 
+  /** The held ticket for which this thread was last refused, for the same purpose. */
+  private static final ThreadLocal<@Nullable Ticket> FOUND_HELD = new ThreadLocal<>();
+
+  /** Short, since the thread may have other grants' jobs to do. */
+  private static final Duration HELD_PAUSE = Duration.ofMillis(250);
+
   private final Enforcement enforcement;
   private final Clock clock;
   private final Path directory;
@@ -119,6 +125,8 @@ final class HostGuard implements Guard {
     } catch (Refused refused) {
       if (refused.isGuardFull()) {
         TURNED_AWAY.set(Math.max(1, fixed.size()));
+      } else if (refused.isHeld()) {
+        FOUND_HELD.set(refused.heldTicket());
       }
       Counts.REFUSALS.add(refused);
       throw refused;
@@ -280,6 +288,11 @@ final class HostGuard implements Guard {
   }
 
   @Override
+  public BitSet findHeld(List<Ticket> tickets) {
+    return fromTable(table -> table.findHeld(tickets), new BitSet());
+  }
+
+  @Override
   public boolean isForeign(Ticket ticket) {
     return fromTable(table -> table.hasCluster() && !ticket.isOf(table.cluster()), false);
   }
@@ -303,7 +316,21 @@ final class HostGuard implements Guard {
   public boolean awaitLease(EffectOptions options, Duration timeout) throws InterruptedException {
     int tickets = TURNED_AWAY.get();
     TURNED_AWAY.remove();
-    return await(() -> hasRoom(options) && hasEntriesFor(tickets), timeout);
+    Duration left = pauseIfHeld(timeout);
+    return await(() -> hasRoom(options) && hasEntriesFor(tickets), left);
+  }
+
+  /** Returns what is left of the timeout. */
+  private Duration pauseIfHeld(Duration timeout) throws InterruptedException {
+    Ticket held = FOUND_HELD.get();
+    FOUND_HELD.remove();
+    if (held == null) {
+      return timeout;
+    }
+    long startNanos = System.nanoTime();
+    Duration pause = timeout.compareTo(HELD_PAUSE) < 0 ? timeout : HELD_PAUSE;
+    await(() -> findHeld(List.of(held)).isEmpty(), pause);
+    return timeout.minusNanos(System.nanoTime() - startNanos);
   }
 
   private boolean hasEntriesFor(int tickets) {

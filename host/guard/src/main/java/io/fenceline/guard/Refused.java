@@ -9,7 +9,10 @@ public final class Refused extends Exception {
   public enum Reason {
     /** Final: the ticket will never be good again. Drop the job. */
     REVOKED("revoked"),
-    /** No lease confirms the ticket now, or the guard is full. Keep the job, and try again. */
+    /**
+     * No lease confirms the ticket now, its grant is on hold, or the guard is full. Keep the job,
+     * and try again.
+     */
     LEASE_EXPIRED("lease expired");
 
     private final String text;
@@ -23,6 +26,8 @@ public final class Refused extends Exception {
   private static final int MAX_CAUSES = 64;
 
   private static final String FULL = "other effects hold too many of the guard's tickets open";
+
+  private static final String HELD = "the grant is on hold";
 
   private final Reason reason;
   private final String detail;
@@ -53,6 +58,11 @@ public final class Refused extends Exception {
   /** A refusal that may be retried once other effects have closed. */
   public static Refused guardFull() {
     return leaseExpired(FULL);
+  }
+
+  /** A refusal that may be retried once the hold on that ticket's grant has been lifted. */
+  public static Refused held(Ticket ticket) {
+    return new Refused(Reason.LEASE_EXPIRED, HELD, ticket, null);
   }
 
   /** The refusal that is, or that caused, the failure; otherwise null. */
@@ -86,10 +96,24 @@ public final class Refused extends Exception {
 
   /** The ticket that was found revoked; null when the lease expired. */
   public @Nullable Ticket ticket() {
-    return ticket;
+    return isHeld() ? null : ticket;
   }
 
-  String detail() {
-    return detail;
+  /**
+   * Whether the cause is a hold. The reason is then {@code LEASE_EXPIRED}, but other grants' work
+   * can go on, and the hold may last for days. Keep the job and its data.
+   */
+  public boolean isHeld() {
+    return detail.equals(HELD);
+  }
+
+  /** The ticket that was found on hold; null for every other refusal. */
+  public @Nullable Ticket heldTicket() {
+    return isHeld() ? ticket : null;
+  }
+
+  /** The same refusal, as the explanation of that failure. */
+  Refused explaining(Throwable failure) {
+    return new Refused(reason, detail, ticket, failure);
   }
 }

@@ -86,9 +86,10 @@ public final class Limits {
         List<RevokeRequest> revokes = request.getGroup().getRevokesList();
         if (revokes.isEmpty()
             || revokes.size() > GROUP_REVOKES
-            || revokes.stream().anyMatch(revoke -> revoke.getTargetsCount() != 1)) {
+            || revokes.stream()
+                .anyMatch(revoke -> revoke.getTargetsCount() != 1 || revoke.hasBar())) {
           throw new IllegalArgumentException(
-              "a group takes 1 to " + GROUP_REVOKES + " revokes of one target each");
+              "a group takes 1 to " + GROUP_REVOKES + " revokes of one target each, and no bar");
         }
         revokes.forEach(Limits::check);
       }

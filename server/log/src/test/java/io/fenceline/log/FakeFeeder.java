@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.log.feed.AgentConnection;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.KeptFrames;
@@ -83,7 +84,11 @@ final class FakeFeeder implements AgentConnection {
 
   private static FromAgent.Builder hello(long generation) {
     return FromAgent.newBuilder()
-        .setHello(Hello.newBuilder().setVersion(2).setGeneration(generation).setIncarnation(1));
+        .setHello(
+            Hello.newBuilder()
+                .setVersion(AgentLink.VERSION)
+                .setGeneration(generation)
+                .setIncarnation(1));
   }
 
   @Override

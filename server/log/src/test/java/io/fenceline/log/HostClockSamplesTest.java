@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockQuestion;
@@ -343,7 +344,9 @@ class HostClockSamplesTest {
   }
 
   private List<OneNode.Agent> connect(int count) {
-    var hello = FromAgent.newBuilder().setHello(Hello.newBuilder().setVersion(2).setIncarnation(1));
+    var hello =
+        FromAgent.newBuilder()
+            .setHello(Hello.newBuilder().setVersion(AgentLink.VERSION).setIncarnation(1));
     var hosts = IntStream.range(0, count).mapToObj(i -> node.new Agent("host-" + i)).toList();
     hosts.forEach(host -> node.core.received(host, hello.build()));
     return hosts;

@@ -2,6 +2,7 @@ package io.fenceline.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Join;
@@ -15,7 +16,8 @@ class HostTroubleTest extends OnOneNode {
   @Test
   void theStatusNamesATableOfAnotherCluster() {
     node.connect("h1", 7, 1).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
-    Hello.Builder hello = Hello.newBuilder().setVersion(2).setGeneration(7).setIncarnation(1);
+    Hello.Builder hello =
+        Hello.newBuilder().setVersion(AgentLink.VERSION).setGeneration(7).setIncarnation(1);
 
     node.new Agent("h1")
         .say(FromAgent.newBuilder().setHello(hello.setCluster(node.ledger.cluster())));
@@ -27,7 +29,8 @@ class HostTroubleTest extends OnOneNode {
 
   @Test
   void theStatusNamesItAlsoIfTheRegistryLacksIt() {
-    Hello.Builder hello = Hello.newBuilder().setVersion(2).setGeneration(7).setIncarnation(1);
+    Hello.Builder hello =
+        Hello.newBuilder().setVersion(AgentLink.VERSION).setGeneration(7).setIncarnation(1);
 
     node.new Agent("h1").say(FromAgent.newBuilder().setHello(hello.setCluster(2)));
 
@@ -43,7 +46,8 @@ class HostTroubleTest extends OnOneNode {
 
   @Test
   void suchAHostLeavesTheStatusOnceItsAgentHasStopped() {
-    Hello.Builder hello = Hello.newBuilder().setVersion(2).setGeneration(7).setIncarnation(1);
+    Hello.Builder hello =
+        Hello.newBuilder().setVersion(AgentLink.VERSION).setGeneration(7).setIncarnation(1);
     node.new Agent("h1").say(FromAgent.newBuilder().setHello(hello.setCluster(2)));
 
     node.pass(59_000);

@@ -16,7 +16,11 @@ import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.PeerMessage;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Subscribe;
+import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +38,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MixedReleasesTest {
   /** That of release 0.3.0. */
   private static final int OLD = 3;
+
+  private static final Request HOLD = HoldsTest.holding("c", OneNode.target("p", "", "")).build();
+  private static final Request UPGRADED = Request.newBuilder().setFleetUpgraded(true).build();
 
   private final List<byte[]> sent = new ArrayList<>();
   private OneNode node;
@@ -224,6 +231,49 @@ class MixedReleasesTest {
       assertThat(node.offer(request.build()).resultNow().getRejection().getReason())
           .contains("newer than its leader");
     }
+  }
+
+  @Test
+  void noOlderLeaderIsPassedAHoldOrABar() {
+    node.leader = "n2";
+    hear("n2", 4);
+    Request.Builder bar = OneNode.revoking("", OneNode.target("", "a", "")).toBuilder();
+    bar.getRevokeBuilder().getBarBuilder();
+
+    for (Request request : List.of(HOLD, bar.build(), UPGRADED)) {
+      assertThat(node.offer(request).resultNow().getRejection().getKind())
+          .isEqualTo(Rejection.Kind.KIND_HOLDS_OFF);
+    }
+    assertThat(sent).isEmpty();
+  }
+
+  @Test
+  void holdsBeginOneFenceWaitAfterOlderAgentsAndGuardsAreTurnedAway() {
+    hear("n2", Ledger.FORMAT_VERSION);
+    hear("n3", Ledger.FORMAT_VERSION);
+    node.elect();
+    node.pass(50);
+    OneNode.Agent old = node.connectAs(4, "old", 1, 1);
+    OneNode.Agent current = node.connect("current", 2, 1);
+    current.say(FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+    current.say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
+    current.say(FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()));
+    assertThat(node.ask(HOLD).getRejection().getKind()).isEqualTo(Rejection.Kind.KIND_HOLDS_OFF);
+    assertThat(old.closed).isFalse();
+
+    node.ask(UPGRADED);
+    assertThat(old.closed).isTrue();
+    assertThat(node.connectAs(4, "old", 1, 1).heard.getLast().getRefusal().getReason())
+        .contains("0.5.0");
+    current.say(FromAgent.newBuilder().setRenew(Renew.getDefaultInstance()));
+    assertThat(current.heard(ToAgent::hasLease, each -> each.getLease().getNeedsHolds()))
+        .containsExactly(false, true);
+
+    node.pass((int) (node.ledger.terms().fenceWaitNanos() / 1_000_000) - 20);
+    assertThat(node.ask(HOLD).getRejection().getKind()).isEqualTo(Rejection.Kind.KIND_OVERLOADED);
+    node.pass(20);
+    node.ask(UPGRADED);
+    assertThat(node.ask(HOLD).getFirstPosition()).isOne();
   }
 
   private void assertThatTheVersionRisesWithin(int millis) {

@@ -9,6 +9,7 @@ import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -210,8 +211,12 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   Agent connectAtOnce(String host, long generation, int incarnation) {
+    return connectAs(AgentLink.VERSION, host, generation, incarnation);
+  }
+
+  Agent connectAs(int version, String host, long generation, int incarnation) {
     Agent agent = new Agent(host);
-    var hello = Hello.newBuilder().setVersion(2).setGeneration(generation);
+    var hello = Hello.newBuilder().setVersion(version).setGeneration(generation);
     core.received(
         agent, FromAgent.newBuilder().setHello(hello.setIncarnation(incarnation)).build());
     return agent;

@@ -10,12 +10,17 @@ import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
 import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.HoldRequest;
+import io.fenceline.protocol.pb.LiftRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /** Grants and revokes through any node, retries as the docs say, and checks every answer. */
 final class Client {
@@ -73,12 +78,49 @@ final class Client {
         Request.newBuilder()
             .setRevoke(revoke.setIdempotencyKey(key).addAllTargets(targets))
             .build();
+    Consumer<Answer> check = checkOfPosition(key);
+    send(request, check);
+    world.network.mayReplay(() -> send(request, check));
+  }
+
+  private Consumer<Answer> checkOfPosition(String key) {
+    return answer ->
+        Violation.unless(
+            answer.getFirstPosition() == world.truth.firstPosition(key),
+            LOST_EPOCH,
+            () -> key + " is at " + world.truth.firstPosition(key) + ", not as in " + answer);
+  }
+
+  /** Gives each hold's id, once for each try that is answered. */
+  void hold(List<Target> targets, LongConsumer placed) {
+    String key = "key" + keys++;
+    HoldRequest.Builder hold = HoldRequest.newBuilder().setRequester("sim").setCaseReference(key);
+    Request request =
+        Request.newBuilder().setHold(hold.setIdempotencyKey(key).addAllTargets(targets)).build();
+    Consumer<Answer> check = checkOfPosition(key);
+    send(
+        request,
+        check.andThen(answer ->
+            LongStream.range(0, targets.size())
+                .forEach(i -> placed.accept(answer.getFirstPosition() + i))));
+    world.network.mayReplay(() -> send(request, check));
+  }
+
+  void lift(long id, boolean revoke) {
+    LiftRequest.Builder lift = LiftRequest.newBuilder().setRequester("sim").setRevoke(revoke);
+    Request request = Request.newBuilder().setLift(lift.addHolds(id)).build();
+    Truth.Hold hold = Objects.requireNonNull(world.truth.holds.get(id));
     Consumer<Answer> check =
         answer ->
             Violation.unless(
-                answer.getFirstPosition() == world.truth.firstPosition(key),
+                answer.getClosed(0).getPosition() == hold.closedPosition,
                 LOST_EPOCH,
-                () -> key + " is at " + world.truth.firstPosition(key) + ", not as in " + answer);
+                () ->
+                    hold.placed
+                        + ", was closed at "
+                        + hold.closedPosition
+                        + ", not as in "
+                        + answer);
     send(request, check);
     world.network.mayReplay(() -> send(request, check));
   }
@@ -106,10 +148,19 @@ final class Client {
     boolean ended =
         item.getEndsMicros() != 0
             && item.getEndsMicros() <= Math.ceilDiv(time.now(), Timeline.MICROS);
+    boolean held =
+        world
+            .truth
+            .holdsOf(item.getTarget())
+            .anyMatch(hold -> hold.placed.position() == state.getHold());
+    if (held && !issued) {
+      world.judge.tally.add("grants refused for a hold");
+    }
     Violation.unless(
         epoch >= leastEpoch
             && epoch <= world.truth.epoch(item.getTarget())
-            && (issued == (epoch == item.getEpoch()) || (ended && !issued)),
+            && (issued == (epoch == item.getEpoch()) || ((ended || held) && !issued))
+            && (!issued || world.truth.wasGranted(item.getTarget(), epoch)),
         LOST_EPOCH,
         () -> "{%s} got {%s}; the epoch was at least %d".formatted(item, state, leastEpoch));
     if (issued) {

@@ -22,6 +22,7 @@ import io.fenceline.sim.Truth.Revoke;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +77,19 @@ final class Judge {
           NO_PROGRESS,
           () -> worker.program + " refused a job for no good reason: " + refused.getMessage());
     }
+  }
+
+  /** A table that held that position refused a job for a hold. It may hold parts of later ones. */
+  void refusedAsHeld(Worker worker, List<Job> jobs, Refused refused, long position) {
+    world.time.trace(() -> worker.program + " finds one of " + jobs + " held");
+    tally.add("refused as held");
+    unless(
+        jobs.stream()
+            .filter(job -> job.ticket().equals(refused.heldTicket()))
+            .flatMap(job -> world.truth.holdsOf(job.grant()))
+            .anyMatch(hold -> position < hold.closedPosition),
+        WRONG_REFUSAL,
+        () -> worker.program + " called " + jobs + " held at position " + position);
   }
 
   void killedAtDeadline(Worker worker, List<Effect> open) {
@@ -155,6 +169,16 @@ final class Judge {
           judgeStale(effect, landed, revoke);
         }
       }
+      world.truth.holdsOf(job.grant()).forEach(hold -> judgeHeld(effect, landed, hold));
+    }
+  }
+
+  /** Until it is closed, a hold makes every promise that a revoke does. */
+  private void judgeHeld(Effect effect, long landed, Truth.Hold hold) {
+    long whileHeld = Math.min(landed, hold.closedNanos);
+    if (whileHeld > Math.max(hold.placed.acceptedNanos(), effect.beganNanos)) {
+      tally.add("effects that met a hold");
+      judgeStale(effect, whileHeld, hold.placed);
     }
   }
 
@@ -219,12 +243,12 @@ final class Judge {
   }
 
   private void judge(Revoke revoke, Receipt receipt) {
-    tally.add("revokes");
+    tally.add(revoke.action().name().toLowerCase(Locale.ROOT) + "s");
     if (revoke.byEndDate()) {
       tally.add("revokes by end date");
     }
     unless(receipt.item.getTarget().equals(revoke.target()), LOST_EPOCH, () -> revoke + " moved");
-    if (!revoke.target().getScope().isEmpty()) {
+    if (revoke.action() == Truth.Action.REVOKE && !revoke.target().getScope().isEmpty()) {
       long earlier =
           world.truth.after(revoke.target(), 0).stream()
               .filter(other -> other.position() <= revoke.position())

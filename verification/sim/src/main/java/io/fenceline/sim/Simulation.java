@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * meeting of two kinds is far likelier so than if every run drew from all of them.
  */
 final class Simulation {
+  /** Seeds from here on add holds and lifts to the traffic. */
+  static final long FIRST_SEED_WITH_HOLDS = 1_000_000_000;
+
   private static final long CALM_NANOS = 2 * SECONDS;
   private static final long STORM_NANOS = 14 * SECONDS;
   private static final long ONE_AT_A_TIME_NANOS = 5 * SECONDS;
@@ -26,10 +29,12 @@ final class Simulation {
   final Timeline time;
   final World world;
   private final Harm harm;
+  private final boolean withHolds;
   private final Nemesis nemesis;
 
   Simulation(long seed, @Nullable Consumer<String> trace) {
     time = new Timeline(seed, trace);
+    withHolds = seed >= FIRST_SEED_WITH_HOLDS;
     harm = time.pick(List.of(Harm.NONE, Harm.HOSTS, Harm.HOSTS, Harm.ALL, Harm.ALL, Harm.ALL));
     boolean usual = harm == Harm.NONE || time.chance(0.7);
     World.Shape shape =
@@ -54,7 +59,10 @@ final class Simulation {
     world.machines().stream().filter(_ -> time.chance(0.6)).forEach(nemesis::skew);
     world.judge.workMustFlow = harm == Harm.NONE;
     world.network.replayShare = harm == Harm.NONE ? 0 : time.pick(List.of(0.0, 0.0, 0.01, 0.1));
-    new Traffic(world, CALM_NANOS + STORM_NANOS + 2 * SECONDS);
+    Traffic traffic = new Traffic(world, CALM_NANOS + STORM_NANOS + 2 * SECONDS);
+    if (withHolds) {
+      traffic.addHolds();
+    }
     planFaults();
     time.pass(CALM_NANOS + STORM_NANOS + 2 * SECONDS);
     world.network.replayShare = 0;

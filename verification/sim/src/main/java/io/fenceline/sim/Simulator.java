@@ -14,7 +14,8 @@ public final class Simulator {
   private static final String USAGE =
       """
       usage: verification/sim/run FIRST_SEED COUNT   runs that many seeds on every core, or until some fail
-             verification/sim/run SEED               replays one, and prints all that happens\
+             verification/sim/run SEED               replays one, and prints all that happens
+      Seeds from 1000000000 on add holds and lifts.\
       """;
 
   private Simulator() {}

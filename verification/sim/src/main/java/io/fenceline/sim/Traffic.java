@@ -30,6 +30,12 @@ final class Traffic {
     every(time.span(10 * MILLIS, 60 * MILLIS), this::work);
   }
 
+  void addHolds() {
+    every(
+        time.span(100 * MILLIS, 2 * SECONDS),
+        new HoldTraffic(world, this::anyTarget, untilNanos)::hold);
+  }
+
   private void every(long meanNanos, Runnable action) {
     time.after(
         (long) (meanNanos * time.random.nextExponential()),

@@ -1,6 +1,8 @@
 package io.fenceline.sim;
 
 import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.HoldRequest;
+import io.fenceline.protocol.pb.LiftRequest;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -8,9 +10,13 @@ import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** What has been revoked, worked out from the committed requests without any of the ledger. */
 final class Truth {
@@ -18,7 +24,12 @@ final class Truth {
    * A revoke counts from when it was proposed. It was on a majority no earlier, so this is the
    * strictest reading of "accepted".
    */
-  record Revoke(long position, Target target, long acceptedNanos, boolean byEndDate) {
+  record Revoke(
+      long position, Target target, long acceptedNanos, boolean byEndDate, Action action) {
+    Revoke(long position, Target target, long acceptedNanos, boolean byEndDate) {
+      this(position, target, acceptedNanos, byEndDate, Action.REVOKE);
+    }
+
     boolean covers(Target grant) {
       return matches(target.getPatient(), grant.getPatient())
           && matches(target.getApp(), grant.getApp())
@@ -31,14 +42,38 @@ final class Truth {
 
     @Override
     public String toString() {
-      return "revoke %d of {%s}, accepted at %s"
-          .formatted(position, target, Timeline.format(acceptedNanos));
+      return "%s %d of {%s}, accepted at %s"
+          .formatted(action, position, target, Timeline.format(acceptedNanos));
+    }
+  }
+
+  /** Holds and lifts take positions and get receipts, as revokes do. */
+  enum Action {
+    REVOKE,
+    HOLD,
+    LIFT
+  }
+
+  /** A hold counts until the entry that closes it has been committed. */
+  static final class Hold {
+    final Revoke placed;
+    long closedNanos = Long.MAX_VALUE;
+    long closedPosition = Long.MAX_VALUE;
+
+    Hold(Revoke placed) {
+      this.placed = placed;
+    }
+
+    boolean isOpen() {
+      return closedPosition == Long.MAX_VALUE;
     }
   }
 
   private record Epoch(Target grant, int number) {}
 
   final List<Revoke> revokes = new ArrayList<>();
+  final Map<Long, Hold> holds = new LinkedHashMap<>();
+  private final Set<Epoch> granted = new HashSet<>();
   private final Map<String, Long> firstPositionOfKey = new HashMap<>();
   private final Map<Epoch, Long> endsMicros = new HashMap<>();
 
@@ -57,6 +92,10 @@ final class Truth {
     Request request = parsed.getRequest().getRequest();
     committed(request.getRevoke(), entry);
     request.getGroup().getRevokesList().forEach(revoke -> committed(revoke, entry));
+    if (request.hasHold()) {
+      committed(request.getHold(), entry);
+    }
+    committed(request.getLift(), entry);
     long orderedMicros = parsed.getRequest().getOrdered().getEarliestMicros();
     request.getGrant().getItemsList().forEach(item -> granted(item, orderedMicros));
     if (parsed.hasExpiry()) {
@@ -67,9 +106,21 @@ final class Truth {
   private void granted(GrantItem item, long orderedMicros) {
     Target grant = item.getTarget();
     long end = item.getEndsMicros();
-    if (item.getEpoch() == epoch(grant) && (end == 0 || end > orderedMicros)) {
+    if (item.getEpoch() == epoch(grant)
+        && (end == 0 || end > orderedMicros)
+        && holdsOf(grant).noneMatch(Hold::isOpen)) {
       liveEpochs.put(grant, item.getEpoch());
+      granted.add(new Epoch(grant, item.getEpoch()));
     }
+  }
+
+  boolean wasGranted(Target grant, int epoch) {
+    return granted.contains(new Epoch(grant, epoch));
+  }
+
+  /** Every hold that has covered the grant, open or not. */
+  Stream<Hold> holdsOf(Target grant) {
+    return holds.values().stream().filter(hold -> hold.placed.covers(grant));
   }
 
   /** An end date revokes only the epoch that was given it, and never early. */
@@ -111,6 +162,30 @@ final class Truth {
     }
   }
 
+  private void committed(HoldRequest request, Consensus.Entry entry) {
+    if (firstPositionOfKey.putIfAbsent(request.getIdempotencyKey(), revokes.size() + 1L) == null) {
+      for (Target target : request.getTargetsList()) {
+        revokes.add(
+            new Revoke(revokes.size() + 1, target, entry.proposedNanos(), false, Action.HOLD));
+        holds.put(revokes.getLast().position(), new Hold(revokes.getLast()));
+      }
+    }
+  }
+
+  private void committed(LiftRequest request, Consensus.Entry entry) {
+    Action action = request.getRevoke() ? Action.REVOKE : Action.LIFT;
+    for (long id : request.getHoldsList()) {
+      Hold hold = Objects.requireNonNull(holds.get(id));
+      if (hold.isOpen()) {
+        hold.closedNanos = time.now();
+        hold.closedPosition = revokes.size() + 1L;
+        revokes.add(
+            new Revoke(
+                hold.closedPosition, hold.placed.target(), entry.proposedNanos(), false, action));
+      }
+    }
+  }
+
   /** The first position of the request with this key, or 0 if none has been committed. */
   long firstPosition(String key) {
     return firstPositionOfKey.getOrDefault(key, 0L);
@@ -122,6 +197,9 @@ final class Truth {
 
   /** The revokes that an epoch of this grant is older than. */
   List<Revoke> after(Target grant, int epoch) {
-    return revokes.stream().filter(revoke -> revoke.covers(grant)).skip(epoch).toList();
+    return revokes.stream()
+        .filter(revoke -> revoke.action() == Action.REVOKE && revoke.covers(grant))
+        .skip(epoch)
+        .toList();
   }
 }

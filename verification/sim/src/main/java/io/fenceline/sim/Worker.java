@@ -69,7 +69,11 @@ final class Worker {
       run.start(permit, lengthNanos);
       return Outcome.STARTED;
     } catch (Refused refused) {
-      world.judge.refused(this, jobs, refused);
+      if (refused.isHeld()) {
+        world.judge.refusedAsHeld(this, jobs, refused, run.effect.position);
+      } else {
+        world.judge.refused(this, jobs, refused);
+      }
       return refused.reason() == Refused.Reason.REVOKED ? Outcome.REVOKED : Outcome.LEASE_EXPIRED;
     }
   }

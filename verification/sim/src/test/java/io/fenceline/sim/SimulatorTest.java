@@ -31,6 +31,22 @@ class SimulatorTest {
   }
 
   @Test
+  void holdsKeepTheSamePromisesUntilTheyAreLifted() {
+    Tally tally = new Tally();
+    assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_HOLDS, 100, tally))
+        .as("replay with verification/sim/run SEED")
+        .isEmpty();
+    assertThat(
+            List.of(
+                "holds",
+                "lifts",
+                "effects that met a hold",
+                "refused as held",
+                "grants refused for a hold"))
+        .allMatch(what -> tally.count(what) > 100);
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     for (long seed = 0; seed < 5; seed++) {
       List<String> first = new ArrayList<>();

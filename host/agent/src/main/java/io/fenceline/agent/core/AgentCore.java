@@ -450,7 +450,8 @@ public final class AgentCore {
   }
 
   private String trouble(long now) {
-    return Stream.of(lease.clockFault(), linkTrouble, slots.trouble(), rewoundLog(now))
+    return Stream.of(
+            lease.clockFault(), linkTrouble, slots.trouble(), rewoundLog(now), guards.trouble())
         .filter(text -> !text.isEmpty())
         .findFirst()
         .orElse("");

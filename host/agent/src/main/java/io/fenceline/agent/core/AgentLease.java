@@ -28,6 +28,7 @@ final class AgentLease {
   private LeaseTerms terms = LeaseTerms.DEFAULT;
   private long askedNanos = Times.LONG_AGO;
   private long renewAtNanos = Times.LONG_AGO;
+  private boolean needsHolds;
 
   AgentLease(Stagger stagger) {
     this.stagger = stagger;
@@ -44,6 +45,11 @@ final class AgentLease {
   /** When the lease in use counts as asked for. */
   long askedNanos() {
     return askedNanos;
+  }
+
+  /** Whether only guards that know holds may share in it. That never ends. */
+  boolean needsHolds() {
+    return needsHolds;
   }
 
   long leftNanos(long nowNanos) {
@@ -84,6 +90,7 @@ final class AgentLease {
           clockCheck.sample(
               lease.getClockId(), request.askedNanos(), lease.getClockNanos(), nowNanos);
         }
+        needsHolds |= lease.getNeedsHolds();
         append(notYetUsable, lease);
         return;
       }

@@ -296,6 +296,17 @@ final class GuardSet {
     return toWake.isEmpty() ? pollAtNanos : LONG_AGO;
   }
 
+  /** Names a guard that is too old to get a lease, or is empty. */
+  String trouble() {
+    return byId.values().stream()
+        .filter(guard -> guard.isOutdated(lease))
+        .findFirst()
+        .map(guard ->
+            "the component %s gets no lease, since this cluster uses holds; upgrade its guard to release 0.5.0 or later"
+                .formatted(guard.name()))
+        .orElse("");
+  }
+
   /** When a guard was last seen to have closed, or its process to have ended. */
   long lastEndedNanos() {
     return lastEndedNanos;

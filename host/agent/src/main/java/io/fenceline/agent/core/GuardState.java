@@ -276,6 +276,9 @@ final class GuardState {
     if (found == null || !isLive() || asked <= answered || asked < firstSerialOffered) {
       return false;
     }
+    if (isOutdated(lease)) {
+      return false;
+    }
     boolean wasShort = leaseEndNanos - nowNanos < lease.terms().leaseNanos() / 2;
     long leftNanos = lease.leftNanos(nowNanos);
     answered = asked;
@@ -283,6 +286,11 @@ final class GuardState {
     leaseEndNanos = nowNanos + leftNanos;
     found.slot().answer(asked, position, leftNanos);
     return wasShort;
+  }
+
+  /** Whether it is of a release that can have no lease in this cluster. */
+  boolean isOutdated(AgentLease lease) {
+    return lease.needsHolds() && found != null && isLive() && !found.slot().knowsHolds();
   }
 
   /** Whether a receipt may be waiting for it. */

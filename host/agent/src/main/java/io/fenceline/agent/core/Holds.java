@@ -10,6 +10,7 @@ import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,6 +112,9 @@ final class Holds {
    */
   private int[] marks = {};
 
+  /** The entries whose tickets were marked only because their grants were on hold. */
+  private final BitSet liftable = new BitSet();
+
   /** What {@link #takeStopped} has yet to see, and the lapse that it last allowed for. */
   private final List<Hold> ended = new ArrayList<>();
 
@@ -132,6 +136,7 @@ final class Holds {
    */
   boolean scan(AgentSlot slot, Table table, long leaseAskedNanos, Changes changes)
       throws DamagedFileException {
+    unmarkLifted(slot, table);
     Map<Integer, Span> stale = findStale(slot, table, changes);
     for (int i = 0; stale != null && i < changes.count(); i++) {
       if (changes.isAnnounced(i)) {
@@ -160,8 +165,7 @@ final class Holds {
           grant >= 0 && (wide || changes.raisesAnApp() || changes.mayRaise(grant))
               ? slot.entry(i)
               : null;
-      if (entry != null && (wide || mayBeRaised(entry, changes)) && isStale(entry, table)) {
-        mark(i, entry);
+      if (entry != null && (wide || mayBeRaised(entry, changes)) && markIfStale(i, entry, table)) {
         stale = stale == null ? new HashMap<>() : stale;
         stale.computeIfAbsent(wide ? ANY_CELL : entry.grant(), Span::new).include(i);
         stale.computeIfAbsent(TableLayout.appCell(entry.app()), Span::new).include(i);
@@ -174,14 +178,32 @@ final class Holds {
     return changes.mayRaise(entry.grant()) || changes.mayRaise(TableLayout.appCell(entry.app()));
   }
 
-  private static boolean isStale(AgentSlot.Entry entry, Table table) {
-    return table.verdict(entry.grant(), entry.app(), entry.stamp()) != Table.Verdict.CURRENT;
+  private static Table.Verdict verdict(AgentSlot.Entry entry, Table table) {
+    return table.verdict(entry.grant(), entry.app(), entry.stamp());
   }
 
-  private void mark(int index, AgentSlot.Entry entry) {
+  private boolean markIfStale(int index, AgentSlot.Entry entry, Table table) {
+    Table.Verdict verdict = verdict(entry, table);
+    if (verdict == Table.Verdict.CURRENT) {
+      return false;
+    }
+    liftable.set(index, verdict == Table.Verdict.HELD);
     marks = index < marks.length ? marks : Arrays.copyOf(marks, index + 1);
     marks[index] = markOf(entry);
     staleCells.add(entry);
+    return true;
+  }
+
+  /** A guard that slept from a hold until its lift rightly goes on, and nothing waits for that. */
+  private void unmarkLifted(AgentSlot slot, Table table) throws DamagedFileException {
+    for (int i = liftable.nextSetBit(0); i >= 0; i = liftable.nextSetBit(i + 1)) {
+      AgentSlot.Entry entry = i < Math.min(marks.length, slot.entriesUsed()) ? slot.entry(i) : null;
+      if (entry == null || marks[i] != markOf(entry)) {
+        liftable.clear(i);
+      } else if (verdict(entry, table) == Table.Verdict.CURRENT) {
+        marks[i] = 0;
+      }
+    }
   }
 
   /** Never 0. Two tickets with one mark can only prolong a hold. */
@@ -201,11 +223,11 @@ final class Holds {
   boolean scanBlind(AgentSlot slot, Table table, long leaseAskedNanos, long after)
       throws DamagedFileException {
     slot.shown();
+    unmarkLifted(slot, table);
     Span all = new Span(ANY_CELL);
     for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
       AgentSlot.Entry entry = slot.entry(i);
-      if (entry != null && isStale(entry, table)) {
-        mark(i, entry);
+      if (entry != null && markIfStale(i, entry, table)) {
         all.include(i);
       }
     }

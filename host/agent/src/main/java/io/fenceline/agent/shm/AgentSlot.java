@@ -26,13 +26,16 @@ public final class AgentSlot {
   private final long id;
   private final List<String> texts;
   private final boolean isRevised;
+  private final boolean knowsHolds;
   private long shown;
 
   /** The supplier gives the length of the slot's file. */
   public AgentSlot(Memory memory, LongSupplier length, long id, long generation)
       throws IOException {
     SlotLayout.FORMAT.check(memory);
-    isRevised = CheckedWords.read(memory, SlotLayout.REVISION, id, Integer.MAX_VALUE) >= 1;
+    long revision = CheckedWords.read(memory, SlotLayout.REVISION, id, Integer.MAX_VALUE);
+    isRevised = revision >= 1;
+    knowsHolds = revision >= 2;
     if (length.getAsLong() < SlotLayout.entry(maxEntries())) {
       throw new DamagedFileException("the slot is shorter than its entries");
     }
@@ -86,6 +89,11 @@ public final class AgentSlot {
   /** The guard's latest request for a lease, which cannot be beyond the table's serial. */
   public long asked(long tableSerial) throws DamagedFileException {
     return read(SlotLayout.ASKED, tableSerial);
+  }
+
+  /** One of 0.4.0 does not, and takes a cell that has ever been held for damage. */
+  public boolean knowsHolds() {
+    return knowsHolds;
   }
 
   /** Whether it has {@link #askedAtMillis} and {@link #killAtMillis}. One of 0.3.0 has not. */

@@ -3,6 +3,7 @@ package io.fenceline.agent.shm;
 import static io.fenceline.guard.internal.shm.TableLayout.appCell;
 import static io.fenceline.guard.internal.shm.TableLayout.offset;
 
+import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
@@ -21,6 +22,9 @@ import java.lang.invoke.VarHandle;
 public final class TableWriter {
   public static final int BATCH = 256;
 
+  /** In the sum of the cells a revoke outweighs the turns that it clears, so the sum only rises. */
+  private static final long REVOKE_WEIGHT = CellValues.MAX_TURNS + 1;
+
   private final int[] loaded = new int[BATCH];
   private final Memory memory;
   private final Storage storage;
@@ -36,6 +40,7 @@ public final class TableWriter {
   private int grants;
   private int apps;
   private int highestEpoch;
+  private int highestTurns;
   private boolean hasCluster;
   private Table.State state = Table.State.SERVING;
 
@@ -58,8 +63,11 @@ public final class TableWriter {
     grants = table.grants();
     apps = table.apps();
     highestEpoch = table.highestEpoch();
+    highestTurns = table.highestTurns();
     hasCluster = table.hasCluster();
-    sumOfCells = table.word(TableLayout.SUM_OF_CELLS, CheckedWords.MAX_VALUE);
+    sumOfCells =
+        REVOKE_WEIGHT * table.word(TableLayout.SUM_OF_CELLS, CheckedWords.MAX_VALUE)
+            + Math.max(0, table.word(TableLayout.SUM_FRACTION, REVOKE_WEIGHT - 1));
     long starts = table.word(TableLayout.INCARNATION, Integer.MAX_VALUE - 1);
     digestOffset =
         holdsDigest(TableLayout.DIGESTS) ? TableLayout.DIGESTS : other(TableLayout.DIGESTS);
@@ -224,7 +232,9 @@ public final class TableWriter {
     }
   }
 
-  /** Raises a cell that is in use. A lower epoch changes nothing. */
+  /**
+   * Raises a cell that is in use. A value that is {@linkplain CellValues earlier} changes nothing.
+   */
   public void raise(int cell, int epoch) throws DamagedFileException {
     raise(new int[] {cell}, 1, epoch);
   }
@@ -233,24 +243,30 @@ public final class TableWriter {
   public void raise(int[] cells, int count, int epoch) throws DamagedFileException {
     load(cells, count);
     int highestBefore = highestEpoch;
-    if (epoch > highestEpoch) {
-      highestEpoch = epoch;
-      write(TableLayout.HIGHEST_EPOCH, epoch);
+    int turnsBefore = highestTurns;
+    if (CellValues.count(epoch) > highestEpoch) {
+      highestEpoch = CellValues.count(epoch);
+      write(TableLayout.HIGHEST_EPOCH, highestEpoch);
     }
-    // A guard that sees one of these cells must see the highest epoch that allows it.
+    if (CellValues.turns(epoch) > highestTurns) {
+      highestTurns = CellValues.turns(epoch);
+      write(TableLayout.HIGHEST_TURNS, highestTurns);
+    }
+    // A guard that sees one of these cells must see the highest epoch and turns that allow it.
     VarHandle.releaseFence();
     long rise = 0;
     long riseScrubbed = 0;
     for (int i = 0; i < count; i++) {
       long offset = offset(cells[i]);
       int old = CheckedWords.decodeCell(loaded[i], offset, salt);
-      if (old < 0 || old > highestBefore) {
+      if (!Table.isPossible(old, highestBefore, turnsBefore)) {
         throw damage("cell " + cells[i]);
       }
-      int raised = Math.max(old, epoch);
+      int raised = CellValues.later(old, epoch);
       memory.setInt(offset, CheckedWords.encodeCell(raised, offset, salt));
-      rise += raised - old;
-      riseScrubbed += cells[i] < nextToScrub ? raised - old : 0;
+      long step = weight(raised) - weight(old);
+      rise += step;
+      riseScrubbed += cells[i] < nextToScrub ? step : 0;
     }
     sumOfCells += rise;
     sumScrubbed += riseScrubbed;
@@ -271,7 +287,9 @@ public final class TableWriter {
     digestOffset = other(digestOffset);
     CheckedWords.put(memory, digestOffset, digest);
     CheckedWords.write(memory, digestOffset + 8, salt ^ digest, position);
-    write(TableLayout.SUM_OF_CELLS, sumOfCells);
+    // In this order, a crash in between leaves a sum that is not too high.
+    write(TableLayout.SUM_FRACTION, sumOfCells % REVOKE_WEIGHT);
+    write(TableLayout.SUM_OF_CELLS, sumOfCells / REVOKE_WEIGHT);
     write(TableLayout.POSITION, position);
     // Pairs with the fence in GuardSlot.show: one side always sees the other's write.
     VarHandle.fullFence();
@@ -291,6 +309,7 @@ public final class TableWriter {
             && table.grants() == grants
             && table.apps() == apps
             && table.highestEpoch() == highestEpoch
+            && table.highestTurns() == highestTurns
             && table.hasCluster() == hasCluster,
         "its header");
   }
@@ -306,7 +325,7 @@ public final class TableWriter {
   public void scrub(int cells) throws DamagedFileException {
     int end = (int) Math.min(grants, (long) nextToScrub + cells);
     for (; nextToScrub < end; nextToScrub++) {
-      sumScrubbed += validEpoch(nextToScrub);
+      sumScrubbed += weight(validEpoch(nextToScrub));
     }
     if (nextToScrub == grants) {
       require(
@@ -319,9 +338,13 @@ public final class TableWriter {
     }
   }
 
+  private static long weight(int value) {
+    return REVOKE_WEIGHT * CellValues.count(value) + CellValues.turns(value);
+  }
+
   private int validEpoch(int cell) throws DamagedFileException {
     int epoch = table.epoch(cell);
-    if (epoch < 0 || epoch > highestEpoch) {
+    if (!Table.isPossible(epoch, highestEpoch, highestTurns)) {
       throw damage("cell " + cell);
     }
     return epoch;

@@ -16,6 +16,7 @@ import io.fenceline.guard.internal.core.GuardCore;
 import io.fenceline.guard.internal.core.GuardSlot;
 import io.fenceline.guard.internal.core.KillTimer;
 import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.CheckedWords;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Storage;
 import io.fenceline.guard.internal.shm.TableLayout;
@@ -50,6 +51,9 @@ abstract class OnMemoryHost {
 
   /** How far ahead the clocks of new guards are, as in another time namespace. */
   long guardsAheadNanos;
+
+  /** The revision that new guards say their slots have. */
+  int guardsRevision = SlotLayout.LATEST_REVISION;
 
   final FakeLog log = new FakeLog(clockOf(() -> logNanos), 3_500, GRANTS);
 
@@ -194,6 +198,7 @@ abstract class OnMemoryHost {
       GuardSlot own = new GuardSlot(slotMemory, ANY_SIZE, this::lengthen, id, 42, options);
       Clock ahead = clockOf(() -> hostNanos + aheadNanos);
       guard = new GuardCore(table.table(), own, this, ahead, options.abortLead(), Runnable::run);
+      CheckedWords.write(slotMemory, SlotLayout.REVISION, id, guardsRevision);
       slot = new AgentSlot(slotMemory, length::get, id, 42);
       components.add(this);
     }

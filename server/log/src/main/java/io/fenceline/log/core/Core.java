@@ -228,7 +228,12 @@ public final class Core {
     // An older leader's nodes would revoke whatever the condition, and whoever has used the key.
     boolean keyIsMisread =
         versions.isOlder(knownLeader) && !call.getRequest().getRevoke().getKeyOwner().isEmpty();
-    if (versions.lacksOnlyKeysAndGaps(knownLeader)
+    if (versions.isOlder(knownLeader) && Requests.concernsHolds(call.getRequest())) {
+      reply.accept(
+          Calls.rejected(
+              Rejection.Kind.KIND_HOLDS_OFF,
+              "nothing was done, since the leader's release knows neither holds nor bars"));
+    } else if (versions.lacksOnlyKeysAndGaps(knownLeader)
         && !Requests.isConditional(call.getRequest())
         && !keyIsMisread) {
       callAnyRelease(withoutKey(call), answer -> reply.accept(withGaps(call, answer)));
@@ -338,6 +343,9 @@ public final class Core {
         ledger.apply(committed.index(), entry, committed.ahead(), committed.proposal() != null);
     // Read after the entry was committed, and so after every lease in it was asked for.
     long nowNanos = clock.bootNanos();
+    if (entry.hasFound() || entry.getRequest().getRequest().hasFleetUpgraded()) {
+      agents.refuseOutdated();
+    }
     if (entry.hasRenewals()
         && entry.getRenewals().getOverdueMicros() <= ledger.endDates().fedBeforeMicros()) {
       renewed(entry.getRenewals(), nowNanos);
@@ -368,6 +376,7 @@ public final class Core {
                 .setRequest(renewals.getRequests(i))
                 .setPosition(ledger.position())
                 .setRosterVersion(table.row().getVersion())
+                .setNeedsHolds(ledger.holds().mustBeKnown())
                 .setClockId(clockId)
                 .setClockNanos(nowNanos)
                 .setClockAtFault(log.isClockAtFault()));

@@ -5,6 +5,7 @@ import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
 import io.fenceline.log.intake.AppRevokes;
 import io.fenceline.log.intake.Expirer;
+import io.fenceline.log.intake.HoldsStarter;
 import io.fenceline.log.intake.Intake;
 import io.fenceline.log.intake.Reads;
 import io.fenceline.log.intake.RequestPacer;
@@ -89,6 +90,7 @@ final class Leader {
   private final RollCaller rollCaller;
   private final Expirer expirer;
   private final AppRevokes appRevokes;
+  private final HoldsStarter holdsStarter;
   private final StageTimers stages;
   private final Intake intake;
   private final RequestWeigher weigher;
@@ -136,6 +138,7 @@ final class Leader {
                     LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())),
                     _ -> settled.run()));
     this.appRevokes = new AppRevokes(ledger.endDates());
+    this.holdsStarter = new HoldsStarter(ledger);
     this.stages = stages;
     this.reads = reads;
     this.pacer = new RequestPacer(nowNanos);
@@ -255,6 +258,9 @@ final class Leader {
       lastEvictionNanos = nowNanos;
       evict(nowNanos);
     }
+    if (holdsStarter.isDue(nowNanos)) {
+      propose(LogEntry.newBuilder().setBeginHolds(true), _ -> {});
+    }
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();
@@ -353,7 +359,8 @@ final class Leader {
     LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
     boolean revokes = Requests.revokes(entry.getRequest().getRequest());
     boolean fedByFollowers =
-        (revokes || entry.hasExpiry()) && Placement.usesFollowers(hosts.all().size());
+        (Requests.isFed(entry.getRequest().getRequest()) || entry.hasExpiry())
+            && Placement.usesFollowers(hosts.all().size());
     CompletableFuture<ReadAhead> ahead =
         revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
     log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));

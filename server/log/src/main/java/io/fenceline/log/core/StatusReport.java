@@ -46,6 +46,9 @@ final class StatusReport {
             .setOpenReceipts(ledger.openCount())
             .setGrants(ledger.apps().liveGrants())
             .setRevokes(ledger.revokeCount())
+            .setHoldsStage(ledger.holds().stage())
+            .setOpenHolds(ledger.holds().count())
+            .setOldestHoldMicros(ledger.holds().oldestMicros())
             .setRegistryVersion(ledger.registry().version());
     hosts
         .lastKillNanos()

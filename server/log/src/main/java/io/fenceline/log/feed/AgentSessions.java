@@ -30,6 +30,9 @@ public final class AgentSessions {
   /** What varies between the heartbeats of one moment. */
   private record Heartbeat(Placement.Role role, boolean quiet) {}
 
+  private static final String OUTDATED =
+      "this cluster uses holds, so its agents must be of release 0.5.0 or later";
+
   private final Ledger ledger;
   private final Forwarder forwarder;
   private final HostClockPoller clocks;
@@ -92,6 +95,22 @@ public final class AgentSessions {
     } else if (session != null) {
       unsubscribe(session);
     }
+  }
+
+  /** Call as soon as holds must be known, so that no older agent is ever fed one. */
+  public void refuseOutdated() {
+    for (Session session : List.copyOf(sessions.values())) {
+      if (isOutdated(session.link, session.version)) {
+        refuse(session.link, OUTDATED, false);
+      }
+    }
+  }
+
+  /** A feeder only passes messages on. */
+  private boolean isOutdated(AgentConnection link, int version) {
+    return version < AgentLink.FIRST_VERSION_OF_HOLDS
+        && !link.isFeeder()
+        && ledger.holds().mustBeKnown();
   }
 
   public void closeAll() {
@@ -178,6 +197,8 @@ public final class AgentSessions {
       // An earlier version is served, as its reports are still true when read as this version's.
       String versions = "the agent speaks link version %d, and this node version %d";
       refuse(link, versions.formatted(hello.getVersion(), AgentLink.VERSION), false);
+    } else if (isOutdated(link, hello.getVersion())) {
+      refuse(link, OUTDATED, false);
     } else {
       Session session = new Session(link, hello, nowNanos);
       sessions.put(link, session);

@@ -12,6 +12,7 @@ final class Session {
   final AgentConnection link;
   final TableKey table;
   final int incarnation;
+  final int version;
   long announcedNanos;
   @Nullable Subscriber subscriber;
   boolean toldQuiet;
@@ -28,6 +29,7 @@ final class Session {
     this.link = link;
     this.table = new TableKey(link.host(), hello.getGeneration());
     this.incarnation = hello.getIncarnation();
+    this.version = hello.getVersion();
     this.announcedNanos = nowNanos - AgentLinkTimings.heartbeatNanos(false);
   }
 

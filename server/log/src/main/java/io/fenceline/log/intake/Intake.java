@@ -78,7 +78,7 @@ public final class Intake {
     }
 
     boolean isBulk() {
-      return !Requests.revokes(request) && isLarge();
+      return !Requests.isFed(request) && isLarge();
     }
 
     /** Receipts wait for a sync, and bulk revokes for records. The API has few of those open. */
@@ -113,7 +113,7 @@ public final class Intake {
 
   void offer(PendingRequest pending) {
     long nowNanos = pending.sinceNanos();
-    if (Requests.revokes(pending.request())) {
+    if (Requests.isFed(pending.request())) {
       noRevokesFromNanos = nowNanos + QUIET_NANOS;
       noSmallRevokesFromNanos = pending.isLarge() ? noSmallRevokesFromNanos : noRevokesFromNanos;
     }

@@ -51,7 +51,8 @@ public final class RequestWeigher {
   }
 
   static int weigh(Request request, long load) {
-    int items = Math.max(Requests.targets(request).size(), (int) load / RequestCosts.OF_AN_ITEM);
+    int named = Requests.targets(request).size() + request.getLift().getHoldsCount();
+    int items = Math.max(named, (int) load / RequestCosts.OF_AN_ITEM);
     return ENTRY_WEIGHT + Math.max(items, request.getSerializedSize() / BYTES_PER_ITEM);
   }
 

@@ -90,9 +90,13 @@ public final class Apps {
   int revoke(App app) {
     int ended = app.liveGrants;
     addLiveGrants(app, -ended);
-    app.cell = stamps.raised(app.cell);
-    changed.add(app);
+    setCell(app, stamps.raised(app.cell));
     return ended;
+  }
+
+  void setCell(App app, int cell) {
+    app.cell = cell;
+    changed.add(app);
   }
 
   void endAllGrants() {

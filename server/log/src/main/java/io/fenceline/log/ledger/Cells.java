@@ -1,12 +1,14 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.base.CellValues;
 import io.fenceline.log.Limits;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.TablePart;
 
 /**
  * The grants' cells of the epoch table. A cell counts the revokes of its grant and of its patient
- * since the grant got its number. A page costs nothing until one of its grants is revoked.
+ * since the grant got its number, and says whether it is {@linkplain CellValues held}. A page costs
+ * nothing until one of its grants is revoked or held.
  */
 public final class Cells {
   public static final int PAGE_CELLS = 1 << 16;
@@ -23,7 +25,7 @@ public final class Cells {
 
   /** Cells only rise, so what was stored about them may be read back in any order. */
   void raise(int grant, int cell) {
-    if (cell > 0 && cell > get(grant)) {
+    if (cell > 0 && CellValues.later(get(grant), cell) != get(grant)) {
       if (pages[grant / PAGE_CELLS] == null) {
         pages[grant / PAGE_CELLS] = new int[PAGE_CELLS];
       }

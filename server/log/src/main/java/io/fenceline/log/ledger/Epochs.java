@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.base.CellValues;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Target;
@@ -43,7 +44,9 @@ record Epochs(
 
   /** Only for a live grant. */
   String ticket(GrantRow grant) {
-    int stamp = cells.get(grant.getNumber()) + apps.revokes(grant.getApp());
+    int stamp =
+        CellValues.count(cells.get(grant.getNumber()))
+            + CellValues.count(apps.revokes(grant.getApp()));
     return stamps.tags().issue(grant.getNumber(), grant.getApp(), stamp).toString();
   }
 

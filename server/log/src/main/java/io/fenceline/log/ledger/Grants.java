@@ -10,6 +10,7 @@ import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.HoldMark;
 import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -37,9 +39,11 @@ final class Grants {
   private final Apps apps;
   private final RequestCosts costs;
   private final EndDates ends;
+  private final OpenHolds holds;
   private long grantedAgain;
 
-  Grants(Rows rows, Epochs epochs, RequestCosts costs, EndDates ends) {
+  Grants(Rows rows, Epochs epochs, RequestCosts costs, EndDates ends, OpenHolds holds) {
+    this.holds = holds;
     this.ends = ends;
     this.rows = rows;
     this.epochs = epochs;
@@ -92,6 +96,7 @@ final class Grants {
                 .build();
         List<Integer> spellings = epochs.find(patient, named);
         boolean undated = epochs.isLive(grant) && grant.getGrantedMillis() == 0;
+        HoldMark hold = holdOver(patient, named);
         listed.add(
             ListedGrant.newBuilder()
                 .setApp(named.getApp())
@@ -101,6 +106,8 @@ final class Grants {
                 .setLive(epochs.isLive(grant))
                 .setEndsMicros(epochs.isLive(grant) ? grant.getEndsMicros() : 0)
                 .setGrantedMillis(epochs.isLive(grant) ? grant.getGrantedMillis() : 0)
+                .setHold(hold.getId())
+                .setHoldCase(hold.getCaseReference())
                 .setGrantedBeforeMillis(undated ? head.getUndatedBeforeMillis() : 0)
                 .build());
       }
@@ -175,7 +182,8 @@ final class Grants {
 
   /**
    * False, with nothing changed, if the grant is in another epoch, or has had its last. False too
-   * if the item's end has passed, which then ends a live grant.
+   * if the item's end has passed, which then ends a live grant. A grant that a hold covers does not
+   * become live.
    */
   private boolean grant(Patient patient, GrantItem item, long nowMicros) {
     Target target = item.getTarget();
@@ -189,6 +197,8 @@ final class Grants {
     Integer place = live(patient, places);
     if (place != null) {
       ends.set(patient, place, item, false, nowMicros);
+    } else if (holds.over(patient, target) != null) {
+      return false;
     } else if (inTime) {
       grantedAgain += places.isEmpty() ? 0 : 1;
       places.removeIf(other -> epochs.of(patient.get(other)) != expectedEpoch);
@@ -240,7 +250,12 @@ final class Grants {
       GrantRow grant = patient.get(place);
       state.setEndsMicros(grant.getEndsMicros()).setTicket(epochs.ticket(grant));
     }
-    return state.build();
+    HoldMark hold = holdOver(patient, target);
+    return state.setHold(hold.getId()).setHoldCase(hold.getCaseReference()).build();
+  }
+
+  private HoldMark holdOver(Patient patient, Target grant) {
+    return Objects.requireNonNullElse(holds.over(patient, grant), HoldMark.getDefaultInstance());
   }
 
   private @Nullable Integer live(Patient patient, List<Integer> places) {
@@ -289,7 +304,7 @@ final class Grants {
     }
   }
 
-  private static Rejected full(int item, String limit) {
+  static Rejected full(int item, String limit) {
     return new Rejected(
         Rejection.Kind.KIND_INVALID, "item " + (item + 1) + " is past a limit: " + limit);
   }

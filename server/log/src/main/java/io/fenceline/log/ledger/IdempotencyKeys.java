@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.HoldRequest;
 import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -44,7 +45,7 @@ final class IdempotencyKeys {
       String owner = request.getKeyOwner().isEmpty() ? requester : request.getKeyOwner();
       String name = owner + '\0' + request.getIdempotencyKey();
       long targets = IdempotencyKeys.fingerprint(request.getTargetsList());
-      String reference = request.getCaseReference();
+      String reference = request.getCaseReference() + (request.hasBar() ? "\0bar" : "");
       long ofCase =
           reference.isEmpty() ? 0 : Hashing.murmur3_128().hashString(reference, UTF_8).asLong();
       return new HashedKey(
@@ -52,6 +53,18 @@ final class IdempotencyKeys {
           targets ^ ofCase,
           (request.hasFingerprintAsSpelled() ? request.getFingerprintAsSpelled() : targets)
               ^ ofCase);
+    }
+
+    /** The same for a hold. No case has a NUL, so a hold never passes for a revoke's repeat. */
+    static @Nullable HashedKey of(HoldRequest hold) {
+      return of(
+          hold.getRequester(),
+          RevokeRequest.newBuilder()
+              .addAllTargets(hold.getTargetsList())
+              .setIdempotencyKey(hold.getIdempotencyKey())
+              .setKeyOwner(hold.getKeyOwner())
+              .setCaseReference(hold.getCaseReference() + "\0hold")
+              .build());
     }
 
     /** Refuses the key if the row shows that it was used for other targets. */

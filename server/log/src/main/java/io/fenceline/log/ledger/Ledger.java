@@ -13,6 +13,7 @@ import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.Gap;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
@@ -68,6 +69,8 @@ public final class Ledger {
   /** A further, random jump keeps two restores of one backup from sharing receipt ids. */
   private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;
 
+  private static final int FIRST_VERSION_OF_HOLDS = 5;
+
   private final Rows rows;
   private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(RowsVersion.forEntries(1));
   private final TicketMaker stamps = new TicketMaker(head);
@@ -85,6 +88,8 @@ public final class Ledger {
   private final CallKeys calls;
   private final Gaps gaps = new Gaps(head);
   private final RevokeRequests revokeRequests;
+  private final OpenHolds holds;
+  private final HoldRequests holdRequests;
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Settings settings;
@@ -125,9 +130,13 @@ public final class Ledger {
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
     calls =
         new CallKeys(new KeyGenerations(rows, Rows.CALL_KEY, retention.idempotencyKeys()), head);
-    revokeRequests = new RevokeRequests(keys, revokes, recent, this::revoked);
+    holds = new OpenHolds(rows, head);
+    revokeRequests = new RevokeRequests(keys, revokes, recent, holds, this::revoked);
     ends = new EndDates(rows, epochs, costs, revokeRequests);
-    grants = new Grants(rows, epochs, costs, ends);
+    grants = new Grants(rows, epochs, costs, ends, holds);
+    holdRequests =
+        new HoldRequests(
+            rows, holds, new HeldCells(epochs, holds, recent), revokeRequests, ends, costs);
     registry = new Registry(rows, head, this::emit);
   }
 
@@ -214,8 +223,8 @@ public final class Ledger {
       case RENEWALS -> {
         return answer.build();
       }
-      case BEGIN_HOLDS, KIND_NOT_SET ->
-          throw new IllegalStateException("a log entry is of an unknown kind");
+      case BEGIN_HOLDS -> holds.reach(HoldsStage.HOLDS_STAGE_ON);
+      case KIND_NOT_SET -> throw new IllegalStateException("a log entry is of an unknown kind");
     }
     commit(index);
     return answer.setEvent(head.getEvent()).setIndex(index).build();
@@ -235,6 +244,9 @@ public final class Ledger {
       answer.addAllListed(grants.list(request.getList())).setPosition(position());
       answer.addAllStillLive(
           revokes.nearMisses().ofAll(List.of(request.getList()), Tally.getDefaultInstance()));
+    } else if (request.hasListHolds()) {
+      long after = Math.clamp(request.getListHolds().getAfter(), 0, position());
+      answer.addAllHolds(holds.from(after + 1, request.getListHolds().getLimit()));
     } else if (request.hasReadConsents()) {
       answer.addAllConsents(consents.read(request.getReadConsents()));
     } else if (request.hasPreview()) {
@@ -252,6 +264,9 @@ public final class Ledger {
 
   /** Whether the request's key has been used, so that it has taken effect whatever it costs now. */
   public boolean isRepeat(Request request) {
+    if (request.hasHold()) {
+      return holdRequests.isRepeat(request.getHold());
+    }
     return request.hasRevoke()
         ? revokeRequests.isRepeat(request.getRevoke())
         : calls.earlier(request) != null;
@@ -293,7 +308,7 @@ public final class Ledger {
 
   /** How many revokes there have been. */
   public long revokeCount() {
-    return position() - head.getSkippedPositions();
+    return position() - head.getSkippedPositions() - head.getHoldsAndLifts();
   }
 
   /** What hosts check tickets with. Only once {@link #founded}. */
@@ -303,6 +318,10 @@ public final class Ledger {
 
   public EndDates endDates() {
     return ends;
+  }
+
+  public OpenHolds holds() {
+    return holds;
   }
 
   public RequestCosts loads() {
@@ -412,6 +431,8 @@ public final class Ledger {
       apps.endAllGrants();
       head.setPosition(recent.position()).setCalledThrough(recent.position()).setRestoring(false);
       head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
+    } else if (entryVersion() >= FIRST_VERSION_OF_HOLDS) {
+      holds.reach(HoldsStage.HOLDS_STAGE_ON);
     }
     head.setFounded(founded);
     stamps.founded();
@@ -426,7 +447,8 @@ public final class Ledger {
     Request request = ordered.getRequest();
     // The leader has weighed it, but an earlier leader's entries may have made its rows larger.
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
-    if (excess != null) {
+    // The repeat of a hold reads no patient's row.
+    if (excess != null && !(request.hasHold() && isRepeat(request))) {
       if (!isRepeat(request)) {
         answer.setRejection(excess);
       } else if (request.hasRevoke()) {
@@ -478,8 +500,9 @@ public final class Ledger {
         }
         // Older logs hold reads.
         case LOOKUP, PREVIEW, LIST, LIST_HOLDS, READ_CONSENTS, SYNC -> {}
-        case HOLD, LIFT, FLEET_UPGRADED ->
-            throw new Rejected(Rejection.Kind.KIND_HOLDS_OFF, "this log takes no holds");
+        case HOLD -> holdRequests.hold(request.getHold(), ordered.getOrdered(), answer);
+        case LIFT -> holdRequests.lift(request.getLift(), ordered.getOrdered(), answer);
+        case FLEET_UPGRADED -> holds.reach(HoldsStage.HOLDS_STAGE_WAITING);
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");
       }
       calls.remember(request, outcome);
@@ -509,6 +532,9 @@ public final class Ledger {
         "each revoke must take the next position");
     head.setPosition(recent.position()).setDigest(recent.digest());
     open.add(positions(revoked.getFirst(), position()));
+    if (revoked.getAction() != Revoked.Action.ACTION_REVOKE) {
+      head.setHoldsAndLifts(head.getHoldsAndLifts() + revoked.getItemsCount());
+    }
     emit(Event.newBuilder().setRevoked(revoked.setRegistryVersion(registry.version())));
   }
 

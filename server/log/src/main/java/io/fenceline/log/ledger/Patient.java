@@ -3,6 +3,7 @@ package io.fenceline.log.ledger;
 import com.google.common.base.Utf8;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.HoldMark;
 import io.fenceline.protocol.pb.PatientRow;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
@@ -32,8 +33,11 @@ final class Patient {
 
   private int measured;
 
-  /** Null until a grant is added. */
+  /** Null until a grant or a hold is added. */
   private @Nullable Integer loadAsRead;
+
+  /** Null unless it has or had open holds, as few do. */
+  private @Nullable HoldMarks holds;
 
   private boolean earlyRevokes;
   private boolean canonical = true;
@@ -80,6 +84,7 @@ final class Patient {
             .addAllGrants(grants)
             .setEarlyRevokes(earlyRevokes)
             .setCanonical(canonical)
+            .addAllHolds(holds == null ? List.of() : holds.all())
             .build();
     return new Store.Put(key(), row.toByteArray());
   }
@@ -115,7 +120,34 @@ final class Patient {
   }
 
   int load() {
-    return RequestCosts.of(size(), scopeBytes());
+    int holdBytes =
+        holds == null ? 0 : holds.all().stream().mapToInt(HoldMark::getSerializedSize).sum();
+    return RequestCosts.of(size() + holdCount(), scopeBytes() + holdBytes);
+  }
+
+  int holdCount() {
+    return holds == null ? 0 : holds.size();
+  }
+
+  /** An open hold that names this patient and covers that grant, or null. */
+  @Nullable HoldMark holdOver(String app, String scope) {
+    return holds == null ? null : holds.over(app, scope);
+  }
+
+  void addHold(HoldMark mark) {
+    loadAsRead = loadAsRead == null ? load() : loadAsRead;
+    holds().add(mark);
+    changed = true;
+  }
+
+  void removeHold(HoldMark mark) {
+    holds().remove(mark);
+    changed = true;
+  }
+
+  private HoldMarks holds() {
+    holds = holds == null ? new HoldMarks() : holds;
+    return holds;
   }
 
   boolean hasGrown() {
@@ -213,6 +245,9 @@ final class Patient {
   private void take(PatientRow row, boolean respell) {
     revokes = row.getRevokes();
     earlyRevokes = row.getEarlyRevokes();
+    for (int i = 0; i < row.getHoldsCount(); i++) {
+      holds().add(row.getHolds(i));
+    }
     for (GrantRow grant : row.getGrantsList()) {
       String scope = respell ? Texts.canonicalScope(grant.getScope()) : grant.getScope();
       append(scope.equals(grant.getScope()) ? grant : grant.toBuilder().setScope(scope).build());

@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.base.CellValues;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.ChangeRun;
 import io.fenceline.protocol.pb.Feed;
@@ -124,9 +125,12 @@ public final class RecentRevokes {
     Arrays.setAll(sorted, i -> (long) cells[slot(first + i)] << 32 | epochs[slot(first + i)]);
     Arrays.sort(sorted);
     CellPacker packer = new CellPacker();
+    int latest = 0;
     for (int i = 0; i < sorted.length; i++) {
+      latest = CellValues.later(latest, (int) sorted[i]);
       if (i + 1 == sorted.length || sorted[i + 1] >> 32 != sorted[i] >> 32) {
-        packer.add((int) (sorted[i] >> 32), (int) sorted[i]);
+        packer.add((int) (sorted[i] >> 32), latest);
+        latest = 0;
       }
     }
     return span(after, through).setPacked(packer.pack());

@@ -31,6 +31,7 @@ record RevokeRequests(
     IdempotencyKeys keys,
     Revokes revokes,
     RecentRevokes recent,
+    OpenHolds holds,
     Consumer<Revoked.Builder> revoked) {
   /** The key stays unused. */
   private static final Rejection ENDS_ANOTHER =
@@ -68,6 +69,7 @@ record RevokeRequests(
       answer.setRejection(ENDS_ANOTHER);
       return;
     }
+    holds.requireRoomForApps(request.hasBar() ? targets.size() : 0);
     Revoked.Builder event = next(request.getRequester(), request.getRequested(), accepted);
     KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(event.getFirst());
     if (version1 == null) {
@@ -84,7 +86,14 @@ record RevokeRequests(
       keys.remember(key, outcome);
     }
     answer.setFirstPosition(event.getFirst());
-    revoked.accept(event.setCaseReference(request.getCaseReference()));
+    event.setCaseReference(request.getCaseReference());
+    if (request.hasBar()) {
+      event.setBar(true).setReason(request.getBar().getReason());
+      for (int i = 0; i < targets.size(); i++) {
+        holds.openOfApp(HoldRequests.opened(event, i, targets.get(i), request.getBar().getRank()));
+      }
+    }
+    revoked.accept(event);
   }
 
   boolean isRepeat(RevokeRequest request) {
@@ -114,7 +123,7 @@ record RevokeRequests(
     }
   }
 
-  private static Request revoking(List<Target> targets) {
+  static Request revoking(List<Target> targets) {
     return Request.newBuilder()
         .setRevoke(RevokeRequest.newBuilder().addAllTargets(targets))
         .build();
@@ -208,7 +217,7 @@ record RevokeRequests(
         && !revokes.endOnly(request.getOnlyTicket(), request.getTargetsList());
   }
 
-  private Revoked.Builder next(String requester, Moment requested, Moment accepted) {
+  Revoked.Builder next(String requester, Moment requested, Moment accepted) {
     return Revoked.newBuilder()
         .setFirst(recent.position() + 1)
         .setRequester(requester)
@@ -216,7 +225,7 @@ record RevokeRequests(
         .setAccepted(accepted);
   }
 
-  private static Answer.Builder repeated(KeyRow earlier) {
+  static Answer.Builder repeated(KeyRow earlier) {
     return Answer.newBuilder()
         .setFirstPosition(earlier.getFirstPosition())
         .setRepeated(true)

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 
 /**
  * Revoking. No limit on what is stored can stop it.
@@ -27,20 +28,30 @@ record Revokes(Rows rows, Epochs epochs, Apps apps, EarlyRevokes early, RecentRe
     List<RevokedItem> items = new ArrayList<>(targets.size());
     for (int i = 0; i < targets.size(); i++) {
       Target target = targets.get(i);
-      RevokedItem.Builder item = RevokedItem.newBuilder().setTarget(target).setEnded(0);
+      RevokedItem.Builder item;
       if (ahead.has(i)) {
+        item = RevokedItem.newBuilder().setTarget(target).setEnded(0);
         raise(ahead.grant(i), item);
         item.setEpoch(epochs.of(ahead.grant(i)));
-      } else if (target.getPatient().isEmpty()) {
-        revokeApp(target, item);
       } else {
-        revokeOfPatient(patients.of(i), target, item);
+        item = revoke(target, patients.of(i));
       }
       recent.endRevoke(acceptedMicros);
       items.add(item.build());
     }
     patients.write();
     return items;
+  }
+
+  /** Revokes one target. The caller gives it its position, and writes the patient's row. */
+  RevokedItem.Builder revoke(Target target, Patient patient) {
+    RevokedItem.Builder item = RevokedItem.newBuilder().setTarget(target).setEnded(0);
+    if (target.getPatient().isEmpty()) {
+      revokeApp(target, item);
+    } else {
+      revokeOfPatient(patient, target, item);
+    }
+    return item;
   }
 
   /** What {@link #revoke} would say of each target, but for its epoch. It changes nothing. */
@@ -117,12 +128,17 @@ record Revokes(Rows rows, Epochs epochs, Apps apps, EarlyRevokes early, RecentRe
   }
 
   static Tally tally(List<RevokedItem> items) {
+    return tally(items, RevokedItem::getEnded);
+  }
+
+  static Tally tally(List<RevokedItem> items, ToIntFunction<RevokedItem> liveGrants) {
     long ended = 0;
     BitSet endedNothing = new BitSet(0);
     BitSet neverGranted = new BitSet(0);
     for (int i = 0; i < items.size(); i++) {
-      ended += items.get(i).getEnded();
-      endedNothing.set(i, items.get(i).getEnded() == 0);
+      int live = liveGrants.applyAsInt(items.get(i));
+      ended += live;
+      endedNothing.set(i, live == 0);
       neverGranted.set(i, !items.get(i).getKnown());
     }
     return Tally.newBuilder()

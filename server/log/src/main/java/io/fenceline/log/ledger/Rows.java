@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The store's key layout, and the changes that one log entry has made so far. */
 final class Rows {
   static final byte APP = 'a';
+  static final byte APP_HOLD = 'b';
   static final byte CHANGED_CELLS = 'c';
   static final byte DEPARTED = 'd';
   static final byte EARLY_REVOKES = 'e';
@@ -24,10 +25,12 @@ final class Rows {
   static final byte KEY = 'k';
   static final byte LOAD = 'l';
   static final byte CONSENT = 'n';
+  static final byte OPEN_HOLD = 'o';
   static final byte PATIENT = 'p';
   static final byte CALL_KEY = 'q';
   static final byte SETTING = 's';
   static final byte TABLE = 't';
+  static final byte CLOSED_HOLD = 'u';
   static final byte END_DATE = 'x';
 
   /** Many more than rows are in flight. A row that shares one with another is only read again. */

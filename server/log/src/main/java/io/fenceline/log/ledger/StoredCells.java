@@ -79,6 +79,14 @@ final class StoredCells {
     return cell;
   }
 
+  /** Records a hold or a lift. */
+  void raiseTo(int grant, int cell) {
+    if (cell != get(grant)) {
+      cells.raise(grant, cell);
+      store(grant);
+    }
+  }
+
   void store(int grant) {
     changed.addGrants(grant).addCells(cells.get(grant));
   }

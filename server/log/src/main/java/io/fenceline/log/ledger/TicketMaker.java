@@ -3,6 +3,7 @@ package io.fenceline.log.ledger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.HeadRow;
@@ -49,10 +50,11 @@ final class TicketMaker {
 
   /** How many revokes a cell stands for. */
   int revokes(int cell) {
-    return cell < head.getCellJump() ? cell : cell - head.getCellJump();
+    int count = CellValues.count(cell);
+    return count < head.getCellJump() ? count : count - head.getCellJump();
   }
 
-  /** The cell after one more revoke. */
+  /** The cell after one more revoke. It is not held, since nothing live is left in it. */
   int raised(int cell) {
     return head.getCellJump() + oneMore(revokes(cell));
   }

@@ -66,6 +66,7 @@ final class TableCheck {
     }
     boolean current = true;
     boolean damaged = false;
+    Ticket held = null;
     for (int i = 0; i < tickets.size(); i++) {
       Ticket ticket = tickets.get(i);
       if (!ticket.isOf(table.cluster())) {
@@ -78,12 +79,16 @@ final class TableCheck {
         case REVOKED -> throw Refused.revoked(ticket);
         case NEVER_ISSUED -> throw Refused.neverIssued(ticket);
         case AHEAD -> current = false;
+        case HELD -> held = held == null ? ticket : held;
         case DAMAGED -> {
           damaged = true;
           int app = TableLayout.appCell(ticket.app());
           slot.suspect(ticket.app() < table.apps() && !table.isValid(app) ? app : ticket.grant());
         }
       }
+    }
+    if (held != null) {
+      throw Refused.held(held);
     }
     if (damaged) {
       throw Refused.leaseExpired(DAMAGED);

@@ -35,8 +35,11 @@ public final class SlotLayout {
 
   public static final Format FORMAT = new Format("slot", 0x4c534c46, 2);
 
-  /** Revision 1 has the pages' counts, the entries that they take, and the guard's times. */
-  public static final int LATEST_REVISION = 1;
+  /**
+   * Revision 1 has the pages' counts, the entries that they take, and the guard's times. A guard of
+   * revision 2 knows holds.
+   */
+  public static final int LATEST_REVISION = 2;
 
   /** Ties the slot to its id, its table's generation and its texts. */
   public static final long BINDING = 8;

@@ -3,6 +3,7 @@ package io.fenceline.guard.internal.shm;
 import static io.fenceline.guard.internal.shm.TableLayout.appCell;
 import static io.fenceline.guard.internal.shm.TableLayout.offset;
 
+import io.fenceline.base.CellValues;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
 import io.fenceline.base.TicketTags;
@@ -22,7 +23,9 @@ public final class Table {
     AHEAD,
     DAMAGED,
     /** The log has not issued it, and has not granted its epoch. */
-    NEVER_ISSUED
+    NEVER_ISSUED,
+    /** It would be current, but its grant or its app is on hold. */
+    HELD
   }
 
   /** What the agent says about the table. */
@@ -145,10 +148,21 @@ public final class Table {
     return (int) word(TableLayout.HIGHEST_EPOCH, Integer.MAX_VALUE);
   }
 
+  /** Damage reads as 0, which makes every cell that has turns count as damaged. */
+  public int highestTurns() {
+    return (int) Math.max(0, word(TableLayout.HIGHEST_TURNS, CellValues.MAX_TURNS));
+  }
+
   /** Whether the cell, which must be in use, holds an epoch that it could have been given. */
   public boolean isValid(int cell) {
-    int epoch = epoch(cell);
-    return epoch >= 0 && epoch <= highestEpoch();
+    return isPossible(epoch(cell), highestEpoch(), highestTurns());
+  }
+
+  /** Whether a cell can have this value, in a table that has no higher count and no more turns. */
+  public static boolean isPossible(int value, int highestEpoch, int highestTurns) {
+    return value >= 0
+        && CellValues.count(value) <= highestEpoch
+        && CellValues.turns(value) <= highestTurns;
   }
 
   /** The caller has made sure that the ticket claims to be this cluster's. */
@@ -159,7 +173,9 @@ public final class Table {
     }
     Verdict verdict = verdict(ticket.grant(), ticket.app(), ticket.stamp());
     boolean unchecked = known == null && ticket.cluster() != cluster();
-    return unchecked && verdict == Verdict.CURRENT ? Verdict.AHEAD : verdict;
+    return unchecked && (verdict == Verdict.CURRENT || verdict == Verdict.HELD)
+        ? Verdict.AHEAD
+        : verdict;
   }
 
   /** A stamp without a tag cannot be newer than a table that holds every revoke which made one. */
@@ -180,10 +196,30 @@ public final class Table {
     if (grant >= grants || app >= apps) {
       return grants < 0 || apps < 0 ? Verdict.DAMAGED : Verdict.AHEAD;
     }
-    long sum = sum(epoch(grant), epoch(appCell(app)), highestEpoch());
-    if (sum < 0) {
+    int ofGrant = epoch(grant);
+    int ofApp = epoch(appCell(app));
+    return verdictOfCells(ofGrant, ofApp, highestEpoch(), stamp);
+  }
+
+  /** A cell that has been held is above every count, so the test for damage finds it for free. */
+  private Verdict verdictOfCells(int ofGrant, int ofApp, int highest, int stamp) {
+    boolean plain = (ofGrant | ofApp) >= 0 && Math.max(ofGrant, ofApp) <= highest;
+    return plain
+        ? compare((long) ofGrant + ofApp, stamp)
+        : verdictOfMarked(ofGrant, ofApp, highest, stamp);
+  }
+
+  private Verdict verdictOfMarked(int ofGrant, int ofApp, int highest, int stamp) {
+    int turns = highestTurns();
+    if (!isPossible(ofGrant, highest, turns) || !isPossible(ofApp, highest, turns)) {
       return Verdict.DAMAGED;
     }
+    Verdict verdict = compare((long) CellValues.count(ofGrant) + CellValues.count(ofApp), stamp);
+    boolean held = CellValues.isHeld(ofGrant) || CellValues.isHeld(ofApp);
+    return held && verdict == Verdict.CURRENT ? Verdict.HELD : verdict;
+  }
+
+  private static Verdict compare(long sum, int stamp) {
     return sum == stamp ? Verdict.CURRENT : sum > stamp ? Verdict.REVOKED : Verdict.AHEAD;
   }
 
@@ -204,6 +240,18 @@ public final class Table {
       screen(batch, stored, count, first, revoked);
     }
     return revoked;
+  }
+
+  /** The indexes of the tickets that would be current but for a hold. */
+  public BitSet findHeld(List<Ticket> tickets) {
+    BitSet held = new BitSet();
+    if (hasCluster() && highestTurns() > 0) {
+      int index = 0;
+      for (Ticket ticket : tickets) {
+        held.set(index++, ticket.isOf(cluster()) && verdict(ticket) == Verdict.HELD);
+      }
+    }
+    return held;
   }
 
   /** Loads the batch's cells in a loop of its own, so that their cache misses overlap. */
@@ -230,7 +278,7 @@ public final class Table {
       } else if (ticket.grant() < grants && ticket.app() < apps) {
         int grantEpoch = CheckedWords.decodeCell(stored[i], offset(ticket.grant()), generation);
         int appEpoch = plainEpoch(appCell(ticket.app()));
-        if (sum(grantEpoch, appEpoch, highest) > ticket.stamp()) {
+        if (verdictOfCells(grantEpoch, appEpoch, highest, ticket.stamp()) == Verdict.REVOKED) {
           revoked.set(first + i);
         }
       }
@@ -242,11 +290,7 @@ public final class Table {
     return CheckedWords.decodeCell(memory.getInt(offset(cell)), offset(cell), generation);
   }
 
-  private static long sum(int grantEpoch, int appEpoch, int highest) {
-    boolean valid = (grantEpoch | appEpoch) >= 0 && Math.max(grantEpoch, appEpoch) <= highest;
-    return valid ? (long) grantEpoch + appEpoch : CheckedWords.DAMAGED;
-  }
-
+  /** One of {@link CellValues}, unless the cell is damaged. */
   public int epoch(int cell) {
     long offset = offset(cell);
     return CheckedWords.decodeCell(memory.getIntVolatile(offset), offset, generation);

@@ -47,6 +47,12 @@ public final class TableLayout {
   /** The length of the cluster's leases. Zeroes until the log has sent it. */
   public static final long LEASE_MILLIS = 296;
 
+  /** The most turns that holds have taken in any cell. Zeroes until the first hold. */
+  public static final long HIGHEST_TURNS = 304;
+
+  /** The fraction that {@link #SUM_OF_CELLS} leaves out, in turns. Zeroes mean none. */
+  public static final long SUM_FRACTION = 312;
+
   private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
 
   private TableLayout() {}

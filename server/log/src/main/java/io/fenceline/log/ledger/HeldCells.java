@@ -1,0 +1,67 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.base.CellValues;
+import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Target;
+
+/**
+ * Makes the epoch table's cells agree with the open holds.
+ *
+ * <p>Invariants: a live grant that an open hold covers has its own cell held, or its app's if the
+ * hold is of the whole app. A cell is held only while such a hold is open. A revoke leaves a cell
+ * free, which keeps the first invariant because nothing that a hold covers can become live.
+ */
+record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
+  boolean canHold(Target target, Patient patient) {
+    if (target.getPatient().isEmpty()) {
+      return epochs.apps().named(target.getApp()).stream()
+          .allMatch(app -> app.liveGrants == 0 || CellValues.canBeHeld(app.cell));
+    }
+    return epochs.find(patient, target).stream()
+        .map(patient::get)
+        .filter(epochs::isLive)
+        .allMatch(grant -> CellValues.canBeHeld(epochs.cells().get(grant.getNumber())));
+  }
+
+  /**
+   * Call after a hold of the target has been opened or closed. Every cell that it covers is fed,
+   * even one that stays as it is. An effect that an earlier hold or revoke stopped may still be
+   * open there, and this receipt must wait for it too.
+   */
+  RevokedItem.Builder update(Target target, Patient patient) {
+    RevokedItem.Builder item = RevokedItem.newBuilder().setTarget(target).setEnded(0);
+    if (target.getPatient().isEmpty()) {
+      epochs.apps().named(target.getApp()).forEach(app -> update(app, target.getApp(), item));
+    } else {
+      epochs.find(patient, target).forEach(place -> update(patient.get(place), patient, item));
+    }
+    return item;
+  }
+
+  private void update(App app, String name, RevokedItem.Builder item) {
+    boolean covered = holds.ofApps().over(name, "") != null;
+    epochs.apps().setCell(app, next(app.cell, covered, app.liveGrants > 0));
+    recent.change(-1 - app.number, app.cell);
+    item.setCovered(item.getCovered() + app.liveGrants).setKnown(item.getKnown() || app.granted);
+  }
+
+  private void update(GrantRow grant, Patient patient, RevokedItem.Builder item) {
+    String app = Texts.canonical(epochs.apps().get(grant.getApp()).name);
+    boolean live = epochs.isLive(grant);
+    boolean covered = patient.holdOver(app, grant.getScope()) != null;
+    int cell = next(epochs.cells().get(grant.getNumber()), covered, live);
+    epochs.cells().raiseTo(grant.getNumber(), cell);
+    recent.change(grant.getNumber(), cell);
+    item.setCovered(item.getCovered() + (live ? 1 : 0));
+    item.setKnown(item.getKnown() || grant.hasGrantedIn());
+  }
+
+  private static int next(int cell, boolean covered, boolean live) {
+    if (!covered) {
+      return CellValues.freed(cell);
+    }
+    return live ? CellValues.held(cell) : cell;
+  }
+}

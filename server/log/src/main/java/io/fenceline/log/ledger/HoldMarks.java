@@ -1,0 +1,55 @@
+package io.fenceline.log.ledger;
+
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.fenceline.protocol.pb.Hold;
+import io.fenceline.protocol.pb.HoldMark;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The open holds of one patient, or those of whole apps, by what they cover. */
+final class HoldMarks {
+  private record Key(String app, String scope) {}
+
+  private final ListMultimap<Key, HoldMark> marks = LinkedListMultimap.create();
+
+  int size() {
+    return marks.size();
+  }
+
+  /** In the order in which they were added. */
+  Collection<HoldMark> all() {
+    return marks.values();
+  }
+
+  void add(HoldMark mark) {
+    marks.put(new Key(mark.getApp(), mark.getScope()), mark);
+  }
+
+  void remove(HoldMark mark) {
+    marks.remove(new Key(mark.getApp(), mark.getScope()), mark);
+  }
+
+  /** A hold that covers this grant: the oldest of the widest. */
+  @Nullable HoldMark over(String app, String scope) {
+    if (marks.isEmpty()) {
+      return null;
+    }
+    for (Key key : List.of(new Key("", ""), new Key(app, ""), new Key(app, scope))) {
+      if (marks.containsKey(key)) {
+        return marks.get(key).getFirst();
+      }
+    }
+    return null;
+  }
+
+  static HoldMark of(Hold hold) {
+    return HoldMark.newBuilder()
+        .setId(hold.getId())
+        .setApp(hold.getTarget().getApp())
+        .setScope(hold.getTarget().getScope())
+        .setCaseReference(hold.getCaseReference())
+        .build();
+  }
+}

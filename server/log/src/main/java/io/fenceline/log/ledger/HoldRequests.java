@@ -1,0 +1,209 @@
+package io.fenceline.log.ledger;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.fenceline.base.CellValues;
+import io.fenceline.log.Limits;
+import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.ClosedHold;
+import io.fenceline.protocol.pb.Hold;
+import io.fenceline.protocol.pb.HoldRequest;
+import io.fenceline.protocol.pb.HoldsStage;
+import io.fenceline.protocol.pb.KeyRow;
+import io.fenceline.protocol.pb.LiftRequest;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Revoked;
+import io.fenceline.protocol.pb.RevokedItem;
+import io.fenceline.protocol.pb.Target;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Applies requests to hold and to lift. A hold's id is its position, which is never used again, and
+ * a lift names ids. So a lift that is late or repeated cannot touch a newer hold.
+ */
+record HoldRequests(
+    Rows rows,
+    OpenHolds holds,
+    HeldCells cells,
+    RevokeRequests revokes,
+    EndDates ends,
+    RequestCosts costs) {
+
+  boolean isRepeat(HoldRequest request) {
+    HashedKey key = HashedKey.of(request);
+    return key != null && revokes.keys().earlier(key) != null;
+  }
+
+  void hold(HoldRequest request, Moment accepted, Answer.Builder answer) throws Rejected {
+    HashedKey key = HashedKey.of(request);
+    KeyRow earlier = key == null ? null : revokes.keys().earlier(key);
+    if (key != null && earlier != null) {
+      repeat(key.requireOwn(earlier), request.getTargetsCount(), answer);
+      return;
+    }
+    requireHoldsOn();
+    List<Target> targets = request.getTargetsList();
+    Patients patients = new Patients(rows, targets);
+    requireRoom(targets, patients);
+
+    Revoked.Builder event = revokes.next(request.getRequester(), request.getRequested(), accepted);
+    event.setAction(Revoked.Action.ACTION_HOLD);
+    event.setCaseReference(request.getCaseReference()).setReason(request.getReason());
+    for (int i = 0; i < targets.size(); i++) {
+      holds.open(opened(event, i, targets.get(i), request.getRank()), patients.of(i));
+      event.addItems(cells.update(targets.get(i), patients.of(i)));
+      revokes.recent().endRevoke(accepted.getLatestMicros());
+    }
+    patients.distinct().stream().filter(Patient::hasGrown).forEach(costs::record);
+    patients.write();
+    answer.setFirstPosition(event.getFirst());
+    answer.setTally(Revokes.tally(event.getItemsList(), RevokedItem::getCovered));
+    if (key != null) {
+      KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(event.getFirst());
+      revokes.keys().remember(key, outcome.setTally(answer.getTally()));
+    }
+    revokes.revoked().accept(event);
+  }
+
+  /** The hold that an item of this event opens. */
+  static Hold opened(Revoked.Builder event, int item, Target target, int rank) {
+    return Hold.newBuilder()
+        .setId(event.getFirst() + item)
+        .setTarget(target)
+        .setCaseReference(event.getCaseReference())
+        .setReason(event.getReason())
+        .setRequester(event.getRequester())
+        .setRank(rank)
+        .setPlacedMicros(event.getAccepted().getEarliestMicros())
+        .setBar(event.getBar())
+        .build();
+  }
+
+  private void repeat(KeyRow first, int count, Answer.Builder answer) {
+    answer.mergeFrom(RevokeRequests.repeated(first).build());
+    for (int i = 0; i < count; i++) {
+      ClosedHold closed = holds.closed(first.getFirstPosition() + i);
+      if (closed != null) {
+        answer.addClosed(closed.toBuilder().setEarlier(true));
+      }
+    }
+  }
+
+  private void requireHoldsOn() throws Rejected {
+    if (!holds.mustBeKnown()) {
+      throw new Rejected(
+          Rejection.Kind.KIND_HOLDS_OFF,
+          "nothing was held, since agents and guards from before release 0.5.0 may still be"
+              + " running; upgrade them and declare the fleet upgraded, or revoke instead");
+    }
+    if (holds.stage() != HoldsStage.HOLDS_STAGE_ON) {
+      throw new Rejected(
+          Rejection.Kind.KIND_OVERLOADED,
+          "holds begin in a few seconds, once the leases of older agents and guards have run out");
+    }
+  }
+
+  private void requireRoom(List<Target> targets, Patients patients) throws Rejected {
+    Multiset<String> added = HashMultiset.create(Lists.transform(targets, Target::getPatient));
+    holds.requireRoomForApps(added.count(""));
+    for (int i = 0; i < targets.size(); i++) {
+      String patient = targets.get(i).getPatient();
+      if (!patient.isEmpty()
+          && patients.of(i).holdCount() + added.count(patient) > Limits.HOLDS_PER_PATIENT) {
+        throw Grants.full(i, "a patient can have " + Limits.HOLDS_PER_PATIENT + " open holds");
+      }
+      if (!cells.canHold(targets.get(i), patients.of(i))) {
+        throw Grants.full(
+            i,
+            "a grant or an app can be held %d times between two revokes, and only until it has been revoked %d times; revoke it instead"
+                .formatted(CellValues.MAX_HOLDS, CellValues.MAX_COUNT_HELD));
+      }
+    }
+  }
+
+  void lift(LiftRequest request, Moment accepted, Answer.Builder answer) throws Rejected {
+    Map<Long, ClosedHold> outcomes = new HashMap<>();
+    List<Hold> open = new ArrayList<>();
+    for (long id : request.getHoldsList()) {
+      ClosedHold closed = holds.closed(id);
+      if (closed == null) {
+        open.add(requireLiftable(id, request));
+      } else {
+        outcomes.put(id, closed.toBuilder().setEarlier(true).build());
+      }
+    }
+    List<Target> targets = Lists.transform(open, Hold::getTarget);
+    Rejection excess = RequestCosts.excess(costs.of(RevokeRequests.revoking(targets), Map.of()));
+    if (excess != null) {
+      throw new Rejected(excess.getKind(), excess.getReason());
+    }
+
+    if (request.getRevoke()) {
+      ends.revokeAnnouncedBefore(targets, accepted);
+    }
+    Patients patients = new Patients(rows, targets);
+    for (int i = 0; i < open.size(); ) {
+      String reference = open.get(i).getCaseReference();
+      Revoked.Builder event = closing(request, accepted).setCaseReference(reference);
+      for (; i < open.size() && open.get(i).getCaseReference().equals(reference); i++) {
+        outcomes.put(open.get(i).getId(), close(open.get(i), patients.of(i), request, event));
+      }
+      revokes.revoked().accept(event);
+    }
+    patients.write();
+    request.getHoldsList().forEach(id -> answer.addClosed(outcomes.get(id)));
+  }
+
+  private Hold requireLiftable(long id, LiftRequest request) throws Rejected {
+    Hold hold = holds.get(id);
+    if (hold == null) {
+      throw new Rejected(Rejection.Kind.KIND_INVALID, "there has never been a hold " + id);
+    }
+    if (hold.getRank() > request.getRank()) {
+      throw new Rejected(
+          Rejection.Kind.KIND_OUTRANKED,
+          "hold " + id + " can be closed only with at least the role that placed it");
+    }
+    if (request.getBar() && !hold.getTarget().getPatient().isEmpty()) {
+      throw new Rejected(
+          Rejection.Kind.KIND_INVALID,
+          "only a whole app can be barred, and hold " + id + " names a patient");
+    }
+    return hold;
+  }
+
+  private Revoked.Builder closing(LiftRequest request, Moment accepted) {
+    return revokes
+        .next(request.getRequester(), request.getRequested(), accepted)
+        .setAction(request.getRevoke() ? Revoked.Action.ACTION_REVOKE : Revoked.Action.ACTION_LIFT)
+        .setReason(request.getReason())
+        .setBar(request.getBar());
+  }
+
+  private ClosedHold close(Hold hold, Patient patient, LiftRequest request, Revoked.Builder event) {
+    Target target = hold.getTarget();
+    ClosedHold how =
+        ClosedHold.newBuilder()
+            .setId(hold.getId())
+            .setPosition(event.getFirst() + event.getItemsCount())
+            .setRevoked(request.getRevoke())
+            .build();
+    holds.close(hold, patient, how);
+    if (request.getBar()) {
+      holds.openOfApp(opened(event, event.getItemsCount(), target, request.getRank()));
+    }
+    RevokedItem.Builder item =
+        request.getRevoke()
+            ? revokes.revokes().revoke(target, patient)
+            : cells.update(target, patient);
+    event.addItems(item.setCloses(hold.getId()));
+    revokes.recent().endRevoke(event.getAccepted().getLatestMicros());
+    return how;
+  }
+}

@@ -1,0 +1,143 @@
+package io.fenceline.log.ledger;
+
+import static com.google.common.base.Preconditions.checkState;
+
+import io.fenceline.log.Limits;
+import io.fenceline.protocol.pb.ClosedHold;
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.Hold;
+import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.HoldsStage;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Target;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records which holds are open, and how each of the others was closed.
+ *
+ * <p>An open hold is stored under its id. It also has a mark where a grant request looks anyway: in
+ * its patient's row, or in memory if it covers a whole app.
+ */
+public final class OpenHolds {
+  private final Rows rows;
+  private final HeadRow.Builder head;
+  private final HoldMarks ofApps = new HoldMarks();
+
+  /** No open hold has a lower id. Starting here spares the store a walk over deleted rows. */
+  private long leastId;
+
+  private @Nullable Hold oldest;
+
+  OpenHolds(Rows rows, HeadRow.Builder head) {
+    this.rows = rows;
+    this.head = head;
+    rows.scan(Rows.APP_HOLD, HoldMark.parser(), ofApps::add);
+  }
+
+  public HoldsStage stage() {
+    return head.getHoldsStage();
+  }
+
+  /** Whether agents and guards that know nothing of holds are to be turned away. */
+  public boolean mustBeKnown() {
+    return stage() != HoldsStage.HOLDS_STAGE_OFF;
+  }
+
+  public long count() {
+    return head.getOpenHolds();
+  }
+
+  /** When the oldest was placed, or 0. */
+  public long oldestMicros() {
+    if (count() == 0) {
+      return 0;
+    }
+    if (oldest == null) {
+      oldest = from(leastId, 1).getFirst();
+      leastId = oldest.getId();
+    }
+    return oldest.getPlacedMicros();
+  }
+
+  /** The stage never goes back. */
+  void reach(HoldsStage stage) {
+    head.setHoldsStageValue(Math.max(head.getHoldsStageValue(), stage.getNumber()));
+  }
+
+  List<Hold> from(long id, int most) {
+    byte[] first = key(Rows.OPEN_HOLD, Math.max(id, leastId));
+    return rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), most).stream()
+        .map(row -> Rows.parse(Hold.parser(), row))
+        .toList();
+  }
+
+  @Nullable ClosedHold closed(long id) {
+    byte[] row = rows.get(key(Rows.CLOSED_HOLD, id));
+    return row == null ? null : Rows.parse(ClosedHold.parser(), row);
+  }
+
+  /** Only for an id that is not {@link #closed}. */
+  @Nullable Hold get(long id) {
+    byte[] row = rows.get(key(Rows.OPEN_HOLD, id));
+    return row == null ? null : Rows.parse(Hold.parser(), row);
+  }
+
+  HoldMarks ofApps() {
+    return ofApps;
+  }
+
+  /** An open hold that covers this grant of the patient, or null. */
+  @Nullable HoldMark over(Patient patient, Target grant) {
+    HoldMark ofApp = ofApps.over(grant.getApp(), "");
+    return ofApp != null ? ofApp : patient.holdOver(grant.getApp(), grant.getScope());
+  }
+
+  void requireRoomForApps(int more) throws Rejected {
+    if (ofApps.size() + more > Limits.APP_HOLDS) {
+      throw new Rejected(
+          Rejection.Kind.KIND_INVALID,
+          "nothing was done, since whole apps can have only %d open holds and bars"
+              .formatted(Limits.APP_HOLDS));
+    }
+  }
+
+  void openOfApp(Hold hold) {
+    ofApps.add(HoldMarks.of(hold));
+    rows.put(key(Rows.APP_HOLD, hold.getId()), HoldMarks.of(hold));
+    store(hold);
+  }
+
+  void open(Hold hold, Patient patient) {
+    if (hold.getTarget().getPatient().isEmpty()) {
+      openOfApp(hold);
+    } else {
+      patient.addHold(HoldMarks.of(hold));
+      store(hold);
+    }
+  }
+
+  void close(Hold hold, Patient patient, ClosedHold how) {
+    if (hold.getTarget().getPatient().isEmpty()) {
+      ofApps.remove(HoldMarks.of(hold));
+      rows.delete(key(Rows.APP_HOLD, hold.getId()));
+    } else {
+      patient.removeHold(HoldMarks.of(hold));
+    }
+    rows.delete(key(Rows.OPEN_HOLD, hold.getId()));
+    rows.put(key(Rows.CLOSED_HOLD, hold.getId()), how);
+    checkState(count() > 0, "a hold was closed twice");
+    head.setOpenHolds(count() - 1);
+    oldest = hold.getId() == leastId ? null : oldest;
+  }
+
+  private void store(Hold hold) {
+    rows.put(key(Rows.OPEN_HOLD, hold.getId()), hold);
+    head.setOpenHolds(count() + 1);
+  }
+
+  private static byte[] key(byte family, long id) {
+    return ByteBuffer.allocate(9).put(family).putLong(id).array();
+  }
+}

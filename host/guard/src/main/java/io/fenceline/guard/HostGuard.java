@@ -19,12 +19,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.locks.Condition;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,11 @@ final class HostGuard implements Guard {
   private final Enforcement enforcement;
   private final Clock clock;
   private final Path directory;
-  private final ReentrantLock lock = new ReentrantLock();
-  private final Condition woken = lock.newCondition();
+
+  /** Each signal opens it and puts up the next. With a lock, the guard would queue with waiters. */
+  private final AtomicReference<CountDownLatch> nextSignal =
+      new AtomicReference<>(new CountDownLatch(1));
+
   private final AtomicInteger waiters = new AtomicInteger();
   private final AtomicBoolean hasExplainedWait = new AtomicBoolean();
   private final GuardThread guardThread;
@@ -357,30 +361,27 @@ final class HostGuard implements Guard {
     if (waiters.incrementAndGet() == 1) {
       guardThread.wake();
     }
-    lock.lock();
     try {
-      long leftNanos = TimeUnit.NANOSECONDS.convert(timeout);
-      while (!done.getAsBoolean()) {
+      long timeoutNanos = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
+      long startNanos = System.nanoTime();
+      for (CountDownLatch signal = nextSignal.get();
+          !done.getAsBoolean();
+          signal = nextSignal.get()) {
+        long leftNanos = timeoutNanos - (System.nanoTime() - startNanos);
         if (leftNanos <= 0 || closed) {
           return false;
         }
-        leftNanos = woken.awaitNanos(leftNanos);
+        boolean unused = Objects.requireNonNull(signal).await(leftNanos, TimeUnit.NANOSECONDS);
       }
       return true;
     } finally {
-      lock.unlock();
       waiters.decrementAndGet();
     }
   }
 
   private void signalWaiters() {
     if (waiters.get() > 0) {
-      lock.lock();
-      try {
-        woken.signalAll();
-      } finally {
-        lock.unlock();
-      }
+      nextSignal.getAndSet(new CountDownLatch(1)).countDown();
     }
   }
 

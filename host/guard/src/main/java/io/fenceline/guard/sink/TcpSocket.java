@@ -7,9 +7,9 @@ import java.io.UncheckedIOException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +31,11 @@ public final class TcpSocket implements AutoCloseable {
   private static final byte[] LINGER_ZERO =
       ByteBuffer.allocate(8).order(ByteOrder.nativeOrder()).putInt(1).array();
 
-  /** By the kernel's id of the socket, since two of these may stand for one connection. */
-  private static final Map<Long, SavedLinger> SAVED = new HashMap<>();
+  /**
+   * By the kernel's id of the socket, since two of these may stand for one connection. It is roomy,
+   * so that one socket seldom waits for another's system calls.
+   */
+  private static final Map<Long, SavedLinger> SAVED = new ConcurrentHashMap<>(1 << 12);
 
   /**
    * Where each connection was last found, by a hash of its addresses. It spares a server's later
@@ -184,25 +187,32 @@ public final class TcpSocket implements AutoCloseable {
     if (on == discarding) {
       return;
     }
-    synchronized (SAVED) {
-      SavedLinger saved = SAVED.get(cookie);
-      if (saved == null) {
-        ByteBuffer before = SystemCalls.option(descriptor, SOL_SOCKET, SO_LINGER, 8);
-        if (before == null
-            || !SystemCalls.setOption(descriptor, SOL_SOCKET, SO_LINGER, LINGER_ZERO)) {
-          throw new IOException("cannot set SO_LINGER");
-        }
-        saved = new SavedLinger();
-        before.get(saved.value);
-        SAVED.put(cookie, saved);
-      }
-      saved.users += on ? 1 : -1;
-      if (saved.users == 0) {
-        SAVED.remove(cookie);
-        SystemCalls.setOption(descriptor, SOL_SOCKET, SO_LINGER, saved.value);
-      }
+    try {
+      SAVED.compute(cookie, (unused, saved) -> count(saved == null ? saveLinger() : saved, on));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
     discarding = on;
+  }
+
+  private SavedLinger saveLinger() {
+    ByteBuffer before = SystemCalls.option(descriptor, SOL_SOCKET, SO_LINGER, 8);
+    if (before == null || !SystemCalls.setOption(descriptor, SOL_SOCKET, SO_LINGER, LINGER_ZERO)) {
+      throw new UncheckedIOException(new IOException("cannot set SO_LINGER"));
+    }
+    SavedLinger saved = new SavedLinger();
+    before.get(saved.value);
+    return saved;
+  }
+
+  /** The last user puts the option back, and gets null. */
+  private @Nullable SavedLinger count(SavedLinger saved, boolean joins) {
+    saved.users += joins ? 1 : -1;
+    if (saved.users > 0) {
+      return saved;
+    }
+    SystemCalls.setOption(descriptor, SOL_SOCKET, SO_LINGER, saved.value);
+    return null;
   }
 
   /** Drops the send queue and resets the connection, whoever else has it open. */

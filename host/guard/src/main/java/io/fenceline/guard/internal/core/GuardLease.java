@@ -22,7 +22,7 @@ final class GuardLease {
   private long askedAtNanos = NEVER;
   private volatile boolean awaitingAnswer;
   private volatile long endNanos = NEVER;
-  private long renewedAtNanos = NEVER;
+  private volatile long renewedAtNanos = NEVER;
   private volatile long position;
   private volatile long grantedSerial;
   private final AtomicLong recalledSerial = new AtomicLong();

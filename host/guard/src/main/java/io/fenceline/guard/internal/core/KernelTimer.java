@@ -8,6 +8,7 @@ import io.fenceline.guard.internal.linux.NativeBuffer;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A POSIX timer on CLOCK_BOOTTIME that sends SIGKILL. It is created when first armed. */
 public final class KernelTimer implements KillTimer, AutoCloseable {
@@ -25,11 +26,15 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
 
   private static final long MEASURE_EVERY_NANOS = 100_000_000;
 
+  /** Until this age, a measurement serves while another thread makes the next. */
+  private static final long STALE_NANOS = 3 * MEASURE_EVERY_NANOS;
+
   private final Clock clock;
   private final NativeBuffer setting = new NativeBuffer(SETTING_BYTES);
   private int id = NONE;
-  private long exitNanos;
-  private long measuredNanos = System.nanoTime() - MEASURE_EVERY_NANOS;
+  private final AtomicBoolean measuring = new AtomicBoolean();
+  private volatile long exitNanos;
+  private volatile long measuredNanos = System.nanoTime() - STALE_NANOS;
 
   public KernelTimer(Clock clock) {
     this.clock = clock;
@@ -73,11 +78,16 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
   }
 
   @Override
-  public synchronized long exitNanos() {
-    long now = System.nanoTime();
-    if (now - measuredNanos >= MEASURE_EVERY_NANOS) {
-      measuredNanos = now;
-      exitNanos = (long) (residentBytes() * EXIT_NANOS_PER_BYTE);
+  public long exitNanos() {
+    long ageNanos = System.nanoTime() - measuredNanos;
+    if (ageNanos >= MEASURE_EVERY_NANOS
+        && (!measuring.getAndSet(true) || ageNanos >= STALE_NANOS)) {
+      try {
+        exitNanos = (long) (residentBytes() * EXIT_NANOS_PER_BYTE);
+        measuredNanos = System.nanoTime();
+      } finally {
+        measuring.set(false);
+      }
     }
     return exitNanos;
   }

@@ -27,6 +27,8 @@ public final class SystemCalls {
   private static final ThreadLocal<NativeBuffer> SOCKET_BUFFER =
       ThreadLocal.withInitial(() -> new NativeBuffer(MAX_VALUE_BYTES + Integer.BYTES));
 
+  private static final NativeBuffer NO_ADDRESS = new NativeBuffer(SOCKADDR_BYTES);
+
   private SystemCalls() {}
 
   public static int duplicate(int descriptor) throws IOException {
@@ -122,9 +124,7 @@ public final class SystemCalls {
 
   /** Connects to {@code AF_UNSPEC}, which makes TCP drop its queues and send a reset. */
   public static boolean disconnect(int socket) {
-    try (NativeBuffer unspecified = new NativeBuffer(SOCKADDR_BYTES)) {
-      return Linux.CONNECT.call(socket, unspecified.address(), SOCKADDR_BYTES, 0) == 0;
-    }
+    return Linux.CONNECT.call(socket, NO_ADDRESS.address(), SOCKADDR_BYTES, 0) == 0;
   }
 
   public static void shutDown(int socket) {

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of a TCP socket that the host's watchdog holds, with a timer. If the timer runs out, the
@@ -30,12 +31,15 @@ public final class WatchedSocket implements AutoCloseable {
   private final Descriptor socket;
   private final LongSupplier leftNanos;
   private final TimerFd timer;
-  private boolean ended;
+  private volatile boolean ended;
   private long dueNanos = Long.MAX_VALUE;
   private boolean ranOut;
 
-  /** The connection that the watchdog got it on. Its link's lock guards this. */
-  long registeredOn = -1;
+  /** The connection that the watchdog got it on. Only the holder of its link's lock sets it. */
+  volatile @Nullable Object registeredOn;
+
+  /** Keeps the descriptors open during a hand-over, for which {@link #arm} must not wait. */
+  private final Object sending = new Object();
 
   /**
    * The watchdog gets nothing until {@link #register}.
@@ -94,24 +98,30 @@ public final class WatchedSocket implements AutoCloseable {
     return ranOut || Clock.system().bootNanos() >= dueNanos;
   }
 
-  synchronized boolean isClosed() {
+  boolean isClosed() {
     return ended;
   }
 
-  synchronized boolean sendTo(LocalSocket watchdog) {
-    return ended || watchdog.send(List.of(socket, timer.descriptor()));
+  boolean sendTo(LocalSocket watchdog) {
+    synchronized (sending) {
+      return ended || watchdog.send(List.of(socket, timer.descriptor()));
+    }
   }
 
   /** The socket holds no guarded byte any more. */
   @Override
   public void close() {
     link.forget(this);
-    synchronized (this) {
-      if (!ended) {
-        ended = true;
-        timer.setTo(Clock.system().bootNanos() + ENDED_NANOS);
-        timer.close();
-      }
+    synchronized (sending) {
+      end();
+    }
+  }
+
+  private synchronized void end() {
+    if (!ended) {
+      ended = true;
+      timer.setTo(Clock.system().bootNanos() + ENDED_NANOS);
+      timer.close();
     }
   }
 }

@@ -39,6 +39,7 @@ final class MemoryHost implements Clock, KillTimer {
   long killAtNanos = UNARMED;
   long exitNanos;
   Runnable onArm = () -> {};
+  Runnable onClock = () -> {};
 
   MemoryHost() throws IOException {
     this(GuardOptions.DEFAULT_ABORT_LEAD);
@@ -93,6 +94,7 @@ final class MemoryHost implements Clock, KillTimer {
 
   @Override
   public long bootNanos() {
+    onClock.run();
     return nowNanos;
   }
 

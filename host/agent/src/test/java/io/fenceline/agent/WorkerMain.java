@@ -3,6 +3,7 @@ package io.fenceline.agent;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
@@ -72,7 +73,10 @@ public final class WorkerMain {
       case "spin" -> spin(Ticket.parse(words[1]));
       case "end" -> permit.close();
       case "hang" -> guard.run(Ticket.parse(words[1]), _ -> hang());
-      case "stress" -> stress(map(Path.of(words[1])));
+      case "stress" -> {
+        Gate.declare("file:" + words[1]);
+        stress(map(Path.of(words[1])));
+      }
       default -> throw new IllegalArgumentException(words[0]);
     }
     return "ok";

@@ -16,8 +16,9 @@ public final class Gate {
   private Gate() {}
 
   /**
-   * Declares destinations as carrying no patient data, so that writes to them need no permit. The
-   * system property {@code fenceline.gate.declare} may list more, with commas between them.
+   * Declares destinations as carrying no patient data, so that writes to them need no permit. Work
+   * whose tickets fail their check can write there only in an {@linkplain #exempt exempt} scope.
+   * The system property {@code fenceline.gate.declare} may list more, with commas between them.
    *
    * @param destinations each one of {@code file:PATH} for a file, a directory or a Unix socket,
    *     where {@code *} stands for any part of one name; {@code address:HOST:PORT}; {@code
@@ -26,7 +27,15 @@ public final class Gate {
    * @throws IllegalArgumentException if one is malformed, in which case none is declared
    */
   public static void declare(String... destinations) {
-    Declarations.add(List.of(destinations));
+    Declarations.COMPONENTS.add(List.of(destinations));
+  }
+
+  /**
+   * For an integration that guards what goes to these destinations itself. As {@link #declare}, but
+   * the gate does not look at the tickets of the thread that writes.
+   */
+  public static void declareOwn(String... destinations) {
+    Declarations.INTEGRATIONS.add(List.of(destinations));
   }
 
   /**

@@ -10,6 +10,7 @@ import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.OpenGuards;
 import io.fenceline.guard.internal.core.Origin;
+import io.fenceline.guard.internal.gate.Mappings;
 import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Interception;
 import io.fenceline.guard.internal.shm.Table;
@@ -71,6 +72,7 @@ final class HostGuard implements Guard {
     if (options.intercepts()) {
       Gate.declare(declaredByProperty());
       intercept();
+      Mappings.checkEarlier(options.observes());
       WriteGate.turnOn(options.observes());
     }
     guardThread = GuardThread.start(options, waiters, this::signalWaiters);

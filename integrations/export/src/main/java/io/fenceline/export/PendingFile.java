@@ -20,7 +20,7 @@ final class PendingFile implements AutoCloseable {
 
   static {
     // Nobody can read these files until a permit of the export's own has named them.
-    Gate.declare("code:" + PendingFile.class.getName(), "code:" + PartFile.class.getName());
+    Gate.declareOwn("code:" + PendingFile.class.getName(), "code:" + PartFile.class.getName());
   }
 
   private final Path target;

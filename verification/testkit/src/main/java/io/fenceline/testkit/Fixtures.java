@@ -6,11 +6,15 @@ import java.nio.file.Path;
 
 /** Declares the servers that a test runs beside a guard, whose writes are not the component's. */
 final class Fixtures {
+  static {
+    Gate.declareOwn("code:io.fenceline.harness.", "code:io.fenceline.testkit.");
+  }
+
   private Fixtures() {}
 
   /** A directory for log nodes. Each also keeps its restart mark outside it. */
   static Path forLog(Path directory) {
-    Gate.declare("file:" + directory, "code:io.fenceline.raft.");
+    Gate.declareOwn("file:" + directory, "code:io.fenceline.raft.");
     return directory;
   }
 
@@ -20,7 +24,7 @@ final class Fixtures {
   }
 
   static int declared(int port) {
-    Gate.declare("listener:" + port, "address:127.0.0.1:" + port);
+    Gate.declareOwn("listener:" + port, "address:127.0.0.1:" + port);
     return port;
   }
 }

@@ -63,6 +63,7 @@ public final class TestCluster implements AutoCloseable {
     if (java == null) {
       startServers();
     }
+    GateLifetime.opened(this);
   }
 
   /** Starts a new host's agent, and waits until it holds a lease. */
@@ -172,6 +173,7 @@ public final class TestCluster implements AutoCloseable {
     } else {
       forked.close();
     }
+    GateLifetime.closed(this);
   }
 
   private EmbeddedLog log() {

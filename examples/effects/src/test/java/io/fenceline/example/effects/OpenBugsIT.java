@@ -1,8 +1,6 @@
 package io.fenceline.example.effects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -12,19 +10,15 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.guard.Permit;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
 import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
 import java.nio.ByteBuffer;
-import java.nio.MappedByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
@@ -33,9 +27,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.logging.FileHandler;
-import java.util.logging.Level;
-import java.util.logging.LogRecord;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the README's known issues. */
@@ -65,44 +56,12 @@ class OpenBugsIT extends OnCluster {
   }
 
   @Test
-  @KnownBug(name = "logs-pass-after-revoke", failsWith = "the log")
-  void logTakesNoTextFromWorkThatIsRevoked() throws Exception {
-    Path path = directory.resolve("log");
-    var log = new FileHandler(path.toString());
-    revoke();
-    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
-      log.publish(new LogRecord(Level.INFO, SECRET));
-    }
-    log.close();
-    assertThat(path).content().as("the log").doesNotContain(SECRET);
-  }
-
-  @Test
-  @KnownBug(name = "declared-output-passes-after-revoke", failsWith = "the declared file")
-  void declaredFileTakesNothingFromWorkThatIsRevoked() throws Exception {
-    Path path = fixture(directory.resolve("state"), new byte[0]);
-    Gate.declare("file:" + path);
-    revoke();
-    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
-      var unused = catchThrowable(() -> Files.writeString(path, SECRET));
-    }
-    assertThat(path).content().as("the declared file").isEmpty();
-  }
-
-  @Test
-  @KnownBug(name = "mapped-write-passes", failsWith = "the mapped file")
-  void mappingTakesNothingAfterTheReceipt() throws Exception {
-    Path path = fixture(directory.resolve("mapped"), new byte[SECRET.length()]);
-    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
-      MappedByteBuffer mapped =
-          guard.call(
-              List.of(ticket),
-              EffectOptions.DEFAULT,
-              permit -> file.map(FileChannel.MapMode.READ_WRITE, 0, file.size()));
-      revoke();
-      var unused = catchThrowable(() -> mapped.put(SECRET.getBytes(UTF_8)));
-    }
-    assertThat(path).content().as("the mapped file").doesNotContain(SECRET);
+  @KnownBug(name = "receipt-omits-declarations", failsWith = "the receipt's components")
+  void receiptListsWhatAComponentHasDeclared() {
+    Gate.declare("address:localhost:4318");
+    assertThat(revoke().components().toString())
+        .as("the receipt's components")
+        .contains("localhost:4318");
   }
 
   @Test

@@ -14,15 +14,22 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.JavaCommand;
+import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Component;
+import io.fenceline.testkit.TestCluster;
 import java.io.FileWriter;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
+import java.io.RandomAccessFile;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -78,6 +85,76 @@ class OpeningIT extends OnCluster {
     var declared = JavaCommand.COMPONENT.with("-Dfenceline.gate.declare=program:x, file:" + state);
     assertThat(outputOf(declared, "enforce")).contains("refusals: 0");
     assertThat(state).hasContent("2");
+  }
+
+  @Test
+  void fileThatIsMappedAlreadyMustBeDeclared() throws Exception {
+    assertThat(outputOf(JavaCommand.COMPONENT, "mapped"))
+        .contains("Gate.declare(\"file:" + directory.toRealPath().resolve("mapped"))
+        .doesNotContain("has a lease");
+    assertThat(
+            outputOf(JavaCommand.COMPONENT.with("-Dfenceline.gate.declare=file:mapped"), "mapped"))
+        .contains("has a lease");
+  }
+
+  private String outputAfterRevoke(String step) throws Exception {
+    try (Child child = start(JavaCommand.COMPONENT, step)) {
+      child.awaitOutput("in time");
+      revoke();
+      child.finish();
+      return child.output();
+    }
+  }
+
+  @Test
+  void standardOutputTakesNoTextFromWorkThatIsRevoked() throws Exception {
+    String output = outputAfterRevoke("print");
+    assertThat(output).doesNotContain("secret").contains("exempt", "outside");
+    assertThat(output.lines()).filteredOn(line -> line.contains("withheld a line of")).hasSize(4);
+  }
+
+  @Test
+  void observingOnlyReportsLinesDeclaredFilesAndMappings() throws Exception {
+    Path real = directory.toRealPath();
+    assertThat(outputAfterRevoke("observe more"))
+        .contains("secret 1", "secret 2", "secret 3", "secret 4", "secret 5")
+        .contains("let a write to code:" + Program.class.getName())
+        .contains("let a write to file:" + real.resolve("declared"))
+        .contains("let a write to file:" + real.resolve("mapped"))
+        .contains("let a write to file:" + real.resolve("later"));
+    assertThat(directory.resolve("declared")).hasContent("secret");
+  }
+
+  @Test
+  void testKitTakesTheGateAwayWithItsLastCluster() throws Exception {
+    Path home = directory.resolve("home");
+    try (Child tests = Child.start(directory.resolve("log"), UsersTests.command(home))) {
+      tests.finish();
+    }
+    assertThat(directory.resolve("during")).doesNotExist();
+    assertThat(directory.resolve("after")).hasContent("1");
+  }
+
+  /** A test with a cluster, and then one without. */
+  static final class UsersTests {
+    private UsersTests() {}
+
+    static List<String> command(Path home) {
+      String servers = System.getProperty("fenceline.servers.java");
+      return (servers == null
+              ? JavaCommand.SERVER
+              : JavaCommand.COMPONENT.with("-Dfenceline.servers.java=" + servers))
+          .forMain(UsersTests.class.getName(), home);
+    }
+
+    public static void main(String[] args) throws Exception {
+      try (TestCluster own = new TestCluster(Files.createDirectory(Path.of(args[0])), 1)) {
+        own.addHost("host").guard("component");
+        Program.tryToWrite("during");
+      }
+      Files.writeString(Path.of("after"), "1");
+      System.exit(0);
+    }
   }
 
   @Test
@@ -157,6 +234,8 @@ class OpeningIT extends OnCluster {
 
   /** A component that keeps a file of its own in the working directory. */
   public static final class Program {
+    private static final List<ByteBuffer> MAPPED = new ArrayList<>();
+
     private Program() {}
 
     /** Takes the host's directory, a ticket and what to do. */
@@ -165,11 +244,27 @@ class OpeningIT extends OnCluster {
       if (args[2].equals("receiver")) {
         options = options.withEnforcement(Enforcement.RECEIVER);
       }
-      try (Guard guard = Guard.open(args[2].equals("observe") ? options.observing() : options)) {
+      if (List.of("mapped", "observe more").contains(args[2])) {
+        map("mapped");
+      }
+      try (Guard guard =
+          Guard.open(args[2].startsWith("observe") ? options.observing() : options)) {
         System.out.println("opened");
         guard.awaitLease(Duration.ofSeconds(20));
         Ticket ticket = Ticket.parse(args[1]);
         switch (args[2]) {
+          case "mapped" -> System.out.println("has a lease");
+          case "print" -> {
+            printAfterRevoke(guard, ticket).close();
+            System.out.println("outside");
+          }
+          case "observe more" -> {
+            try (Permit.Scope revoked = printAfterRevoke(guard, ticket)) {
+              Gate.declare("file:declared");
+              Files.writeString(Path.of("declared"), "secret");
+              map("later");
+            }
+          }
           case "observe" -> observe(guard, ticket);
           case "enforce", "receiver" -> keepState();
           case "exit" -> {
@@ -197,6 +292,31 @@ class OpeningIT extends OnCluster {
         Guard.open(options.observing()).close();
         keepState();
       }
+    }
+
+    private static void map(String name) throws IOException {
+      try (var file = new RandomAccessFile(name, "rw")) {
+        MAPPED.add(file.getChannel().map(FileChannel.MapMode.READ_WRITE, 0, 1));
+      }
+    }
+
+    /** Leaves the thread in the revoked unit. */
+    private static Permit.Scope printAfterRevoke(Guard guard, Ticket ticket) throws Exception {
+      UnitOfWork request = new UnitOfWork(guard);
+      request.add(List.of(ticket));
+      Permit.Scope current = request.makeCurrent();
+      System.out.println("in time");
+      Wait.until("the revoke", PATIENCE, () -> guard.isKnownRevoked(ticket));
+      System.out.println("secret 1");
+      System.err.printf("%s 2%n", "secret");
+      System.out.print("secret 3");
+      System.out.println();
+      System.out.write("secret 4\n".getBytes(UTF_8));
+      new PrintWriter(System.out, true, UTF_8).println("secret 5");
+      try (Permit.Scope noPatientData = Gate.exempt()) {
+        System.out.println("exempt");
+      }
+      return current;
     }
 
     private static void keepState() throws IOException {

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
@@ -31,11 +32,14 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -65,7 +69,6 @@ class WaysOutIT extends OnCluster {
     CHANNEL_GATHERING,
     TRANSFER_TO,
     TRANSFER_FROM,
-    MAPPING,
     COPY,
     MOVE,
     RENAME,
@@ -102,6 +105,35 @@ class WaysOutIT extends OnCluster {
 
     assertThat(Gate.refusals()).isGreaterThanOrEqualTo(refusals + 2);
     assertThat(contentOf(late) + contentOf(bare) + contentOf(empty)).doesNotContain(SECRET);
+  }
+
+  @Test
+  void onlyADeclaredFileIsMappedForWriting() throws Exception {
+    Path path = fixture(target(), "stored".getBytes(UTF_8));
+    try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
+      Callable<?> map = () -> file.map(FileChannel.MapMode.READ_WRITE, 0, BYTES.length).put(BYTES);
+      List<Throwable> failures = new ArrayList<>();
+      failures.add(catchThrowable(() -> guard.<Exception>run(ticket, permit -> map.call())));
+      failures.add(catchThrowable(map::call));
+      try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+        failures.add(catchThrowable(map::call));
+      }
+      try (Permit.Scope oneWrite = Gate.exempt()) {
+        failures.add(catchThrowable(map::call));
+      }
+      file.map(FileChannel.MapMode.PRIVATE, 0, BYTES.length).put(BYTES);
+      assertThat(UTF_8.decode(file.map(FileChannel.MapMode.READ_ONLY, 0, file.size())).toString())
+          .isEqualTo("stored");
+      assertThat(failures)
+          .allSatisfy(failure ->
+              assertThat(failure)
+                  .isInstanceOf(UnsupportedOperationException.class)
+                  .hasMessageContaining("Gate.declare(\"file:"));
+
+      Gate.declare("file:" + path);
+      assertThat(map.call()).isNotNull();
+    }
+    assertThat(path).hasContent(SECRET);
   }
 
   private Path target() {
@@ -149,7 +181,7 @@ class WaysOutIT extends OnCluster {
           }
         }
       }
-      case CHANNEL, CHANNEL_AT, CHANNEL_GATHERING, TRANSFER_TO, TRANSFER_FROM, MAPPING ->
+      case CHANNEL, CHANNEL_AT, CHANNEL_GATHERING, TRANSFER_TO, TRANSFER_FROM ->
           writeChannel(way, source, target);
       case SOCKET, SOCKET_CHANNEL, SOCKET_GATHERING, SOCKET_TRANSFER, UNIX_SOCKET ->
           writeSocket(way, source, target);
@@ -207,8 +239,7 @@ class WaysOutIT extends OnCluster {
         case CHANNEL_AT -> out.write(ByteBuffer.wrap(BYTES), 1);
         case CHANNEL_GATHERING -> out.write(new ByteBuffer[] {ByteBuffer.wrap(BYTES)});
         case TRANSFER_TO -> in.transferTo(0, BYTES.length, out);
-        case TRANSFER_FROM -> out.transferFrom(in, 0, BYTES.length);
-        default -> out.map(FileChannel.MapMode.READ_WRITE, 0, BYTES.length).put(BYTES);
+        default -> out.transferFrom(in, 0, BYTES.length);
       }
     }
   }

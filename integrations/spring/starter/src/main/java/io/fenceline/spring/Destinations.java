@@ -62,7 +62,7 @@ final class Destinations {
     static void declare(ServletContext context, Environment environment) {
       String location = environment.getProperty("spring.servlet.multipart.location", "");
       var spool = ((File) context.getAttribute(ServletContext.TEMPDIR)).toPath().resolve(location);
-      Gate.declare(
+      Gate.declareOwn(
           "code:org.apache.tomcat.util.net.",
           "code:org.apache.catalina.valves.AccessLogValve",
           "file:" + spool.resolve("upload_*.tmp"));

@@ -3,6 +3,7 @@ package io.fenceline.drill.component;
 import io.fenceline.drill.fault.Signals;
 import io.fenceline.drill.fault.SkewFile;
 import io.fenceline.drill.workload.Names;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import java.io.IOException;
@@ -28,6 +29,7 @@ public final class ComponentMain {
     String kind = args[3];
     int number = Integer.parseInt(args[4]);
     Socket socket = new Socket(Path.of(args[2]));
+    Gate.declare("file:" + args[1]);
     Guard guard =
         Guard.open(
             GuardOptions.of(Path.of(args[0]), Names.component(kind, number), kind, "drill")

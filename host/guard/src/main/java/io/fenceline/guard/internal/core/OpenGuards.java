@@ -20,6 +20,10 @@ public final class OpenGuards {
     ALL.remove(guard);
   }
 
+  public static boolean isEmpty() {
+    return ALL.isEmpty();
+  }
+
   /**
    * One that may be of the ticket's cluster, and if possible has a lease. Null if there is none.
    */

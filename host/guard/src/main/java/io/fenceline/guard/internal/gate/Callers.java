@@ -5,6 +5,7 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -22,6 +23,18 @@ public final class Callers {
           "java.util.logging.",
           "jdk.internal.vm.ThreadDumper",
           "jdk.jfr.");
+
+  /** The classes between a call that logs a line and the library that writes it. */
+  private static final Pattern LOGGING =
+      Pattern.compile(
+          "(ch\\.qos\\.logback|org\\.slf4j|org\\.apache\\.(logging|commons\\.logging|juli)"
+              + "|org\\.jboss\\.logging|org\\.springframework\\.core\\.log)\\..*");
+
+  /** The JDK's streams at whose top the gate decides. */
+  private static final Pattern BUFFERS =
+      Pattern.compile(
+          "java.io.(Buffered(Writer|OutputStream)|ObjectOutputStream)|sun.nio.cs.StreamEncoder"
+              + "|java.util.zip.DeflaterOutputStream|javax.crypto.CipherOutputStream");
 
   /** A {@code Pipe}, both of whose ends are in this process. */
   private static final String PIPE = "sun.nio.ch.SinkChannelImpl";
@@ -117,6 +130,25 @@ public final class Callers {
     return writer.startsWith(KAFKA)
         && callsWithin(KAFKA).stream()
             .anyMatch(call -> KAFKA_READERS.stream().anyMatch(call::startsWith));
+  }
+
+  /** The call that is logging or printing a line. */
+  static Optional<StackFrame> lineWriter() {
+    return STACK.walk(all ->
+        beneathHooks(all)
+            .filter(frame -> !isJdk(frame) && !LOGGING.matcher(frame.getClassName()).matches())
+            .findFirst());
+  }
+
+  /** Whether the write comes straight from one of the JDK's buffers, or else from a printer. */
+  static boolean isPassingOn(boolean orPrintStream) {
+    return STACK.walk(all ->
+        beneathHooks(all)
+            .takeWhile(Callers::isJdk)
+            .skip(1)
+            .anyMatch(frame ->
+                BUFFERS.matcher(frame.getClassName()).matches()
+                    || (orPrintStream && frame.getDeclaringClass() == PrintStream.class)));
   }
 
   static boolean isFraming() {

@@ -12,32 +12,38 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** The destinations that the component has declared as carrying no patient data. */
+/** Destinations whose writes need no permit. */
 public final class Declarations {
+  /** Those that the component has declared as carrying no patient data. */
+  public static final Declarations COMPONENTS = new Declarations();
+
+  /** Those that an integration guards by itself. */
+  public static final Declarations INTEGRATIONS = new Declarations();
+
   private static final int MAX_PORT = 65_535;
 
   private interface Declaration {
     boolean covers(Object key, String writer);
   }
 
-  private static final Map<String, Declaration> BY_TEXT = new LinkedHashMap<>();
-  private static volatile List<Declaration> all = List.of();
+  private final Map<String, Declaration> byText = new LinkedHashMap<>();
+  private volatile List<Declaration> all = List.of();
 
   private Declarations() {}
 
-  public static synchronized void add(List<String> texts) {
+  public synchronized void add(List<String> texts) {
     Map<String, Declaration> parsed = new LinkedHashMap<>();
     texts.forEach(text -> parsed.put(text, parse(text)));
-    BY_TEXT.putAll(parsed);
-    all = new ArrayList<>(BY_TEXT.values());
+    byText.putAll(parsed);
+    all = new ArrayList<>(byText.values());
   }
 
   /** Grows with each new declaration, so that an answer of {@link #cover} can be kept till then. */
   static int version() {
-    return all.size();
+    return COMPONENTS.all.size() + INTEGRATIONS.all.size();
   }
 
-  static boolean cover(Object key, String writer) {
+  boolean cover(Object key, String writer) {
     return all.stream().anyMatch(declaration -> declaration.covers(key, writer));
   }
 

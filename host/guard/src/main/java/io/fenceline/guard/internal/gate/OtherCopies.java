@@ -23,7 +23,8 @@ public final class OtherCopies {
             || !WriteGate.tickets().isEmpty()
             || Callers.isOwn(writer)
             || Exemptions.ownsConnectionsOf(writer)
-            || Declarations.cover(key, writer));
+            || Declarations.COMPONENTS.cover(key, writer)
+            || Declarations.INTEGRATIONS.cover(key, writer));
   }
 
   /** Adds this copy to the JVM's one list. */

@@ -16,20 +16,37 @@ public final class Output {
   /** Many libraries unpack their native code on first use, under a random name. */
   private static final Pattern NATIVE_LIBRARY = Pattern.compile(".*\\.so(\\.[0-9]+)*");
 
+  /** What a write to it needs, outside a direct effect or an exempt scope. */
+  enum Need {
+    PERMIT,
+    /** That the thread's tickets, if it has any, pass their check. */
+    CHECK,
+    NOTHING
+  }
+
   private final Destination destination;
   private final String writer = Callers.writer();
-  private volatile boolean free;
+  private final boolean standard;
+  private volatile Need need;
   private volatile int declarationsTried = -1;
   private volatile boolean refused;
 
   /** Call it on the thread that writes. */
   public Output(Destination destination) {
+    this(destination, false);
+  }
+
+  private Output(Destination destination, boolean standard) {
     this.destination = destination;
-    free =
-        Callers.isOwn(writer)
-            || (destination instanceof Destination.File file
-                ? Callers.isLogger(writer) || isHarmless(file.path())
-                : Exemptions.ownsConnectionsOf(writer) || Callers.isKafkaReader(writer));
+    this.standard = standard;
+    need = standard ? Need.CHECK : isBuiltIn() ? Need.NOTHING : Need.PERMIT;
+  }
+
+  private boolean isBuiltIn() {
+    return Callers.isOwn(writer)
+        || (destination instanceof Destination.File file
+            ? Callers.isLogger(writer) || isHarmless(file.path())
+            : Exemptions.ownsConnectionsOf(writer) || Callers.isKafkaReader(writer));
   }
 
   private boolean isHarmless(Path path) {
@@ -53,9 +70,12 @@ public final class Output {
 
   /** One that never needs a permit. */
   public static Output standardStream() {
-    Output output = new Output(new Destination.Unnamed());
-    output.free = true;
-    return output;
+    return new Output(new Destination.File(Path.of("/dev/stdout")), true);
+  }
+
+  /** Whether it is standard output or standard error. */
+  public boolean isStandard() {
+    return standard;
   }
 
   public Destination destination() {
@@ -64,14 +84,21 @@ public final class Output {
 
   /** Whether it is exempt or declared, and so needs no permit. */
   public boolean isFree() {
+    return need() != Need.PERMIT;
+  }
+
+  Need need() {
     int version = Declarations.version();
-    if (!free && declarationsTried != version) {
-      if (Declarations.cover(destination.key(), writer)) {
-        free = true;
+    // Everyone shares a standard stream, so its first writer's declaration must not count.
+    if (need != Need.NOTHING && !standard && declarationsTried != version) {
+      if (Declarations.INTEGRATIONS.cover(destination.key(), writer)) {
+        need = Need.NOTHING;
+      } else if (Declarations.COMPONENTS.cover(destination.key(), writer)) {
+        need = Need.CHECK;
       }
       declarationsTried = version;
     }
-    return free;
+    return need;
   }
 
   /** Whether a logging library writes it. */

@@ -15,8 +15,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides one write. It passes inside a direct effect, in an exempt scope, or to a free output.
- * Under any other permit that has tickets it gets a permit of its own. Everything else is refused.
+ * Decides one write. It passes inside a direct effect, in an exempt scope, or to an output that
+ * needs nothing. A declared or standard output needs only a check of the thread's tickets. Any
+ * other write gets a permit of its own under those tickets, and is refused if there are none.
  */
 public final class WriteGate {
   /** One write cannot be cut short, and an interrupt would close a channel that others share. */
@@ -54,7 +55,12 @@ public final class WriteGate {
     mode = observing && mode != Mode.ENFORCING ? Mode.OBSERVING : Mode.ENFORCING;
   }
 
-  static boolean isOn() {
+  /** For the test kit alone. A component's gate must stay, as the data in its memory does. */
+  public static synchronized void turnOff() {
+    mode = Mode.OFF;
+  }
+
+  public static boolean isOn() {
     return mode != Mode.OFF;
   }
 
@@ -102,6 +108,9 @@ public final class WriteGate {
    */
   public static Permit.@Nullable Scope admit(Output output, Holder holder) throws IOException {
     if (output.isFree()) {
+      if (output.need() == Output.Need.CHECK) {
+        requireCurrent(output);
+      }
       return null;
     }
     Permit current = Permit.current();
@@ -121,24 +130,79 @@ public final class WriteGate {
       return holder.hold(current.guard(), tickets);
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
       if (output.refuse()) {
-        Refusals.recordWithTickets(output.destination(), why, true);
-        if (why instanceof Refused refused) {
-          NestedPermit.reportIfPassing(refused);
-        }
-        throw new IOException(why.getMessage(), why);
+        throw stopped(output, why);
       }
       return null;
     }
   }
 
-  /** Reports a write whose permit would have been refused. It holds nothing, and never throws. */
-  private static void observe(Output output, Guard guard, List<Ticket> tickets) {
+  private static IOException stopped(Output output, Exception why) {
+    Refusals.recordWithTickets(output.destination(), why, true);
+    if (why instanceof Refused refused) {
+      NestedPermit.reportIfPassing(refused);
+    }
+    return new IOException(why.getMessage(), why);
+  }
+
+  /**
+   * What a buffer or a logger passes on was checked as it went in. To refuse it here would garble
+   * other writers' bytes, or stop the log for good.
+   */
+  private static void requireCurrent(Output output) throws IOException {
+    Exception why = objection();
+    if (why == null
+        || Callers.isPassingOn(output.isStandard())
+        || Callers.isLogging()
+        || !output.refuse()) {
+      return;
+    }
+    if (isEnforcing()) {
+      throw stopped(output, why);
+    }
+    Refusals.recordWithTickets(output.destination(), why, false);
+  }
+
+  /**
+   * Why this thread's work may put nothing out any more. Null if it has no tickets, if they are
+   * current, or if their receipts wait for it.
+   */
+  static @Nullable Exception objection() {
+    Permit current = Permit.current();
+    if (current == null || passesThread()) {
+      return null;
+    }
+    List<Ticket> tickets = tickets();
+    boolean awaited =
+        current instanceof OpenEffect effect
+            && !effect.remaining().isZero()
+            && effect.heldTickets().containsAll(tickets);
+    return tickets.isEmpty() || awaited ? null : failedCheck(current.guard(), tickets);
+  }
+
+  private static @Nullable Exception failedCheck(Guard guard, List<Ticket> tickets) {
     try (Permit.Scope own = Permit.outside()) {
       guard.check(tickets);
+      return null;
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
-      if (output.refuse()) {
-        Refusals.recordWithTickets(output.destination(), why, false);
-      }
+      return why;
+    }
+  }
+
+  /** Reports a write whose permit would have been refused. It holds nothing, and never throws. */
+  private static void observe(Output output, Guard guard, List<Ticket> tickets) {
+    Exception why = failedCheck(guard, tickets);
+    if (why != null && output.refuse()) {
+      Refusals.recordWithTickets(output.destination(), why, false);
+    }
+  }
+
+  /** Refuses a use of an output that no permit could hold, or reports it if the gate observes. */
+  public static <X extends Exception> void refuseUse(Destination destination, X why) throws X {
+    if (isOn()) {
+      Refusals.recordWithTickets(destination, why, isEnforcing());
+    }
+    if (isEnforcing()) {
+      throw why;
     }
   }
 

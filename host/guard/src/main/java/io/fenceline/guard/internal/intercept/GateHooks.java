@@ -6,6 +6,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.gate.Destination;
 import io.fenceline.guard.internal.gate.Exemptions;
 import io.fenceline.guard.internal.gate.Losses;
+import io.fenceline.guard.internal.gate.Mappings;
 import io.fenceline.guard.internal.gate.Output;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.io.File;
@@ -128,7 +129,10 @@ final class GateHooks {
       throws IOException {
     FileChannel.MapMode mode = last(FileChannel.MapMode.class, arguments);
     boolean reads = mode == FileChannel.MapMode.READ_ONLY || mode == FileChannel.MapMode.PRIVATE;
-    writingStream(reads ? null : channel);
+    FileDescriptor descriptor = reads || channel == null ? null : Descriptors.beneath(channel);
+    if (descriptor != null) {
+      Mappings.requireDeclared(Outputs.of(descriptor));
+    }
     return null;
   }
 
@@ -327,7 +331,7 @@ final class GateHooks {
     return arguments instanceof Object[] all ? all[0] : null;
   }
 
-  private static <T> @Nullable T last(Class<T> type, @Nullable Object arguments) {
+  static <T> @Nullable T last(Class<T> type, @Nullable Object arguments) {
     if (arguments instanceof Object[] all) {
       for (int i = all.length - 1; i >= 0; i--) {
         if (type.isInstance(all[i])) {

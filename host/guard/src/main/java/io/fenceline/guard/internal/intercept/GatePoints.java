@@ -69,7 +69,8 @@ final class GatePoints {
     held(hook, NIO + "SocketDispatcher", "write", "writev");
     held(hook, NIO + "DatagramDispatcher", "write", "writev");
     held(GateHooks::sendingDatagram, NIO + "DatagramChannelImpl", "sendFromNativeBuffer");
-    held(GateHooks::mapping, NIO + "FileChannelImpl", "mapInternal");
+    points.add(
+        at(NIO + "FileChannelImpl", "mapInternal").onEnter(ALL_ARGUMENTS, GateHooks::mapping));
   }
 
   private void addPaths() {

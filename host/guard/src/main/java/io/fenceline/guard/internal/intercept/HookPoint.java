@@ -308,7 +308,12 @@ record HookPoint(
 
   /** Of two points in one method, the earlier is entered first and left last. */
   static final List<HookPoint> ALL =
-      Stream.of(GatePoints.all(), BufferPoints.filling(), EFFECTS, BufferPoints.failing())
+      Stream.of(
+              LogHooks.points(),
+              GatePoints.all(),
+              BufferPoints.filling(),
+              EFFECTS,
+              BufferPoints.failing())
           .flatMap(List::stream)
           .toList();
 

@@ -51,6 +51,9 @@ public final class Interception implements ClassFileTransformer {
           "java/lang/VirtualThread",
           "java/util/concurrent/ThreadPerTaskExecutor");
 
+  /** These may be on the class path without the libraries that they need. */
+  private static final List<String> NOT_PRELOADED = List.of("/", "ch/qos/", "org/apache/logging/");
+
   /** The JVM refuses to load this in a class's place. */
   private static final byte[] NO_CLASS = {0};
 
@@ -235,7 +238,7 @@ public final class Interception implements ClassFileTransformer {
   /** Loads it now, so that a hook that does not fit fails {@code open}. */
   private static void load(String owner) throws ClassNotFoundException {
     try {
-      if (!owner.startsWith("/")) {
+      if (NOT_PRELOADED.stream().noneMatch(owner::startsWith)) {
         Class.forName(
             owner.replace('/', '.'), false, Thread.currentThread().getContextClassLoader());
       }
@@ -277,7 +280,7 @@ public final class Interception implements ClassFileTransformer {
       return null;
     }
     try {
-      if (loader != null) {
+      if (!module.equals(Object.class.getModule())) {
         instrumentation.redefineModule(
             Object.class.getModule(),
             Set.of(),

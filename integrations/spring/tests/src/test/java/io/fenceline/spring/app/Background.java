@@ -3,6 +3,7 @@ package io.fenceline.spring.app;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.spring.Markers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +81,7 @@ class Background {
             writeWhenTold(file);
             jdbc.update("INSERT INTO visit VALUES (?)", id);
           } finally {
-            System.out.println("tried " + id);
+            Markers.print("tried " + id);
           }
         };
     if (way.equals("thread")) {
@@ -92,7 +93,7 @@ class Background {
 
   private static void writeWhenTold(String file) {
     try {
-      System.out.println("began " + file);
+      Markers.print("began " + file);
       while (!Files.exists(Path.of(file + ".go"))) {
         Thread.sleep(10);
       }
@@ -100,7 +101,7 @@ class Background {
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     } finally {
-      System.out.println("ended " + file);
+      Markers.print("ended " + file);
     }
   }
 }

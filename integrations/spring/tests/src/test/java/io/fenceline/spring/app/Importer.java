@@ -2,6 +2,7 @@ package io.fenceline.spring.app;
 
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.spring.Markers;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.springframework.beans.factory.annotation.Value;
@@ -51,12 +52,12 @@ class Importer {
     try {
       if (!hurry) {
         hurry = true;
-        System.out.println("began " + job.key());
+        Markers.print("began " + job.key());
         Thread.sleep(60_000);
       }
       notes.save(new Note(job.key(), job.key(), job.value()));
     } catch (InterruptedException | RuntimeException e) {
-      System.out.println("swallowed " + e);
+      Markers.print("swallowed " + e);
     }
   }
 
@@ -80,7 +81,7 @@ class Importer {
   @PostMapping("/send-late")
   void sendLate(String id) throws InterruptedException {
     Note note = notes.findById(id).orElseThrow();
-    System.out.println("holding " + id);
+    Markers.print("holding " + id);
     while (guard.findRevoked(note.tickets()).isEmpty()) {
       Thread.sleep(5);
     }

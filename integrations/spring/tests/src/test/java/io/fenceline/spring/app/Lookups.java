@@ -2,6 +2,7 @@ package io.fenceline.spring.app;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.UncheckedRefused;
+import io.fenceline.spring.Markers;
 import jakarta.persistence.EntityManager;
 import jakarta.servlet.http.HttpSession;
 import java.io.StringWriter;
@@ -131,20 +132,20 @@ class Lookups {
   @Transactional(readOnly = true)
   String twice(String id) throws InterruptedException {
     Note note = entities.find(Note.class, id);
-    System.out.println("holding " + id);
+    Markers.print("holding " + id);
     while (guard.findRevoked(note.tickets()).isEmpty()) {
       Thread.sleep(5);
     }
     try {
       return given(entities.find(Note.class, id).body);
     } catch (UncheckedRefused refused) {
-      System.out.println("refused " + id);
+      Markers.print("refused " + id);
       throw refused;
     }
   }
 
   private static String given(String body) {
-    System.out.println("given " + body);
+    Markers.print("given " + body);
     return body;
   }
 }

@@ -1,6 +1,7 @@
 package io.fenceline.spring.app;
 
 import io.fenceline.kafka.GuardedProducer;
+import io.fenceline.spring.Markers;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpUpgradeHandler;
@@ -14,6 +15,7 @@ import javax.sql.DataSource;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.slf4j.MDC;
 import org.springframework.beans.factory.BeanFactory;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
@@ -102,9 +104,12 @@ class Office {
   @PostMapping("/office/print")
   void print(String id, String file) throws IOException, InterruptedException {
     String body = notes.findById(id).orElseThrow().body;
-    System.out.println("holding " + id);
+    Markers.print("holding " + id);
     while (!Files.exists(Path.of(file + ".go"))) {
       Thread.sleep(10);
+    }
+    try (var context = MDC.putCloseable("note", "context " + body)) {
+      AUDIT.warn("printing " + body, new IllegalStateException("cause " + body));
     }
     Files.writeString(Path.of(file), body);
   }
@@ -118,7 +123,7 @@ class Office {
     @Override
     public void init(WebConnection connection) {
       try (var out = connection.getOutputStream()) {
-        System.out.println("upgraded");
+        Markers.print("upgraded");
         out.print("hello");
       } catch (IOException e) {
         throw new UncheckedIOException(e);

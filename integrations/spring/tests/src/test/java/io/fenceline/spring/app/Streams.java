@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.GuardedTable;
+import io.fenceline.spring.Markers;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -97,7 +98,7 @@ class Streams {
       throws InterruptedException, IOException {
     Note note = json(patient).get(0);
     response.setHeader("Note", note.body);
-    System.out.println("holding " + patient);
+    Markers.print("holding " + patient);
     while (guard.findRevoked(note.tickets()).isEmpty()) {
       Thread.sleep(5);
     }

@@ -3,6 +3,7 @@ package io.fenceline.spring.app;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.spring.Markers;
 import io.fenceline.spring.Work;
 import jakarta.persistence.EntityManager;
 import java.io.IOException;
@@ -56,7 +57,7 @@ class Writes {
               entities.persist(new Visit(id + i));
               entities.flush();
               if (i == 16) {
-                System.out.println("looping " + id);
+                Markers.print("looping " + id);
               }
             }
           });

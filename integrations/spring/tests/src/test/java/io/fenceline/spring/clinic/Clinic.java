@@ -1,5 +1,6 @@
 package io.fenceline.spring.clinic;
 
+import io.fenceline.spring.Markers;
 import io.fenceline.spring.app.Security;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +38,7 @@ public class Clinic {
 
   /** Tells the test, whose wait for a line must not be met by the start of a longer one. */
   static void say(String line) {
-    System.out.println("[" + line + "]");
+    Markers.print("[" + line + "]");
   }
 
   /** Waits for the test to make a file of that name. */

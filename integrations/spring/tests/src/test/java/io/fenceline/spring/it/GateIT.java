@@ -68,6 +68,9 @@ class GateIT {
       app.awaitStart();
       workADay(app, boot, files, "kernel-timer");
       aRequestsFileNeedsAllThatTheRequestHasRead(app, files, false);
+      assertThat(app.child.output())
+          .containsPattern(
+              "WARN.*withheld a line of .*Office.print.* with java.lang.IllegalStateException");
       aCallThatARevokeAbortsIsStillLogged(app, files);
       assertThat(app.metric("fenceline.gate.refusals")).isZero();
       assertThat(app.metric("fenceline.lease.remaining")).isBetween(0.1, 5.0);
@@ -96,6 +99,7 @@ class GateIT {
         "--monitor=http://" + monitor.address(),
         "--alive=" + files.resolve("alive"),
         "--logging.file.name=" + files.resolve("service.log"),
+        "--logging.pattern.level=%p %X{note}",
         "--logging.logback.rollingpolicy.max-file-size=16KB",
         "--server.tomcat.accesslog.enabled=true",
         "--server.tomcat.accesslog.directory=" + files,
@@ -162,6 +166,11 @@ class GateIT {
       assertThat(file).hasContent(revoked && !observing ? "" : "of-" + patient.id());
       assertThat(app.child.output().contains("let a write to file:" + file))
           .isEqualTo(revoked && observing);
+      for (String part : List.of("printing", "cause", "context")) {
+        assertThat(app.child.output().contains(part + " of-" + patient.id()))
+            .as("whether the log has the line's %s", part)
+            .isEqualTo(!revoked || observing);
+      }
     }
   }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.springframework.kafka.support.LoggingProducerListener;
 
 /** Listeners and sends, judged by what PostgreSQL and the broker hold. */
 class KafkaIT {
@@ -147,7 +148,8 @@ class KafkaIT {
     site.revoke(patient);
     assertThat(answer.join().statusCode()).isEqualTo(403);
     assertThat(stored("changes")).doesNotContainKey("late");
-    assertThat(app.printed("when sending a message")).isPositive();
+    assertThat(app.printed("withheld a line of " + LoggingProducerListener.class.getName()))
+        .isPositive();
     assertThat(app.printed("of-" + patient.id())).isZero();
   }
 

@@ -2,6 +2,7 @@ package io.fenceline.spring.letters;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.spring.Markers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -84,7 +85,7 @@ public class DeadLetters {
     if (job.value().equals("failing")) {
       throw new BatchListenerFailedException("it fails", job);
     }
-    System.out.println("ran " + job.topic() + " " + job.value());
+    Markers.print("ran " + job.topic() + " " + job.value());
   }
 
   @KafkaListener(topics = "${topic}-batch", groupId = "${topic}-batch", batch = "true")
@@ -103,7 +104,7 @@ public class DeadLetters {
   @KafkaListener(topics = "${topic}-again", groupId = "${topic}-again")
   void runOnRetry(ConsumerRecord<String, String> job) throws InterruptedException {
     if (job.value().equals("hold") && held.compareAndSet(false, true)) {
-      System.out.println("holding " + job.topic());
+      Markers.print("holding " + job.topic());
       Thread.sleep(120_000);
     }
     if (!job.topic().endsWith("-retry")) {
@@ -119,6 +120,6 @@ public class DeadLetters {
 
   @EventListener
   void paused(ConsumerPartitionPausedEvent event) {
-    System.out.println("backing off on " + event.getPartition());
+    Markers.print("backing off on " + event.getPartition());
   }
 }

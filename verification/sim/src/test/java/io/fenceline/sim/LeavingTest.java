@@ -89,6 +89,22 @@ class LeavingTest {
   }
 
   @Test
+  void aRecallTwoAgentsAgoSaysNothingOfAGuardWhoseSlotIsLost() {
+    agent.stopFor(500 * MILLIS);
+    scene.time.pass(3 * SECONDS);
+    assertThat(scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS))
+        .isEqualTo(Outcome.STARTED);
+    scene.host.damaged();
+    scene.host.slots.clear();
+    scene.host.restartAgentAfter(100 * MILLIS);
+    Receipt receipt = scene.revoke(Scene.GRANT);
+    scene.time.pass(2 * SECONDS);
+    assertThat(receipt.complete()).isFalse();
+    scene.time.pass(4 * SECONDS);
+    assertThat(receipt.complete()).isTrue();
+  }
+
+  @Test
   void itWaitsOutAnEffectOfUnknownOutcome() {
     scene.worker.program.run(() -> scene.worker.abandon(scene.job, 2 * SECONDS));
     agent.stopFor(FOR_GOOD);

@@ -47,6 +47,11 @@ class SimulatorTest {
   }
 
   @Test
+  void aKillIsNotDatedEarlyByAnAgentThatWasPausedInItsPoll() {
+    assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_HOLDS + 512, 1, new Tally())).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     for (long seed = 0; seed < 5; seed++) {
       List<String> first = new ArrayList<>();

@@ -106,7 +106,10 @@ final class GuardSet {
 
   void setRoster(Roster roster) {
     Map<Long, Member> members = new HashMap<>();
-    long leasedByNanos = roster.getFollowsRecall() ? LONG_AGO : startNanos;
+    // Until this agent has joined, the roster is its predecessor's, which may have given leases.
+    boolean followsRecall =
+        roster.getFollowsRecall() && roster.getIncarnation() == table.incarnation();
+    long leasedByNanos = followsRecall ? LONG_AGO : startNanos;
     for (Member member : roster.getMembersList()) {
       members.put(member.getSlot(), member);
       byId.computeIfAbsent(member.getSlot(), id -> new GuardState(id, null, leasedByNanos));
@@ -262,7 +265,7 @@ final class GuardSet {
     if (guard.isAtDeadline(nowNanos, lease.terms().leaseNanos())) {
       deadlineKills++;
       lastKillNanos = nowNanos;
-      guard.work().killed(limits.nowNanos());
+      guard.work().killed(nowNanos);
       LOG.warn("The component {} was killed at the deadline of an open effect", guard.name());
     }
   }

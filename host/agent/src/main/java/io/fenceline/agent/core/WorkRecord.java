@@ -28,7 +28,7 @@ final class WorkRecord {
       OpenWork.Builder work = OpenWork.newBuilder().setComponent(component);
       work.addAllCells(stopped.cells());
       if (killedNanos != NEVER) {
-        work.setKilledEarlierNanos(nowNanos - killedNanos);
+        work.setKilledEarlierNanos(Math.max(0, nowNanos - killedNanos));
       }
       entries.add(work.setFirst(range.lowerEndpoint()).setLast(range.upperEndpoint() - 1).build());
     }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.catalina.connector.Request;
 import org.apache.catalina.connector.Response;
 import org.apache.commons.logging.Log;
@@ -44,6 +45,9 @@ final class Exchange implements Work.Response {
           + " tickets at a time; read and write each part of it inside Work.begin(guard), and ask"
           + " for a Slice in place of a Page, whose total depends on every row";
 
+  /** A caller may delete its own copy on these, so they must not stand for "not known". */
+  private static final Set<Integer> NOT_THERE = Set.of(Response.SC_NOT_FOUND, Response.SC_GONE);
+
   private static final Log LOG = LogFactory.getLog(Exchange.class);
 
   private final Guard guard;
@@ -62,6 +66,10 @@ final class Exchange implements Work.Response {
   private @Nullable TcpSocket socket;
   private @Nullable SocketSink sink;
   private @Nullable Refused refusal;
+
+  /** A refusal for want of a lease, which the application or a library may have caught. */
+  private @Nullable Refused unconfirmed;
+
   private boolean answered;
   private boolean finished;
   private volatile boolean nonBlocking;
@@ -117,6 +125,7 @@ final class Exchange implements Work.Response {
   /** What was left out of a body could not be told from a whole one. */
   @Override
   public synchronized void interrupted(Refused why, boolean inPart) {
+    unconfirmed = why;
     if (!finished && (inPart || response.isCommitted())) {
       refuse(why);
     }
@@ -195,6 +204,9 @@ final class Exchange implements Work.Response {
     try {
       if (refusal != null) {
         throw refusal;
+      }
+      if (unconfirmed != null && NOT_THERE.contains(response.getStatus())) {
+        throw unconfirmed;
       }
       Work writer = Work.orNull();
       Permit permit = Permit.current();

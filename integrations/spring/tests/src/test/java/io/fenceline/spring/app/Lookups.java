@@ -4,19 +4,24 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.spring.Markers;
 import jakarta.persistence.EntityManager;
+import jakarta.persistence.LockModeType;
 import jakarta.servlet.http.HttpSession;
 import java.io.StringWriter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.hibernate.Hibernate;
 import org.springframework.cache.annotation.CachePut;
 import org.springframework.cache.annotation.Cacheable;
+import org.springframework.http.HttpStatus;
+import org.springframework.http.ResponseEntity;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.stereotype.Service;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.server.ResponseStatusException;
 
 /** Each says on standard output what it was given, which the response's own check would hide. */
 @RestController
@@ -91,6 +96,33 @@ class Lookups {
   @Transactional
   String jpaInTransaction(String id) {
     return jpa(id);
+  }
+
+  /** Answers 404 for a row that it does not find. */
+  @GetMapping("/or-404")
+  @Transactional
+  ResponseEntity<String> orNotFound(String way, String id) {
+    Note note =
+        switch (way) {
+          case "find" -> entities.find(Note.class, id);
+          case "locked" -> entities.find(Note.class, id, LockModeType.PESSIMISTIC_WRITE);
+          case "reference" -> (Note) Hibernate.unproxy(notes.getReferenceById(id));
+          default -> throw new IllegalArgumentException(way);
+        };
+    return ResponseEntity.ofNullable(note == null ? null : note.body);
+  }
+
+  /** As a library that takes any failure for a missing row. */
+  @GetMapping("/careless")
+  ResponseEntity<String> careless(String id, boolean errorPage) {
+    try {
+      return ResponseEntity.ok(notes.findById(id).orElseThrow().body);
+    } catch (RuntimeException any) {
+      if (errorPage) {
+        throw new ResponseStatusException(HttpStatus.NOT_FOUND);
+      }
+      return ResponseEntity.notFound().build();
+    }
   }
 
   @GetMapping("/jdbc")

@@ -25,6 +25,15 @@ class DataIT {
   private static final List<String> READS =
       List.of("jpa", "jdbc", "projection", "second-level", "cacheable");
 
+  /** Their handlers answer 404 for a row that they do not find. */
+  private static final List<String> LOOKUPS =
+      List.of(
+          "/read/careless?errorPage=true&id=",
+          "/read/careless?errorPage=false&id=",
+          "/read/or-404?way=find&id=",
+          "/read/or-404?way=locked&id=",
+          "/read/or-404?way=reference&id=");
+
   private static Site site;
 
   @BeforeAll
@@ -337,6 +346,12 @@ class DataIT {
     for (Boot boot : Boot.values()) {
       site.app(boot).awaitHealth("UP");
       READS.forEach(way -> site.app(boot).get(read(way, patient), patient.ticket()));
+      for (String lookup : LOOKUPS) {
+        assertThat(site.app(boot).get(lookup + patient.id(), patient.ticket()).body())
+            .isEqualTo("of-" + patient.id());
+      }
+      assertThat(site.app(boot).get(LOOKUPS.get(0) + "nobody", patient.ticket()).statusCode())
+          .isEqualTo(404);
       site.app(boot).host.cutOff();
     }
     try {
@@ -353,6 +368,9 @@ class DataIT {
               .as(way)
               .isGreaterThan(refusals);
         }
+        assertThat(LOOKUPS.stream().map(lookup -> app.get(lookup + patient.id()).statusCode()))
+            .as("what the callers of %s get", LOOKUPS)
+            .containsOnly(503);
         assertThat(app.metric("fenceline.lease.remaining")).isZero();
         assertThat(app.printed("given none")).as("rows taken for missing").isEqualTo(missing);
         assertThat(app.printed("given of-" + patient.id())).isEqualTo(READS.size());

@@ -210,6 +210,9 @@ final class Session implements AutoCloseable {
 
   private void commitChecked(GuardedCommit.@Nullable Window window) throws SQLException, Refused {
     transaction.requireNotRefused();
+    if (!isIdle()) {
+      source.scope.beforeCommit();
+    }
     if (transaction.hasTickets() && driver.getTransactionState() == TransactionState.FAILED) {
       throw new SqlStates.Stated(
           "an earlier statement failed, so the transaction was rolled back",

@@ -43,6 +43,9 @@ public interface TicketScope {
   /** Takes the tickets of a row that is about to be handed to the work. */
   void add(List<Ticket> read);
 
+  /** Is asked after a transaction's last statement, and throws if the work may not commit. */
+  default void beforeCommit() throws Refused {}
+
   /** Learns of a refusal, which an ORM may swallow or report as something else. */
   default void refused(Refused why) {}
 }

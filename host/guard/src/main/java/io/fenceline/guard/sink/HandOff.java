@@ -11,6 +11,7 @@ import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.guard.internal.core.TaskOwner.Task;
+import io.fenceline.guard.internal.core.TaskRuns;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -50,7 +51,8 @@ public final class HandOff {
     guard = permit.guard();
     tickets = permit.tickets();
     readers = permit.readers();
-    owner = permit instanceof NestedPermit nested ? nested.owner() : null;
+    Object giver = permit instanceof NestedPermit nested ? nested.owner() : null;
+    owner = giver instanceof TaskOwner answerable ? answerable.atHandOff() : giver;
     atEnd = isAwaited ? TaskOwner.announceTask() : TaskOwner.UNAWAITED;
   }
 
@@ -60,8 +62,11 @@ public final class HandOff {
           task.run();
           return true;
         });
+    var runs = new TaskRuns();
     return () -> {
-      var unused = carried.get();
+      try (Permit.Scope run = runs.begin()) {
+        var unused = carried.get();
+      }
     };
   }
 
@@ -82,18 +87,19 @@ public final class HandOff {
   }
 
   private <T extends @Nullable Object, X extends Exception> T perform(Task<T, X> task) throws X {
+    Object ofRun = owner instanceof TaskOwner ofTask ? TaskRuns.ownerOfRun(ofTask) : owner;
     Runnable atEndOfRun =
-        owner instanceof TaskOwner answerable ? answerable.taskGiven() : TaskOwner.UNAWAITED;
+        ofRun instanceof TaskOwner answerable ? answerable.taskGiven() : TaskOwner.UNAWAITED;
     try {
-      return this.<T, X>performAsEffect(task);
+      return this.<T, X>performAsEffect(ofRun, task);
     } finally {
       atEndOfRun.run();
       atEnd.run();
     }
   }
 
-  private <T extends @Nullable Object, X extends Exception> T performAsEffect(Task<T, X> task)
-      throws X {
+  private <T extends @Nullable Object, X extends Exception> T performAsEffect(
+      @Nullable Object owner, Task<T, X> task) throws X {
     if (tickets.isEmpty()) {
       return owner instanceof TaskOwner answerable && answerable.answersForEveryTask()
           ? answerable.<T, X>runTask(tickets, task)
@@ -102,7 +108,7 @@ public final class HandOff {
     AtomicBoolean started = new AtomicBoolean();
     while (true) {
       try (Permit.Scope working = origin.enter();
-          Permit.Scope aroundEffect = enterOwnerIf(!isFromUnit)) {
+          Permit.Scope aroundEffect = enterOwnerIf(!isFromUnit, owner)) {
         return guard.<T, X>call(
             tickets,
             EffectOptions.DEFAULT,
@@ -112,20 +118,20 @@ public final class HandOff {
                 effect.markReaders(readers);
                 effect.setOwner(owner);
               }
-              try (Permit.Scope inEffect = enterOwnerIf(isFromUnit)) {
+              try (Permit.Scope inEffect = enterOwnerIf(isFromUnit, owner)) {
                 return task.run();
               } catch (Exception failure) {
-                tellOwner(Refused.find(failure));
+                tell(owner, Refused.find(failure));
                 throw failure;
               } finally {
-                tellOwner(permit.abortedBy());
+                tell(owner, permit.abortedBy());
               }
             });
       } catch (Refused refused) {
         // A thread that is inside an effect must not wait, as that effect's deadline is near too.
         boolean mayWait = !started.get() && Permit.current() == null && !isParentStuck();
         if (!mayWait || refused.reason() == Refused.Reason.REVOKED || !awaitLease()) {
-          tellOwner(refused);
+          tell(owner, refused);
           throw refused.unchecked();
         }
       }
@@ -136,13 +142,13 @@ public final class HandOff {
    * The owner's work and the effect are nested as they were for the giver. Only a unit of work that
    * is inside the effect can hold the task's writes to what it goes on to read.
    */
-  private Permit.Scope enterOwnerIf(boolean isTime) {
+  private Permit.Scope enterOwnerIf(boolean isTime, @Nullable Object owner) {
     return isTime && owner instanceof TaskOwner answerable
         ? answerable.enterTask(tickets)
         : () -> {};
   }
 
-  private void tellOwner(@Nullable Refused why) {
+  private static void tell(@Nullable Object owner, @Nullable Refused why) {
     if (why != null && owner instanceof TaskOwner answerable) {
       answerable.taskRefused(why);
     }

@@ -200,6 +200,14 @@ final class DataSources
   }
 
   @Override
+  public void beforeCommit() throws Refused {
+    Work work = Work.orNull();
+    if (work != null) {
+      work.requirePartition();
+    }
+  }
+
+  @Override
   public void refused(Refused why) {
     Work work = Work.orNull();
     if (work != null) {

@@ -10,6 +10,7 @@ import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.LogFactory;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -41,15 +42,22 @@ final class HeldOffsets implements MethodInterceptor {
   private final OwnCommits ownCommits = new OwnCommits();
   private final Membership membership;
 
-  private HeldOffsets(Guard guard, Consumer<?, ?> consumer) {
+  private HeldOffsets(Guard guard, Consumer<?, ?> consumer, GroupContact contact) {
     this.consumer = consumer;
-    membership = new Membership(guard, consumer);
+    membership = new Membership(guard, consumer, contact);
   }
 
   /** The container's factory of consumers, for which Spring has no getter. */
-  static ConsumerFactory<?, ?> consumersOf(AbstractMessageListenerContainer<?, ?> container) {
+  private static ConsumerFactory<?, ?> consumersOf(
+      AbstractMessageListenerContainer<?, ?> container) {
     return (ConsumerFactory<?, ?>)
         Objects.requireNonNull(new DirectFieldAccessor(container).getPropertyValue(CONSUMERS));
+  }
+
+  /** What the container or its factory sets for its consumers under that name, or null. */
+  static @Nullable Object settingOf(AbstractMessageListenerContainer<?, ?> container, String name) {
+    Object own = container.getContainerProperties().getKafkaConsumerProperties().get(name);
+    return own != null ? own : consumersOf(container).getConfigurationProperties().get(name);
   }
 
   /** Applies to each consumer that the container makes from now on. */
@@ -57,9 +65,11 @@ final class HeldOffsets implements MethodInterceptor {
     MethodInterceptor wrap =
         call -> {
           Object made = call.proceed();
-          return made instanceof Consumer<?, ?> consumer
-              ? around(Consumer.class, consumer, new HeldOffsets(guard, consumer))
-              : made;
+          if (!(made instanceof Consumer<?, ?> consumer)) {
+            return made;
+          }
+          var contact = new GroupContact(consumer, name -> settingOf(container, name));
+          return around(Consumer.class, consumer, new HeldOffsets(guard, consumer, contact));
         };
     new DirectFieldAccessor(container)
         .setPropertyValue(CONSUMERS, around(ConsumerFactory.class, consumersOf(container), wrap));
@@ -146,29 +156,48 @@ final class HeldOffsets implements MethodInterceptor {
   private final class Rebalances implements ConsumerRebalanceListener {
     private final ConsumerRebalanceListener container;
 
+    /** The consumer's place in its group at its last assignment. */
+    private @Nullable ConsumerGroupMetadata last;
+
     Rebalances(ConsumerRebalanceListener container) {
       this.container = container;
     }
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      ConsumerGroupMetadata now = consumer.groupMetadata();
+      // In a generation that it has missed, another member may have had its partitions.
+      boolean isUnbroken =
+          last != null
+              && now.memberId().equals(last.memberId())
+              && now.generationId() == last.generationId() + 1;
+      last = now;
+      redeliveries.settle(isUnbroken ? partitions : Set.of());
+      membership.assigned();
       container.onPartitionsAssigned(partitions);
     }
 
+    /** The application's own callback comes first, since it may wait for its tasks. */
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-      giveUp(partitions, () -> container.onPartitionsRevoked(partitions));
+      redeliveries.settle(Set.of());
+      try {
+        container.onPartitionsRevoked(partitions);
+      } finally {
+        membership.gaveUp(partitions);
+        redeliveries.suspend(partitions);
+        if (!HeldOffsets.this.equals(POLLED.get())) {
+          // The consumer is leaving, so no assignment follows.
+          redeliveries.settle(Set.of());
+        }
+      }
     }
 
     @Override
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
-      giveUp(partitions, () -> container.onPartitionsLost(partitions));
-    }
-
-    /** The application's own callback comes first, since it may wait for its tasks. */
-    private void giveUp(Collection<TopicPartition> partitions, Runnable tell) {
+      redeliveries.settle(Set.of());
       try {
-        tell.run();
+        container.onPartitionsLost(partitions);
       } finally {
         membership.gaveUp(partitions);
         redeliveries.abandon(partitions::contains);
@@ -212,7 +241,13 @@ final class HeldOffsets implements MethodInterceptor {
         && timeout.compareTo(STEP) > 0) {
       arguments[0] = STEP;
     }
-    var records = (ConsumerRecords<?, ?>) Objects.requireNonNull(call.proceed());
+    ConsumerRecords<?, ?> records;
+    membership.setPolling(true);
+    try {
+      records = (ConsumerRecords<?, ?>) Objects.requireNonNull(call.proceed());
+    } finally {
+      membership.setPolling(false);
+    }
     ownCommits.polled(consumer, records);
     membership.polled(records);
     redeliveries.abandonAllBut(consumer.assignment());
@@ -246,6 +281,7 @@ final class HeldOffsets implements MethodInterceptor {
     } catch (WakeupException | InterruptException stopping) {
       // The next owner runs those jobs again.
     } finally {
+      redeliveries.settle(Set.of());
       redeliveries.abandonAllBut(Set.of());
     }
   }

@@ -43,9 +43,6 @@ final class ListenerAdvice implements MethodInterceptor {
   /** Each task opens a batch's tickets again, and other work needs room too. */
   private static final int MAX_TICKETS = Guard.MAX_OPEN_TICKETS / 4;
 
-  private static final Set<String> REPEATERS =
-      Set.of("java.util.concurrent.FutureTask.runAndReset", "java.util.TimerThread.mainLoop");
-
   private final Guard guard;
   private final Set<String> unguardedTopics;
   private final AbstractMessageListenerContainer<?, ?> container;
@@ -249,14 +246,8 @@ final class ListenerAdvice implements MethodInterceptor {
       delivery.redeliveries().holdFor(work.tasks(), recordsOf(jobs.stream()));
     }
     // No outage holds up the tasks of an unguarded topic.
-    boolean areUnguarded =
-        jobs.stream()
-            .allMatch(job -> Recovery.unguardedSource(job.record(), unguardedTopics) != null);
-    work.tasks().outliveCall(areUnguarded ? null : HeldOffsets.membershipOfThisThread());
+    work.tasks().outliveCall(areUnguarded(jobs) ? null : HeldOffsets.membershipOfThisThread());
     work.whenSpoiled(why -> {
-      if (work.tasks().areLate() && isPeriodicRun()) {
-        return;
-      }
       var valid = recordsOf(jobs.stream().filter(job -> attempts.ownRevoke(job.tickets()) == null));
       Runnable note =
           () ->
@@ -270,12 +261,9 @@ final class ListenerAdvice implements MethodInterceptor {
     });
   }
 
-  /** Whether a JDK scheduler is repeating a task. Its job may be months behind by now. */
-  private static boolean isPeriodicRun() {
-    return StackWalker.getInstance()
-        .walk(frames ->
-            frames.anyMatch(
-                frame -> REPEATERS.contains(frame.getClassName() + "." + frame.getMethodName())));
+  private boolean areUnguarded(List<Job> jobs) {
+    return jobs.stream()
+        .allMatch(job -> Recovery.unguardedSource(job.record(), unguardedTopics) != null);
   }
 
   private static List<ConsumerRecord<?, ?>> recordsOf(Stream<Job> jobs) {
@@ -294,8 +282,13 @@ final class ListenerAdvice implements MethodInterceptor {
     Membership membership = HeldOffsets.membershipOfThisThread();
     if (membership != null) {
       membership.setWithListener(true);
+      // Any other container may be unable to ask its group in a pause.
+      if (!areUnguarded(jobs) && Recovery.handlesErrorsOf(container)) {
+        work.tasks().commitOnlyAs(membership);
+      }
     }
     try {
+      work.requirePartition();
       if (tickets.isEmpty()) {
         call.proceed(work, records, acknowledgment);
         return new Outcome(null, work.spoiledBy());

@@ -143,13 +143,7 @@ final class Listeners implements BeanPostProcessor {
           "commits a transaction after its job's check is over",
           "Take the transaction manager off the container, and put @Transactional on the method.");
     }
-    Object autoCommit = settings.getKafkaConsumerProperties().get(ENABLE_AUTO_COMMIT_CONFIG);
-    if (autoCommit == null) {
-      autoCommit =
-          HeldOffsets.consumersOf(container)
-              .getConfigurationProperties()
-              .get(ENABLE_AUTO_COMMIT_CONFIG);
-    }
+    Object autoCommit = HeldOffsets.settingOf(container, ENABLE_AUTO_COMMIT_CONFIG);
     if (Boolean.parseBoolean(String.valueOf(autoCommit))) {
       throw unsafe(
           container,

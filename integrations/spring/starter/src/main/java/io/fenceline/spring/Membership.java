@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * Knows whether a consumer may have lost its partitions unawares. One that was cut off or frozen
  * keeps its assignment until it next hears from its group, and the lease's return would release its
  * old jobs before that. So from the end of each outage it is in doubt, until the group confirms it.
+ * So it is once it has lost contact with its group, even if its host has kept the lease.
  */
 final class Membership {
   private static final Duration LOOK = Duration.ofMillis(250);
@@ -33,6 +34,7 @@ final class Membership {
 
   private final Guard guard;
   private final Consumer<?, ?> consumer;
+  private final GroupContact contact;
 
   /** The first offset that was fetched of each partition. It passes no job. */
   private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
@@ -43,8 +45,11 @@ final class Membership {
   /** The lease's end at the last look. These two are on the guard's clock. */
   private long leaseEnd = Long.MAX_VALUE;
 
-  /** When the last outage ended, or null if the group has confirmed the consumer since. */
+  /** When the last reason for doubt came, or null if the group has confirmed the consumer since. */
   private @Nullable Long doubtSince;
+
+  /** Whether contact was lost at the last look. */
+  private volatile boolean isCutOff;
 
   /** Whether the consumer's thread has gone into the listener since it last polled or committed. */
   private volatile boolean isWithListener;
@@ -52,9 +57,10 @@ final class Membership {
   /** The doubt that holds no task back any more, since the listener kept it from being settled. */
   private volatile @Nullable Long waived;
 
-  Membership(Guard guard, Consumer<?, ?> consumer) {
+  Membership(Guard guard, Consumer<?, ?> consumer, GroupContact contact) {
     this.guard = guard;
     this.consumer = consumer;
+    this.contact = contact;
   }
 
   /** Has a thread follow the lease, since the consumer's own may be busy for long. */
@@ -75,14 +81,32 @@ final class Membership {
 
   private void lookUntilInterrupted() {
     while (sleep(LOOK)) {
-      look();
+      note(contact::countHeartbeats);
     }
+  }
+
+  /** It looks first, or news that follows a freeze would hide it. */
+  private synchronized void note(Runnable news) {
+    look();
+    news.run();
+    look();
+  }
+
+  void assigned() {
+    note(contact::heard);
+  }
+
+  void setPolling(boolean isSo) {
+    note(() -> contact.setPolling(isSo));
   }
 
   /** Returns {@link #doubtSince}. A lease that ended unseen, as in a freeze, is an outage too. */
   private synchronized @Nullable Long look() {
     Lease lease = guard.lease();
-    if (leaseEnd <= lease.nowNanos() && lease.nowNanos() < lease.endNanos()) {
+    boolean wasCutOff = isCutOff;
+    isCutOff = contact.isLost();
+    if (isCutOff != wasCutOff
+        || (leaseEnd <= lease.nowNanos() && lease.nowNanos() < lease.endNanos())) {
       doubtSince = lease.nowNanos();
     }
     leaseEnd = lease.endNanos();
@@ -118,10 +142,9 @@ final class Membership {
    */
   boolean confirm() {
     Long doubt = look();
+    boolean hasAsked;
     try {
-      if (!consumer.subscription().isEmpty()) {
-        commitAgain();
-      }
+      hasAsked = !consumer.subscription().isEmpty() && commitAgain();
     } catch (InterruptException stopping) {
       throw stopping;
     } catch (KafkaException failure) {
@@ -129,12 +152,17 @@ final class Membership {
       return false;
     }
     synchronized (this) {
-      doubtSince = Objects.equals(doubt, doubtSince) ? null : doubtSince;
+      if (hasAsked) {
+        contact.heard();
+        isCutOff = false;
+      }
+      doubtSince = (!isCutOff && Objects.equals(doubt, doubtSince)) ? null : doubtSince;
     }
     return true;
   }
 
-  private void commitAgain() {
+  /** False if it has no offset to commit, and so no job either. */
+  private boolean commitAgain() {
     var offsets = new HashMap<>(consumer.committed(consumer.assignment(), CONFIRMATION));
     offsets.values().removeIf(Objects::isNull);
     if (offsets.isEmpty()) {
@@ -144,6 +172,7 @@ final class Membership {
     if (!offsets.isEmpty()) {
       consumer.commitSync(offsets, CONFIRMATION);
     }
+    return !offsets.isEmpty();
   }
 
   void setWithListener(boolean isSo) {
@@ -153,14 +182,14 @@ final class Membership {
   /**
    * Holds a task's thread while there is doubt. Returns false if the task must not start. A
    * listener that keeps the consumer's thread may be waiting for this very task, which then has to
-   * run.
+   * run, although it can commit nothing.
    */
   boolean awaitCertainty(BooleanSupplier isWanted) {
     for (Long doubt = look(); doubt != null && !doubt.equals(waived); doubt = look()) {
       boolean isOverdue = guard.lease().nowNanos() - doubt > PATIENCE.toNanos();
       if (isOverdue && isWithListener) {
         waived = doubt;
-      } else if (isOverdue || !isWanted.getAsBoolean() || !sleep(STEP)) {
+      } else if ((isOverdue && !isCutOff) || !isWanted.getAsBoolean() || !sleep(STEP)) {
         return doubt.equals(waived);
       }
     }

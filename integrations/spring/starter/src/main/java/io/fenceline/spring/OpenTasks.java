@@ -21,6 +21,12 @@ final class OpenTasks {
 
   private @Nullable Membership membership;
 
+  /** That on which the commits of the call and its tasks depend, if any. */
+  private @Nullable Membership committer;
+
+  /** Whether a rebalance has yet to say who gets the job's partition. */
+  private boolean suspended;
+
   private final class End implements Runnable {
     @Override
     public void run() {
@@ -44,15 +50,35 @@ final class OpenTasks {
     membership = ofConsumer;
   }
 
-  /** Whether the job was over before its running tasks began, so that no offset waits for them. */
-  synchronized boolean areLate() {
-    return late;
+  synchronized void commitOnlyAs(Membership ofConsumer) {
+    committer = ofConsumer;
   }
 
-  /** Whether a task may start. After an outage, it waits to learn who has the job's partition. */
+  /** Whether later jobs may have run elsewhere, so that a commit could undo their work. */
+  synchronized boolean mayBeOvertaken() {
+    return committer != null && (abandoned || (!late && committer.isInDoubt()));
+  }
+
+  synchronized void setSuspended(boolean isSo) {
+    suspended = isSo;
+    notifyAll();
+  }
+
+  /**
+   * Whether a task may start. In a rebalance or after an outage, it waits to learn who has the
+   * job's partition.
+   */
   boolean awaitTurn() {
     Membership ofConsumer;
     synchronized (this) {
+      try {
+        while (suspended && !abandoned) {
+          wait();
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return false;
+      }
       ofConsumer = late ? null : membership;
     }
     return (ofConsumer == null || ofConsumer.awaitCertainty(this::areWanted)) && areWanted();
@@ -68,6 +94,7 @@ final class OpenTasks {
    */
   synchronized void abandon() {
     abandoned = true;
+    notifyAll();
   }
 
   private synchronized boolean areWanted() {

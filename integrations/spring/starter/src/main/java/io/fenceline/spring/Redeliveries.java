@@ -1,8 +1,10 @@
 package io.fenceline.spring;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +36,12 @@ final class Redeliveries {
 
   /** The last offset that the listener was given, in each partition that left with open jobs. */
   private final Map<TopicPartition, Long> unfinished = new HashMap<>();
+
+  /** Those that a rebalance has taken, and may give straight back. */
+  private final Set<TopicPartition> suspended = new HashSet<>();
+
+  /** Their tasks. */
+  private final List<OpenTasks> held = new ArrayList<>();
 
   /** One way forward through a partition. It ends when the partition has been taken back. */
   private static final class Pass {
@@ -99,12 +107,13 @@ final class Redeliveries {
     /** Has no more of its tasks start. Returns whether any was open. */
     boolean abandon() {
       pass.backTo = limit();
-      List<Hold> open =
-          Stream.concat(holds.stream(), overtaken.stream())
-              .filter(hold -> !hold.tasks().isEmpty())
-              .toList();
-      open.forEach(hold -> hold.tasks().abandon());
+      List<OpenTasks> open = tasks().filter(tasks -> !tasks.isEmpty()).toList();
+      open.forEach(OpenTasks::abandon);
       return !open.isEmpty();
+    }
+
+    Stream<OpenTasks> tasks() {
+      return Stream.concat(holds.stream(), overtaken.stream()).map(Hold::tasks);
     }
 
     /** The highest offset that may be committed. */
@@ -147,16 +156,42 @@ final class Redeliveries {
   synchronized void keepOnly(Set<TopicPartition> assigned) {
     abandonAllBut(assigned);
     partitions.forEach((partition, progress) -> {
-      if (!assigned.contains(partition) && progress.pass.backTo != NEVER) {
+      if (isGone(partition, assigned) && progress.pass.backTo != NEVER) {
         unfinished.put(partition, Math.max(progress.givenUp, progress.pass.highest));
       }
     });
-    partitions.keySet().retainAll(assigned);
+    partitions.keySet().removeIf(partition -> isGone(partition, assigned));
   }
 
   /** Leaves the other partitions' unfinished jobs to their next owner. */
   synchronized void abandonAllBut(Set<TopicPartition> kept) {
-    abandon(partition -> !kept.contains(partition));
+    abandon(partition -> isGone(partition, kept));
+  }
+
+  private boolean isGone(TopicPartition partition, Set<TopicPartition> assigned) {
+    return !assigned.contains(partition) && !suspended.contains(partition);
+  }
+
+  /**
+   * Holds these partitions' queued tasks until {@link #settle}. Kafka's eager protocol takes every
+   * partition at every rebalance, and most come back.
+   */
+  synchronized void suspend(Collection<TopicPartition> revoked) {
+    for (TopicPartition partition : revoked) {
+      Progress progress = partitions.get(partition);
+      if (progress != null && suspended.add(partition)) {
+        progress.tasks().forEach(held::add);
+      }
+    }
+    held.forEach(tasks -> tasks.setSuspended(true));
+  }
+
+  /** Ends a rebalance. Only the tasks of these partitions, which nobody else has had, go on. */
+  synchronized void settle(Collection<TopicPartition> kept) {
+    abandon(partition -> suspended.contains(partition) && !kept.contains(partition));
+    suspended.clear();
+    held.forEach(tasks -> tasks.setSuspended(false));
+    held.clear();
   }
 
   synchronized void abandon(Predicate<TopicPartition> isGone) {
@@ -201,6 +236,7 @@ final class Redeliveries {
         due.put(partition, now);
       }
     });
+    due.keySet().removeAll(suspended);
     return due;
   }
 
@@ -229,6 +265,7 @@ final class Redeliveries {
         ways.put(partition, progress.pass.backTo);
       }
     });
+    ways.keySet().removeAll(suspended);
     return ways;
   }
 

@@ -83,7 +83,13 @@ final class TaskWork implements BeanPostProcessor {
     return task ->
         carry(
             own instanceof TaskDecorator decorator ? decorator.decorate(task) : task,
-            Futures.isOrWraps(task));
+            mayBeRefused() && Futures.isOrWraps(task));
+  }
+
+  /** Any other task always starts, so a request need not pay for the search for a future. */
+  private static boolean mayBeRefused() {
+    Work work = Work.orNull();
+    return Work.isInEffect() || (work != null && work.isForListener());
   }
 
   private Runnable carry(Runnable task, boolean isFuture) {

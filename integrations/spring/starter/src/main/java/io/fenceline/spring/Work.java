@@ -70,6 +70,9 @@ public final class Work {
   /** The last task of such an effect that came to run inside it, as a future's stage can. */
   private volatile @Nullable Permit guest;
 
+  /** Whether it is, or comes from, a later run on a JDK scheduler, for which no job answers. */
+  private volatile boolean recurs;
+
   private enum Role {
     /** Begun by the application. */
     PART,
@@ -83,8 +86,25 @@ public final class Work {
     OTHER
   }
 
-  /** Stands for it in the guard. */
-  private record Owner(Work work) implements TaskOwner {
+  /**
+   * Stands for it in the guard.
+   *
+   * @param limit all that a task's giver could read at the hand-off, or null
+   * @param recurs whether the task is, or comes from, a later run on a JDK scheduler
+   */
+  private record Owner(Work work, @Nullable Set<Ticket> limit, boolean recurs)
+      implements TaskOwner {
+    @Override
+    public TaskOwner atHandOff() {
+      Work giver = CURRENT.get();
+      return giver == null ? this : new Owner(work, giver.readableNow(), recurs);
+    }
+
+    @Override
+    public TaskOwner ofRepeats() {
+      return new Owner(work, limit, true);
+    }
+
     @Override
     public boolean answersForEveryTask() {
       return work.isForListener();
@@ -92,25 +112,28 @@ public final class Work {
 
     @Override
     public void taskRefused(Refused why) {
-      if (work.isForListener()) {
+      if (work.isForListener() && !recurs) {
         work.refused(why);
       }
     }
 
     @Override
     public Runnable taskGiven() {
-      return work.taskGiven();
+      return recurs ? UNAWAITED : work.taskGiven();
     }
 
     /** A task on any thread is work of its own, and part of its giver's. */
     @Override
     public Permit.Scope enterTask(List<Ticket> tickets) {
-      work.requireWanted();
+      if (!recurs) {
+        work.requireWanted();
+      }
       Work here = CURRENT.get();
-      Work task = ofTask(work.guard, here != null && here.isWithin(work) ? here : work, null, true);
+      Work task =
+          ofTask(work.guard, here != null && here.isWithin(work) ? here : work, null, true, recurs);
       task.depend(tickets);
       task.principal = task.principal.namedByEffect();
-      return task.enterUntilEnd();
+      return task.limitedTo(limit).enterUntilEnd();
     }
   }
 
@@ -132,9 +155,10 @@ public final class Work {
     this.reportsBack = reportsBack;
     unit = hasUnit ? new UnitOfWork(guard) : null;
     principal = outer == null ? alone : outer.principal;
+    recurs = outer != null && outer.recurs;
     readable = reportsBack && outer != null ? outer.readable : null;
     if (unit != null) {
-      unit.setOwner(new Owner(this));
+      unit.setOwner(new Owner(this, null, recurs));
     }
     dependOnPrincipal();
   }
@@ -259,15 +283,25 @@ public final class Work {
    */
   static Work ofTask(
       Guard guard, @Nullable Work submitter, @Nullable Permit permit, boolean reportsBack) {
+    return ofTask(guard, submitter, permit, reportsBack, submitter != null && submitter.recurs);
+  }
+
+  private static Work ofTask(
+      Guard guard,
+      @Nullable Work submitter,
+      @Nullable Permit permit,
+      boolean reportsBack,
+      boolean recurs) {
     Work giver = submitter == null ? null : submitter.pastEarlierTasks();
     Work work = new Work(guard, giver, reportsBack, true, Principal.carried(Kind.JOB, permit));
+    work.recurs = recurs;
     if (submitter != null) {
       work.principal = submitter.principal;
       work.readable = reportsBack ? submitter.readable : null;
       work.dependOnPrincipal();
     }
     if (reportsBack && giver != null && giver.unit != null && work.unit != null) {
-      work.unit.setOwner(new Owner(giver));
+      work.unit.setOwner(new Owner(giver, null, recurs));
     }
     work.role = reportsBack ? Role.OTHER : Role.RECURRING;
     if (permit != null) {
@@ -405,7 +439,7 @@ public final class Work {
     Ticket ticket = why.ticket();
     boolean inPart = false;
     for (Work work = this; work != null; work = work.outer) {
-      if (ticket == null || work.sources.has(ticket)) {
+      if (work.recurs == recurs && (ticket == null || work.sources.has(ticket))) {
         work.spoil(why);
       }
       inPart |= work.role == Role.PART;
@@ -440,7 +474,11 @@ public final class Work {
 
   /** As {@link TaskOwner#taskGiven}. Only a listener's offset waits, and for no recurring task. */
   Runnable taskGiven() {
-    return isForListener() && !isInRecurringTask() ? outermost().tasks.add() : TaskOwner.UNAWAITED;
+    return isPartOfJob() ? outermost().tasks.add() : TaskOwner.UNAWAITED;
+  }
+
+  private boolean isPartOfJob() {
+    return isForListener() && !recurs && !isInRecurringTask();
   }
 
   /** Refuses a task that has yet to start, if its job is to be delivered again. */
@@ -450,6 +488,13 @@ public final class Work {
       // A batch may have jobs of partitions that have not gone back yet.
       refused(why);
       throw why.unchecked();
+    }
+  }
+
+  /** Refuses a commit for a job whose partition may have another owner, who has got further. */
+  void requirePartition() throws Refused {
+    if (isPartOfJob() && outermost().tasks.mayBeOvertaken()) {
+      throw Refused.leaseExpired("the job will be delivered again, perhaps to another consumer");
     }
   }
 
@@ -630,7 +675,7 @@ public final class Work {
       outermost().ofParts.addAll(sources.ticketsFrom(0));
       // A part is still the job's work, and may have caught its refusal.
       Refused why = spoiledBy();
-      if (why != null) {
+      if (why != null && !recurs) {
         outermost().spoil(why);
       }
     }

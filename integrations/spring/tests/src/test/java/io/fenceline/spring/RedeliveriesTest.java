@@ -2,9 +2,12 @@ package io.fenceline.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.Wait;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -35,6 +38,35 @@ class RedeliveriesTest {
     end.run();
     redeliveries.keepOnly(Set.of());
     assertThat(redeliveries.limit(upTo(3))).isEqualTo(upTo(3));
+  }
+
+  @Test
+  void aPartitionInARebalanceIsNeitherCommittedNorGivenUp() {
+    runThreeJobs();
+    assertThat(redeliveries.limit(upTo(3))).isEqualTo(upTo(0));
+    redeliveries.suspend(Set.of(PARTITION));
+    redeliveries.keepOnly(Set.of());
+    assertThat(redeliveries.due()).isEmpty();
+
+    redeliveries.settle(Set.of(PARTITION));
+    assertThat(tasks.awaitTurn()).as("whether the task may start").isTrue();
+    assertThat(redeliveries.limit(upTo(3))).as("the commit during the task").isEqualTo(upTo(0));
+  }
+
+  @Test
+  void aTaskWaitsForTheRebalanceThatMovesItsPartition() throws Exception {
+    runThreeJobs();
+    redeliveries.suspend(Set.of(PARTITION));
+    var mayStart = new FutureTask<>(tasks::awaitTurn);
+    var thread = new Thread(mayStart);
+    thread.start();
+    Wait.until(
+        "the task to wait",
+        Duration.ofSeconds(30),
+        () -> thread.getState() == Thread.State.WAITING);
+
+    redeliveries.settle(Set.of());
+    assertThat(mayStart.get()).isFalse();
   }
 
   /** The first has a task. */

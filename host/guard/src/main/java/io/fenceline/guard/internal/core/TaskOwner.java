@@ -18,6 +18,12 @@ public interface TaskOwner {
     T run() throws X;
   }
 
+  /** The owner of a task that this thread hands off now. It keeps what holds for the giver. */
+  TaskOwner atHandOff();
+
+  /** The owner of a recurring task's runs after the first, and of the tasks that those give. */
+  TaskOwner ofRepeats();
+
   /** Whether it must hear of a task's refusal even if the task is no effect. */
   boolean answersForEveryTask();
 

@@ -8,6 +8,7 @@ import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.TaskOwner;
+import io.fenceline.guard.internal.core.TaskRuns;
 import io.fenceline.guard.sink.HandOff;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -38,6 +39,9 @@ final class TaskWrapper {
   private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff;
   private final Runnable atEnd;
 
+  /** Null for a function that is called many times for one job. */
+  private final @Nullable TaskRuns runs;
+
   /** Takes the current permit's tickets. */
   TaskWrapper() {
     this(true);
@@ -46,17 +50,26 @@ final class TaskWrapper {
   /** Its owner waits only for a task that runs if all goes well. */
   private TaskWrapper(boolean isAwaited) {
     atEnd = isAwaited ? TaskOwner.announceTask() : TaskOwner.UNAWAITED;
+    runs = isAwaited ? new TaskRuns() : null;
     UnitOfWork unit = currentUnit();
+    TaskOwner owner = unit == null ? null : answerableFor(unit);
     handOff =
         unit == null
             ? HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get)
-            : task -> TaskWrapper.<RuntimeException>runIn(unit, task::get);
+            : task -> TaskWrapper.<RuntimeException>runIn(unit, owner, task::get);
+  }
+
+  private static @Nullable TaskOwner answerableFor(UnitOfWork unit) {
+    return unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask()
+        ? owner.atHandOff()
+        : null;
   }
 
   private static <X extends Exception> @Nullable Object runIn(
-      UnitOfWork unit, TaskOwner.Task<@Nullable Object, X> task) throws X {
-    if (unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask()) {
-      return owner.<@Nullable Object, X>runTask(unit.tickets(), task);
+      UnitOfWork unit, @Nullable TaskOwner owner, TaskOwner.Task<@Nullable Object, X> task)
+      throws X {
+    if (owner != null) {
+      return TaskRuns.ownerOfRun(owner).<@Nullable Object, X>runTask(unit.tickets(), task);
     }
     try (Permit.Scope scope = enter(unit)) {
       return task.run();
@@ -64,10 +77,11 @@ final class TaskWrapper {
   }
 
   private static Callable<@Nullable Object> ofCallable(UnitOfWork unit, Callable<?> task) {
+    TaskOwner owner = answerableFor(unit);
     Runnable atEnd = TaskOwner.announceTask();
     return () -> {
       try {
-        return TaskWrapper.<Exception>runIn(unit, task::call);
+        return TaskWrapper.<Exception>runIn(unit, owner, task::call);
       } finally {
         atEnd.run();
       }
@@ -102,11 +116,13 @@ final class TaskWrapper {
   }
 
   void run(Runnable task) {
-    var unused =
-        get(() -> {
-          task.run();
-          return true;
-        });
+    try (Permit.Scope run = runs == null ? null : runs.begin()) {
+      var unused =
+          get(() -> {
+            task.run();
+            return true;
+          });
+    }
   }
 
   static Object of(Object task) {

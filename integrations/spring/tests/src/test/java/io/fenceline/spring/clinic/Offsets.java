@@ -16,6 +16,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.stereotype.Component;
+import org.springframework.transaction.support.TransactionTemplate;
 
 /** Listeners that could move their group's offset, or their own place in a partition, wrongly. */
 @Component
@@ -23,11 +24,14 @@ import org.springframework.stereotype.Component;
 class Offsets {
   private final Guard guard;
   private final Charts charts;
+  private final TransactionTemplate transactions;
   private final Jobs.Background background;
   private final Semaphore room = new Semaphore(2);
   private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
 
-  Offsets(Guard guard, Charts charts, Jobs.Background background) {
+  Offsets(
+      Guard guard, Charts charts, TransactionTemplate transactions, Jobs.Background background) {
+    this.transactions = transactions;
     this.guard = guard;
     this.charts = charts;
     this.background = background;
@@ -102,6 +106,41 @@ class Offsets {
       Clinic.awaitTest(job.topic());
     }
     Clinic.say("ran " + job.topic() + " " + job.value());
+  }
+
+  /** It stores its job once the test lets it, in its call or in a task. */
+  @KafkaListener(
+      id = "${topic}-unheard",
+      topics = "${topic}-unheard",
+      autoStartup = "false",
+      properties = "session.timeout.ms=6000")
+  @KafkaListener(
+      id = "${topic}-unheard-task",
+      topics = "${topic}-unheard-task",
+      autoStartup = "false",
+      properties = "session.timeout.ms=6000")
+  @KafkaListener(
+      id = "${topic}-dawdles",
+      topics = "${topic}-dawdles",
+      autoStartup = "false",
+      properties = "max.poll.interval.ms=3000")
+  void storeWhenLet(ConsumerRecord<String, String> job) {
+    Runnable store =
+        () -> {
+          try {
+            transactions.executeWithoutResult(status -> {
+              charts.saveAndFlush(new Chart(job.key(), job.value()));
+              Clinic.awaitTest(job.key());
+            });
+          } finally {
+            Clinic.say("tried " + job.key());
+          }
+        };
+    if (job.topic().endsWith("task")) {
+      background.run(store);
+    } else {
+      store.run();
+    }
   }
 
   /** Its task reads the chart that the marker names, until two runs have found that revoked. */

@@ -8,6 +8,7 @@ import io.fenceline.guard.sink.HandOff;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
@@ -120,6 +121,7 @@ class Tasks {
   /** Two executors wrap its task, which waits in the queue behind a marker's. */
   @KafkaListener(id = "${topic}-wraps", topics = "${topic}-wraps", autoStartup = "false")
   @KafkaListener(id = "${topic}-hides", topics = "${topic}-hides", autoStartup = "false")
+  @KafkaListener(id = "${topic}-buries", topics = "${topic}-buries", autoStartup = "false")
   void queueWrapped(ConsumerRecord<String, String> job) {
     if (job.value() == null) {
       queue(job);
@@ -130,10 +132,21 @@ class Tasks {
         task -> {
           List<Runnable> tasks = List.of(task);
           secured.execute(
-              job.topic().endsWith("hides")
-                  ? () -> tasks.forEach(Runnable::run)
-                  : () -> task.run());
+              job.topic().endsWith("wraps")
+                  ? () -> task.run()
+                  : () -> tasks.forEach(Runnable::run));
         };
+    if (job.topic().endsWith("buries")) {
+      outer.execute(
+          new FutureTask<>(() -> Clinic.say("ran " + job.key()), true) {
+            @Override
+            protected void done() {
+              Clinic.say("completed " + job.key());
+            }
+          });
+      Clinic.say("took " + job.key());
+      return;
+    }
     var unused =
         CompletableFuture.runAsync(() -> Clinic.say("ran " + job.key()), outer)
             .whenComplete((none, failure) -> Clinic.say("completed " + job.key()));

@@ -107,6 +107,11 @@ final class Broker implements AutoCloseable {
   /** As when a session has timed out, and the partition's next owner has got to that offset. */
   void dropMembers(String topic, long offset) throws Exception {
     dropMembers(topic);
+    commit(topic, offset);
+  }
+
+  /** As when another member has got to that offset, and left the group empty. */
+  void commit(String topic, long offset) throws Exception {
     var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
     admin.alterConsumerGroupOffsets(topic, offsets).all().get();
   }

@@ -717,22 +717,28 @@ class JobsIT extends ClinicWithBroker {
     }
   }
 
-  @Test
-  @KnownBug(name = "rebalance-refuses-tasks-of-kept-partition", failsWith = "the tasks given up")
-  void butNotOneWhosePartitionStaysThroughARebalance() throws Exception {
-    Boot boot = Boot.BOOT4;
+  @ParameterizedTest
+  @EnumSource
+  void butNotOneWhosePartitionStaysThroughARebalance(Boot boot) throws Exception {
     App app = site.app(boot);
     String topic = newTopic(boot, "stays");
     broker.send(topic, topic + "-first", null, null);
+    broker.send(topic, topic + "-job", "job", site.patient().ticket().toString());
+    site.open(topic + "-job");
     listen(boot, topic);
     app.awaitSaid("at " + topic + "-first");
+    app.awaitSaid("took " + topic + "-job");
     try (var other = nextOwner(topic)) {
       other.subscribe(List.of(newTopic(boot, "beside")));
       awaitPartition(app, other);
+      app.child.await("the partition's return", () -> app.said("took " + topic + "-job") > 1);
     } finally {
       site.open(topic + "-first");
     }
-    awaitCommitted(boot, topic, 1);
+    awaitCommitted(boot, topic, 2);
+    app.child.await(
+        "every queued task to run",
+        () -> app.said("ran " + topic + "-job") == app.said("took " + topic + "-job"));
     assertThat(app.child.output().contains("leaving the queued tasks of " + topic + "-0"))
         .as("the tasks given up")
         .isFalse();
@@ -873,7 +879,6 @@ class JobsIT extends ClinicWithBroker {
   }
 
   @Test
-  @KnownBug(name = "bare-effects-second-task-reads-any-row", failsWith = "another grant's row")
   void evenOnAPoolOfTheJdk() throws Exception {
     assertLastTaskReadsOnlyWhatIsNamed(Boot.BOOT4, true);
   }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -115,6 +117,57 @@ class OffsetsIT extends ClinicWithBroker {
     awaitCommitted(boot, topic, 3);
   }
 
+  @Test
+  void aListenerThatHearsNothingFromItsGroupStoresNothingUntilItDoes() throws Exception {
+    Map<Patient, App> jobs = new HashMap<>();
+    for (Boot boot : Boot.values()) {
+      for (String name : List.of("unheard", "unheard-task")) {
+        Patient patient = site.patient();
+        queue(newTopic(boot, name), patient, "old");
+        listen(boot, topic(boot, name));
+        jobs.put(patient, site.app(boot));
+      }
+    }
+    for (var job : jobs.entrySet()) {
+      job.getValue().awaitSaid("at " + job.getKey().id());
+    }
+    broker.signal("STOP");
+    try {
+      // The session's timeout, after which a broker that others can reach has moved the partitions.
+      Thread.sleep(6_000);
+      for (var job : jobs.entrySet()) {
+        site.open(job.getKey().id());
+        job.getValue().awaitSaid("tried " + job.getKey().id());
+      }
+      for (Patient patient : jobs.keySet()) {
+        assertThat(site.rows("chart", patient.id())).as("rows of a cut-off owner").isZero();
+      }
+    } finally {
+      broker.signal("CONT");
+    }
+    for (var job : jobs.entrySet()) {
+      job.getValue().child.await("its next run", () -> site.rows("chart", job.getKey().id()) == 1);
+    }
+  }
+
+  @Test
+  void norDoesOneThatHasLeftItsGroupForTakingTooLong() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    String topic = newTopic(Boot.BOOT4, "dawdles");
+    Patient patient = site.patient();
+    queue(topic, patient, "old");
+    listen(Boot.BOOT4, topic);
+    try {
+      app.awaitSaid("at " + patient.id());
+      app.child.await("the consumer to leave", () -> broker.members(topic) == 0);
+      broker.commit(topic, 1);
+    } finally {
+      site.open(patient.id());
+    }
+    app.child.await("the consumer to join again", () -> broker.members(topic) == 1);
+    assertThat(site.rows("chart", patient.id())).as("rows of a former owner").isZero();
+  }
+
   /** A job's task is queued throughout, behind a marker's, which no outage aborts. */
   private static void runQueueAfterOutage(Boot boot, String topic, Step meanwhile)
       throws Exception {
@@ -140,10 +193,16 @@ class OffsetsIT extends ClinicWithBroker {
     assertRefusedFutureCompletes(boot, "wraps");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void andBehindOneThatKeepsItInAList(Boot boot) throws Exception {
+    assertRefusedFutureCompletes(boot, "hides");
+  }
+
   @Test
   @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
-  void andBehindOneThatKeepsItInAList() throws Exception {
-    assertRefusedFutureCompletes(Boot.BOOT4, "hides");
+  void evenIfTheApplicationMadeTheFutureItself() throws Exception {
+    assertRefusedFutureCompletes(Boot.BOOT4, "buries");
   }
 
   private static void assertRefusedFutureCompletes(Boot boot, String name) throws Exception {
@@ -243,9 +302,6 @@ class OffsetsIT extends ClinicWithBroker {
   }
 
   @Test
-  @KnownBug(
-      name = "busy-recurring-task-holds-offset",
-      failsWith = "the offset after each first run")
   void norDoesItHoldTheOffset() throws Exception {
     App app = site.app(Boot.BOOT4);
     String topic = newTopic(Boot.BOOT4, "overlaps");

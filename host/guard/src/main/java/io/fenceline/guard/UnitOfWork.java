@@ -25,7 +25,7 @@ public final class UnitOfWork extends NestedPermit {
 
   /** Tasks that its caller's code gives to other threads while it is current get its tickets. */
   public UnitOfWork(Guard guard) {
-    ApplicationCode.addPackage(STACK.getCallerClass().getPackageName());
+    ApplicationCode.add(STACK.getCallerClass());
     setGuard(guard);
   }
 

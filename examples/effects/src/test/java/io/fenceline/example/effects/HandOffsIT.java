@@ -14,6 +14,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.netty.util.concurrent.DefaultEventExecutor;
@@ -56,6 +57,7 @@ import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.example.shared.Flusher;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -385,6 +387,34 @@ class HandOffsIT extends OnCluster {
         catchThrowable(() -> guard.<Exception>run(ticket, permit -> guava.submit(task).get()));
     guava.shutdown();
     assertThat(failure).as("the valid task").isNull();
+  }
+
+  @Test
+  void taskOfTheMakersOtherCodeIsRefusedUntilThatIsListed() throws Exception {
+    ApplicationCode.addPackage("org.example.service");
+    assertThat(catchThrowable(() -> guard.run(ticket, permit -> Flusher.start())))
+        .as("an effect's task")
+        .hasMessageContaining("org.example.shared");
+    try (Permit.Scope request = enterUnit(List.of(ticket))) {
+      assertThat(catchThrowable(Flusher::start))
+          .as("a request's task")
+          .hasMessageContainingAll("org.example.shared", "fenceline.code.libraries");
+
+      listSharedCodeIn("fenceline.code.libraries");
+      assertThat(Flusher.start()).as("the tickets of a library's thread").isEmpty();
+
+      listSharedCodeIn("fenceline.code.application");
+      assertThat(Flusher.start()).as("those of a module's").containsExactly(ticket);
+    }
+  }
+
+  private static void listSharedCodeIn(String property) {
+    System.setProperty(property, "org.example.shared");
+    try {
+      ApplicationCode.addCaller();
+    } finally {
+      System.clearProperty(property);
+    }
   }
 
   @Test

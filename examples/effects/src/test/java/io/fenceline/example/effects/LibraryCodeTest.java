@@ -4,9 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.guard.internal.core.ApplicationCode;
-import io.fenceline.harness.KnownBug;
 import io.netty.bootstrap.Bootstrap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.annotation.Testable;
 
 class LibraryCodeTest {
   @Test
@@ -16,9 +17,15 @@ class LibraryCodeTest {
   }
 
   @Test
-  @KnownBug(name = "library-passes-for-application", failsWith = "a library's class")
   void libraryOfTheSameOrganisationIsNotTakenForTheApplication() {
     ApplicationCode.addPackage("io.netty.someone.service");
     assertThat(ApplicationCode.contains(Bootstrap.class)).as("a library's class").isFalse();
+  }
+
+  @Test
+  void anApplicationsOtherPackagesAreItsOwnOnlyInItsJar() {
+    ApplicationCode.add(TempDir.class);
+    assertThat(ApplicationCode.contains(Test.class)).as("a class of that jar").isTrue();
+    assertThat(ApplicationCode.contains(Testable.class)).as("one of another").isFalse();
   }
 }

@@ -9,15 +9,21 @@ import java.util.function.Supplier;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.BeanFactory;
+import org.springframework.beans.factory.annotation.AnnotatedGenericBeanDefinition;
+import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.DependsOn;
 import org.springframework.context.annotation.Import;
 import org.springframework.context.annotation.Lazy;
+import org.springframework.context.annotation.ScannedGenericBeanDefinition;
 import org.springframework.core.env.Environment;
+import org.springframework.util.ClassUtils;
 import org.springframework.util.function.SingletonSupplier;
 
 /** Opens the application's guard, and puts it in front of all that lets data out. */
@@ -72,12 +78,30 @@ public final class FencelineAutoConfiguration {
   }
 
   @Bean
-  static TaskWork fencelineTaskWork(BeanFactory beans) {
+  static TaskWork fencelineTaskWork(
+      ConfigurableListableBeanFactory beans, Environment environment) {
+    nameApplicationsCode(beans, Binder.get(environment));
+    return new TaskWork(later(beans, Guard.class));
+  }
+
+  /** So that a request's tickets also follow its tasks to executors that are no beans. */
+  private static void nameApplicationsCode(ConfigurableListableBeanFactory beans, Binder settings) {
+    ApplicationCode.addListed(
+        name -> settings.bind(name, String[].class).orElseGet(() -> new String[0]));
     if (AutoConfigurationPackages.has(beans)) {
-      // So that a request's tickets also follow its tasks to executors that are no beans.
       AutoConfigurationPackages.get(beans).forEach(ApplicationCode::addPackage);
     }
-    return new TaskWork(later(beans, Guard.class));
+    for (String name : beans.getBeanDefinitionNames()) {
+      BeanDefinition bean = beans.getBeanDefinition(name);
+      boolean isScanned = bean instanceof ScannedGenericBeanDefinition;
+      Class<?> type =
+          (isScanned || bean instanceof AnnotatedGenericBeanDefinition)
+              ? beans.getType(name, false)
+              : null;
+      if (type != null && (isScanned || ApplicationCode.contains(type))) {
+        ApplicationCode.addModuleOf(ClassUtils.getUserClass(type));
+      }
+    }
   }
 
   @Bean

@@ -68,6 +68,11 @@ public final class WriteGate {
     return mode == Mode.ENFORCING;
   }
 
+  /** Whether what would be refused is only reported. */
+  public static boolean isObserving() {
+    return mode == Mode.OBSERVING;
+  }
+
   /** Whether this thread's writes pass, wherever they go. */
   public static boolean passesThread() {
     if (mode == Mode.OFF) {

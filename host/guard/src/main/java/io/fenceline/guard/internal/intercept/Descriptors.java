@@ -44,7 +44,7 @@ final class Descriptors {
           List<Field> links = new ArrayList<>(parent == null ? List.of() : List.of(get(parent)));
           if (Callers.isJdk(type) || type.getName().startsWith("io.fenceline.guard.")) {
             links.addAll(declaredLinks(type));
-          } else if (links.isEmpty() && ApplicationCode.contains(type) && isBare(type)) {
+          } else if (links.isEmpty() && ApplicationCode.mayContain(type) && isBare(type)) {
             // With several, nothing says where its bytes go.
             List<Field> own = declaredLinks(type);
             links.addAll(own.size() == 1 ? own : List.of());

@@ -6,6 +6,7 @@ import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.guard.internal.gate.Callers;
+import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.sink.HandOff;
 import java.lang.StackWalker.StackFrame;
 import java.lang.reflect.Field;
@@ -150,12 +151,15 @@ final class TaskHooks {
     if (effect != null) {
       return effect.isDirect() && isEffectsOwn(effect, classOf(task));
     }
-    return Permit.current() instanceof UnitOfWork unit
-        && (ApplicationCode.contains(classOf(task))
-            || (isWrapper(classOf(task))
-                && unit.owner() instanceof TaskOwner owner
-                && owner.answersForEveryTask()))
-        && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())));
+    if (!(Permit.current() instanceof UnitOfWork unit)) {
+      return false;
+    }
+    Class<?> type = classOf(task);
+    boolean isAnsweredFor =
+        isWrapper(type) && unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask();
+    return (isAnsweredFor || ApplicationCode.mayContain(type))
+        && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())))
+        && (isAnsweredFor || ApplicationCode.ownsTask(type, WriteGate.isObserving()));
   }
 
   /** One of the JDK's adapters, or another Java agent such as a tracer, may have wrapped it. */
@@ -196,12 +200,14 @@ final class TaskHooks {
       return true;
     }
     // One jar may hold an application and its libraries, which their package names tell apart.
-    return effect != null
-        && Objects.equals(
-            effect.getProtectionDomain().getCodeSource(),
-            task.getProtectionDomain().getCodeSource())
-        && ApplicationCode.organisation(effect.getPackageName())
-            .equals(ApplicationCode.organisation(task.getPackageName()));
+    boolean isBesideEffect =
+        effect != null
+            && Objects.equals(
+                effect.getProtectionDomain().getCodeSource(),
+                task.getProtectionDomain().getCodeSource())
+            && ApplicationCode.organisation(effect.getPackageName())
+                .equals(ApplicationCode.organisation(task.getPackageName()));
+    return isBesideEffect || (isFramed && ApplicationCode.ownsTask(task, WriteGate.isObserving()));
   }
 
   private static boolean isWrapper(Class<?> task) {

@@ -2,6 +2,7 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.ApplicationCode;
+import java.io.Serializable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -18,7 +19,7 @@ import org.springframework.kafka.listener.ListenerExecutionFailedException;
  *
  * <p>An error handler must still choose the same retries, topic and record. So a copy has the
  * classes and stack traces of the exception and its causes, a database's state and code, and the
- * fields that hold a flag, a constant, a record or a library's code. No constructor of the
+ * fields that hold a record, a library's code or {@link NoPatientData}. No constructor of the
  * exception's own class runs, since it may have none that fits.
  */
 final class BlankFailures {
@@ -26,6 +27,11 @@ final class BlankFailures {
   private static final String TEXT =
       "the text of this %s may quote another grant's data, and is only in the debug log of "
           + ListenerAdvice.class.getName();
+  private static final String WITHHELD =
+      "to show an error handler the field %s.%s, which may come from another grant's data, and"
+          + " reads as false or null: mark it @NoPatientData if it never does";
+  private static final Set<Class<?>> ANY_VALUE =
+      Set.of(Object.class, Serializable.class, Comparable.class, Number.class, Enum.class);
   private static final Set<Class<?>> NUMBERS = Set.of(Integer.class, Long.class, Short.class);
 
   /** Their fields name the consumer's group and the failed job. */
@@ -67,10 +73,11 @@ final class BlankFailures {
       throw new LinkageError("the starter needs the JDK's module jdk.unsupported", e);
     }
     try {
-      copyFields(failure, copy, (field, value) -> holdsNoData(value));
+      copyFields(failure, copy, BlankFailures::holdsNoData);
       String withoutNumbers = copy.toString();
-      copyFields(failure, numbered, (field, value) -> holdsNoData(value) || isNumber(value));
-      copyFields(failure, copy, BlankFailures::isLibrarysCode);
+      copyFields(
+          failure, numbered, (field, value) -> holdsNoData(field, value) || hasNoBlank(value));
+      copyFields(failure, copy, (field, value) -> isNumber(value) && isLibrarys(field, value));
       // A number that its text shows may be a patient's, and a zero in its place could mislead.
       return numbered.toString().equals(withoutNumbers) && copy.getCause() == cause ? copy : null;
     } catch (IllegalAccessException | RuntimeException incomplete) {
@@ -79,19 +86,31 @@ final class BlankFailures {
   }
 
   /** An error handler is given the records anyway. */
-  private static boolean holdsNoData(Object value) {
-    return value instanceof Boolean || value instanceof Enum || value instanceof ConsumerRecord;
+  private static boolean holdsNoData(Field field, Object value) {
+    if (value instanceof ConsumerRecord || field.isAnnotationPresent(NoPatientData.class)) {
+      return true;
+    }
+    // A handler may choose by it, so its owner must hear that it is blank.
+    return (value instanceof Boolean || value instanceof Enum)
+        && (isLibrarys(field, value)
+            || !Observing.refuses(
+                WITHHELD.formatted(field.getDeclaringClass().getName(), field.getName())));
   }
 
   private static boolean isNumber(Object value) {
     return NUMBERS.contains(value.getClass());
   }
 
+  /** Its blank looks like a value. */
+  private static boolean hasNoBlank(Object value) {
+    return isNumber(value) || value instanceof Boolean;
+  }
+
   /** Such as an HTTP status. A field of a wider type, or of the application's, may hold a value. */
-  private static boolean isLibrarysCode(Field field, Object value) {
-    return isNumber(value)
-        && (field.getType().isPrimitive() || NUMBERS.contains(field.getType()))
-        && !ApplicationCode.contains(field.getDeclaringClass());
+  private static boolean isLibrarys(Field field, Object value) {
+    return !ANY_VALUE.contains(field.getType())
+        && !ApplicationCode.mayContain(field.getDeclaringClass())
+        && !ApplicationCode.mayContain(value.getClass());
   }
 
   private static void copyFields(
@@ -101,7 +120,7 @@ final class BlankFailures {
       for (Field field : type.getDeclaredFields()) {
         boolean isOpen = !Modifier.isStatic(field.getModifiers()) && field.trySetAccessible();
         Object value = isOpen ? field.get(failure) : null;
-        if (value != null && (wanted.test(field, value) || SPRINGS.contains(type))) {
+        if (value != null && (SPRINGS.contains(type) || wanted.test(field, value))) {
           field.set(copy, value);
         }
       }

@@ -3,7 +3,6 @@ package io.fenceline.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.guard.internal.core.ApplicationCode;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.clinic.OutOfRange;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -84,9 +83,13 @@ class BlankFailuresTest {
   }
 
   @Test
-  @KnownBug(name = "exceptions-flag-reaches-handler", failsWith = "the application's flag")
   void aCopyHasNoFlagThatMayBeAPatients() {
     assertThat(copyOfApplications().isPregnant).as("the application's flag").isFalse();
+    assertThat(copyOfApplications().due).isNull();
+    assertThat(copyOfApplications().remedy).isEqualTo(OutOfRange.Remedy.MEASURE_AGAIN);
+    for (Object rejected : List.of(true, DayOfWeek.MONDAY)) {
+      assertThat(((RejectsValue) BlankFailures.of(new RejectsValue(rejected))).value).isNull();
+    }
   }
 
   private static OutOfRange copyOfApplications() {

@@ -8,6 +8,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.spring.NoPatientData;
 import io.fenceline.spring.Work;
 import jakarta.persistence.EntityManager;
 import java.io.IOException;
@@ -494,9 +495,13 @@ class Jobs {
   /** It has no constructor that takes a message, and makes its own from a field. */
   static final class Unreadable extends RuntimeException {
     final String text;
+    final boolean isFilled;
+    @NoPatientData final boolean isFinal;
 
     Unreadable(Chart chart) {
       text = chart.body;
+      isFilled = !text.isEmpty();
+      isFinal = true;
     }
 
     @Override

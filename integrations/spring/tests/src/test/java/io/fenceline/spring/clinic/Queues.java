@@ -214,7 +214,10 @@ class Queues {
       ConsumerFactory<Object, Object> consumers, KafkaTemplate<String, String> kafka) {
     var letters = new DeadLetterPublishingRecoverer(kafka);
     letters.setHeadersFunction((job, failure) -> {
-      String reason = failure.getCause() instanceof Jobs.Unreadable own ? own + " " + own.text : "";
+      String reason =
+          failure.getCause() instanceof Jobs.Unreadable own
+              ? "%s %s filled=%s final=%s".formatted(own, own.text, own.isFilled, own.isFinal)
+              : "";
       return new RecordHeaders().add("reason", reason.getBytes(UTF_8));
     });
     var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();

@@ -1038,8 +1038,11 @@ class JobsIT extends ClinicWithBroker {
     assertThat(letter.value()).isEqualTo("job");
     assertThat(Broker.header(letter, "reason"))
         .as("the reason, which only an exception of the listener's own class has")
-        .contains("Unreadable")
+        .contains("Unreadable", "filled=false final=true")
         .doesNotContain("of-" + patient.id());
+    site.app(boot)
+        .child
+        .awaitOutput("Unreadable.isFilled, which may come from another grant's data");
   }
 
   /** For a job of another grant, which fails with the text of the patient's chart. */

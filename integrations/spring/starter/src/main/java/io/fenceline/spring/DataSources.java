@@ -182,12 +182,12 @@ final class DataSources
 
   @Override
   public @Nullable List<Ticket> ofNewData() {
-    return new Inheritance().ofChangedRow(List.of());
+    return new Inheritance().ofStatement();
   }
 
   @Override
   public boolean knowsReaders() {
-    return true;
+    return !new Inheritance().hasWriters();
   }
 
   @Override

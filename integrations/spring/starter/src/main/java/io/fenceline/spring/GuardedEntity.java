@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>When it is written it gains the tickets of the job or the {@code guard.run} that wrote it, and
  * of the data that was read, but no reader's. A new one that can only hold what a request sent gets
  * that request's. Where the data had several sources, as in a batch, the write fails unless {@link
- * #carry} or {@link #deriveFrom} has said which apply.
+ * #carry} or {@link #deriveFrom} has said which apply. So does a reader's change to another app's
+ * row, unless its work has called {@link Work#readerAddsNothing}.
  */
 @MappedSuperclass
 @Access(AccessType.FIELD)
@@ -107,11 +108,11 @@ public abstract class GuardedEntity {
   @PreUpdate
   void inheritTickets() {
     if (!isSaid()) {
-      carried =
-          Inheritance.require(
-              new Inheritance().ofChangedRow(carried),
-              "a changed " + getClass().getSimpleName(),
-              REMEDY);
+      var from = new Inheritance();
+      String what = "a changed " + getClass().getSimpleName();
+      List<Ticket> inherited = Inheritance.require(from.ofChangedRow(carried), what, REMEDY);
+      from.requireWritersAmong(inherited, what);
+      carried = inherited;
     }
     noteStored();
   }

@@ -42,6 +42,34 @@ final class Inheritance {
     return inherit(has, withoutReaders(principal.input()));
   }
 
+  /**
+   * Refuses a change after which a row with these tickets may keep a reader's data for too long.
+   */
+  void requireWritersAmong(List<Ticket> tickets, String what) {
+    if (tickets.containsAll(principal.writers())) {
+      return;
+    }
+    String why =
+        what
+            + ", which may hold data that its reader sent and would outlive that reader's grant: call"
+            + " carry(Work.current().tickets()) on it, or Work.current().readerAddsNothing() if it"
+            + " holds none";
+    if (Observing.refuses(why)) {
+      throw new Unknown("refused " + why);
+    }
+  }
+
+  /** Whether a change may hold what a reader sent. */
+  boolean hasWriters() {
+    return !principal.writers().isEmpty();
+  }
+
+  /** For an update in SQL. If it {@link #hasWriters}, a row must have all of these already. */
+  @Nullable List<Ticket> ofStatement() {
+    List<Ticket> data = ofChangedRow(List.of());
+    return data == null ? null : union(data, principal.writers());
+  }
+
   /** A new row holds what the request brought, or what was read. If it may hold either, null. */
   @Nullable List<Ticket> ofNewRow() {
     List<Ticket> data = inherit(List.of(), principal.tickets());

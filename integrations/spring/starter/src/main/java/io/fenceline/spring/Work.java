@@ -202,7 +202,7 @@ public final class Work {
 
   /**
    * Names the app that this work reads for. From now on it needs that grant as well as the data's.
-   * No row gains the reader's tickets by being changed.
+   * No row gains the reader's tickets by being changed; see {@link #readerAddsNothing}.
    *
    * @param reader the tickets of the reader's grants for the patient. With none, only the grants
    *     that the data came under are checked, which suits the app that it came from.
@@ -217,6 +217,18 @@ public final class Work {
     if (reportsBack && outer != null) {
       outer.readFor(reader);
     }
+  }
+
+  /**
+   * Says that the stored rows which this work changes get none of the reader's own data, as when it
+   * marks them as viewed. They then outlive the reader's grant. Without this word, a change to a
+   * row that lacks the reader's tickets fails unless it states the row's tickets.
+   *
+   * <p>Inside a transaction or a part, it holds until that ends. It also holds for the
+   * transactions, parts and tasks that begin inside this work from now on.
+   */
+  public void readerAddsNothing() {
+    principal = principal.withNothingFromReaders();
   }
 
   /** Every ticket that it has come to depend on, as data derived from all of it must carry. */

@@ -32,6 +32,7 @@ class Edits {
 
   @PostMapping("/edit")
   void edit(String way, String id) throws Exception {
+    Work.current().readerAddsNothing();
     Runnable managed =
         () ->
             transactions.executeWithoutResult(

@@ -3,6 +3,7 @@ package io.fenceline.spring.app;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.spring.Markers;
+import io.fenceline.spring.Work;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.springframework.beans.factory.annotation.Value;
@@ -64,6 +65,7 @@ class Importer {
   @KafkaListener(topics = "${topic}-seen", groupId = "seen-${topic}")
   @Transactional
   void markSeen(ConsumerRecord<String, String> job) {
+    Work.current().readerAddsNothing();
     notes.findById(job.key()).orElseThrow().body = "seen";
   }
 

@@ -111,6 +111,7 @@ class Writes {
 
   @PostMapping("/edit")
   void edit(String patient) {
+    Work.current().readerAddsNothing();
     notes.findByPatientOrderById(patient).forEach(note -> note.body = "edited");
   }
 }

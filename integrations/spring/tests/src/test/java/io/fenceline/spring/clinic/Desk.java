@@ -9,6 +9,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.spring.Work;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityNotFoundException;
+import jakarta.persistence.Query;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
@@ -55,19 +56,50 @@ class Desk {
   }
 
   @PostMapping("/charts")
-  void save(@RequestBody Chart chart) {
+  void save(@RequestBody Chart chart, boolean addsNothing) {
+    if (addsNothing) {
+      Work.current().readerAddsNothing();
+    }
     charts.save(chart);
+  }
+
+  /** Stores the reader's text in a chart, after a transaction that only marks it as viewed. */
+  @PostMapping("/annotate")
+  void annotate(String id, String way) {
+    transactions.executeWithoutResult(status -> {
+      Work.current().readerAddsNothing();
+      load(id).body = "viewed";
+    });
+    transactions.executeWithoutResult(status -> {
+      switch (way) {
+        case "managed" -> load(id).body = way;
+        case "carried" -> {
+          load(id).body = way;
+          load(id).carry(Work.current().tickets());
+        }
+        case "jpql" ->
+            update(entities.createQuery("UPDATE Chart SET body = ?1 WHERE id = ?2"), way, id);
+        default ->
+            update(entities.createNativeQuery("UPDATE chart SET body = ?1 WHERE id = ?2"), way, id);
+      }
+    });
+  }
+
+  private static void update(Query statement, String body, String id) {
+    statement.setParameter(1, body).setParameter(2, id).executeUpdate();
   }
 
   @PostMapping("/copy")
   @Transactional
   void copy(String from, String to) {
+    Work.current().readerAddsNothing();
     String text = load(from).body;
     load(to).body = text;
   }
 
   @PostMapping("/copy-detached")
   void copyDetached(String from, String to, boolean said) {
+    Work.current().readerAddsNothing();
     Chart chart = load(to);
     entities.clear();
     Chart source = load(from);
@@ -90,6 +122,7 @@ class Desk {
   @PostMapping("/rebuild")
   @Transactional
   void rebuild(@RequestParam List<String> ids) {
+    Work.current().readerAddsNothing();
     for (String id : ids) {
       try (var part = Work.begin(guard)) {
         Chart chart = load(id);
@@ -102,6 +135,7 @@ class Desk {
   @PostMapping("/inherit")
   @Transactional
   void inherit(String chart, String item) {
+    Work.current().readerAddsNothing();
     try (var part = Work.begin(guard)) {
       load(chart);
     }
@@ -115,6 +149,7 @@ class Desk {
   @PostMapping("/inherit-queried")
   @Transactional
   void inheritQueried(String item) {
+    Work.current().readerAddsNothing();
     try (var part = Work.begin(guard)) {
       Clinic.say("first " + entities.find(Item.class, item).chart.text());
     }
@@ -153,6 +188,7 @@ class Desk {
   @PostMapping("/retitle")
   @Transactional
   void retitle(String item) {
+    Work.current().readerAddsNothing();
     String title = lookups.titleOfItem(item);
     entities.find(Item.class, item).body = title;
   }

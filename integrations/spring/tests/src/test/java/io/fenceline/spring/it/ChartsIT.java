@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.harness.Child;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.standalone.MapperCache;
 import java.io.IOException;
@@ -54,7 +53,8 @@ class ChartsIT {
     Ticket other = site.reader(patient, "other");
     String body = "{\"id\":\"%s\",\"body\":\"sent\",\"tickets\":[\"" + other + "\"]}";
     for (String id : List.of(patient.id(), "new-" + patient.id())) {
-      assertThat(app.postJson("/charts", body.formatted(id), writer).statusCode()).isEqualTo(200);
+      assertThat(app.postJson("/charts?addsNothing=true", body.formatted(id), writer).statusCode())
+          .isEqualTo(200);
     }
     assertThat(site.chartCarries(patient.id(), patient.ticket())).as("the changed row").isTrue();
     assertThat(site.chartCarries("new-" + patient.id(), writer)).as("the new row").isTrue();
@@ -355,7 +355,6 @@ class ChartsIT {
   }
 
   @Test
-  @KnownBug(name = "readers-own-data-outlives-its-grant", failsWith = "what the revoked app wrote")
   void whatAReaderWritesIntoAStoredRowEndsWithItsGrant() throws Exception {
     Patient patient = site.patientWithChart();
     App app = site.app(Boot.BOOT4);
@@ -367,6 +366,28 @@ class ChartsIT {
     assertThat(app.get("/body?id=" + patient.id(), patient.ticket()).body())
         .as("what the revoked app wrote")
         .isNotEqualTo("sent");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReadersChangeToAnotherAppsRowMustSayWhatItHolds(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithChart();
+    Ticket writer = site.reader(patient, "writer");
+    String annotate = "/annotate?id=" + patient.id() + "&way=";
+    for (String way : List.of("managed", "jpql", "sql")) {
+      assertThat(app.post(annotate + way, writer).statusCode()).as(way).isEqualTo(500);
+      assertThat(bodyIs(patient, "viewed")).as(way).isTrue();
+      assertThat(app.post(annotate + way, patient.ticket()).statusCode())
+          .as("the row's own app: " + way)
+          .isEqualTo(200);
+      assertThat(bodyIs(patient, way)).as(way).isTrue();
+      assertThat(site.chartCarries(patient.id(), patient.ticket())).as(way).isTrue();
+    }
+    app.child.awaitOutput("refused a changed Chart, which may hold data that its reader sent");
+
+    assertThat(app.post(annotate + "carried", writer).statusCode()).isEqualTo(200);
+    assertThat(site.chartCarries(patient.id(), patient.ticket(), writer)).isTrue();
   }
 
   @Test

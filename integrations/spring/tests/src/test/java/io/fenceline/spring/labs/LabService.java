@@ -1,6 +1,7 @@
 package io.fenceline.spring.labs;
 
 import io.fenceline.data.Tickets;
+import io.fenceline.spring.Work;
 import io.fenceline.spring.app.Security;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,7 @@ public class LabService {
   @PostMapping("/{change}")
   @Transactional
   public String write(@PathVariable String change, String code, String ticket) {
+    Work.current().readerAddsNothing();
     String[] tickets = {ticket};
     return String.valueOf(
         switch (change) {

@@ -1,5 +1,6 @@
 package io.fenceline.blackbox.spring;
 
+import io.fenceline.spring.Work;
 import java.util.List;
 import org.springframework.data.domain.Page;
 import org.springframework.data.domain.PageRequest;
@@ -34,6 +35,7 @@ class ResultController {
   @PostMapping("/viewed/{ward}/{slot}")
   @Transactional
   public void view(@PathVariable String ward, @PathVariable int slot) {
+    Work.current().readerAddsNothing();
     results.findById(ward + slot).ifPresent(result -> result.viewed = true);
   }
 

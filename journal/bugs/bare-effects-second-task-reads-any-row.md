@@ -1,4 +1,4 @@
-# A bare effect's late task can leave a read to a second task
+# A bare effect's late task could leave a read to a second task
 
 ## Who found it
 A tester, a model, who tried [the fix for the first task](bare-effects-delayed-task-reads-any-row.md).
@@ -14,9 +14,9 @@ The limit on reads held only while the first task's permit was open.
 A task on Spring's executor now keeps the limit that held when it was handed off. Looking the limit up when the task starts
 was tried first, and changed nothing.
 
-A task on a JDK pool still has no limit. It enters its work through `TaskOwner.enterTask`, which has no record of the
-hand-off. Keeping the limit on the giving work until the task ends was not built, since that work may be an unrelated
-request's, whose valid reads would then be refused.
+A task on a JDK pool enters its work through `TaskOwner.enterTask`, which had no record of the hand-off. The guard now asks
+for the task's own owner as it is handed off, with `atHandOff`, and that keeps the limit. Keeping the limit on the giving
+work was not built, since that work may be an unrelated request's, whose valid reads would then be refused.
 
 ## Test
-`JobsIT.andSoDoesATaskThatOutlivesThatOne` failed without the fix. `evenOnAPoolOfTheJdk` is the expected failure of the rest.
+`JobsIT.andSoDoesATaskThatOutlivesThatOne` failed without the first fix, and `evenOnAPoolOfTheJdk` without the second.

@@ -1,4 +1,4 @@
-# Open: a recurring task that is rarely idle holds its job's offset
+# A recurring task that was rarely idle held its job's offset
 
 ## Who found it
 
@@ -11,12 +11,16 @@ With two, an outage also repeated that job and all behind it. No job was lost.
 
 ## Cause
 
-Each run counts as an open task of the job, which is over only once none is open.
+Each run counted as an open task of the job, which is over only once none is open.
 
-## Why it is open
+## Fix
 
-No fix has been tried. The guard's hook on the scheduler would have to tell the task's owner which runs are repeats.
+`TaskRuns` tells a task's owner which runs are repeats: any but the first, if a JDK scheduler makes the call. A repeat, and
+the tasks that it gives, hold no offset and take no partition back.
+
+A first version marked the thread for the whole run. Reading it showed a loss: a poller that completes a future runs
+another job's stage on its own thread, and that stage's refusal would have been ignored. The mark now belongs to the one run.
 
 ## Test
 
-`OffsetsIT.norDoesItHoldTheOffset` is an expected failure.
+`OffsetsIT.norDoesItHoldTheOffset` was an expected failure.

@@ -1,4 +1,4 @@
-# Fixed for outages: a listener that was cut off from its broker overwrote newer rows
+# Fixed for outages and timeouts: a listener that was cut off from its broker overwrote newer rows
 
 ## Who found it
 
@@ -28,13 +28,23 @@ Meanwhile a poll's records are put back, and queued tasks wait. They are refused
 [the listener may be waiting for them](outage-wedges-unguarded-listener.md). Refusing them at once would have done so in every outage of the log, in which no partition moves.
 A group with no offset is given the first that the consumer fetched, which passes no job.
 
+A consumer can also be dropped while its host keeps the lease. A group does that by two timeouts, and the consumer can
+follow both, as a lease's holder does. `GroupContact` reads Kafka's count of answered heartbeats, and times the polls. The
+consumer is in doubt from halfway through its session, or once a poll is overdue. A job then does not start, and neither
+it nor a task can commit, which the connection asks after the last statement. So tasks that have started, or that were let
+run for a waiting listener, are covered too. Confirming on a timer was not built: only the consumer's thread can ask, so
+the tasks behind every long call would be refused without end. Heartbeats come from another thread, and cost nothing more.
+
 ## Why a part is open
 
-A consumer that is dropped while its host keeps its lease gets no sign of that, with or without the starter. The group
-can drop it just after any check, and the database does not know who owns the partition. So no check on the consumer's
-side closes the gap. Only a row that stores its job's offset, and refuses an older one, can do so, and that is the
-application's schema. Confirming on a timer would narrow the gap, and was not built: only the consumer's thread can
-ask, so the tasks behind every long call of a listener would be refused, and run again without end.
+An administrator can remove a member, or a second one can take its `group.instance.id`, with no timeout. It learns that
+from its next heartbeat. A commit that has passed its check can also land just after a move, and an unguarded topic's
+jobs are not checked, since their offsets may be committed already.
+
+Asking the group before each task would cost two round trips and a poll's step for each, and still leave the time from
+the answer to the commit. Only the database can close that: a row for each partition with its owner's generation, which
+every job's transaction locks and compares. That was not built. It needs a table, a statement in each commit, and a rule
+for a group that is deleted or mirrored, whose generations start again.
 
 ## Test
 
@@ -42,7 +52,9 @@ ask, so the tasks behind every long call of a listener would be refused, and run
 has the broker drop a member whose heartbeats are rare. `OffsetsIT.aQueuedTaskIsLeftToWhoeverTookItsPartitionInAnOutage`,
 `aListenerThatAnOutageDidNotPauseTakesNoJobOfALostPartition` and `aPausedListenerOfAGroupWithNoOffsetGivesUpALostPartition` each ran the old job
 without the second. `aQueuedTaskRunsAfterAnOutageThatMovedNothing` checks the other side.
-`JobsIT.andSoIsOneWhoseConsumerHasNotYetHeardOfTheMove` is the expected failure for a drop with no outage.
+`JobsIT.andSoIsOneWhoseConsumerHasNotYetHeardOfTheMove` is the expected failure for a removal.
+`OffsetsIT.aListenerThatHearsNothingFromItsGroupStoresNothingUntilItDoes` and `norDoesOneThatHasLeftItsGroupForTakingTooLong`
+each stored the old row without `GroupContact`.
 
 ## Cost
 

@@ -16,11 +16,17 @@ and refused the wrapper.
 
 ## Fix
 
-A task counts as a future's if it holds one in a field of the type `Runnable`, through up to four wrappers. A wrapper that
-keeps its task in any other way is still refused whole, which is a known issue. Letting every task run until its first
-write would cover it, but would start the code of jobs that are revoked or have moved.
+A task counts as a future's if it is given to the executor from inside one of the JDK's methods that submit a future,
+however it is wrapped. So it does if it holds a future in a field of the type `Runnable`, through any number of wrappers.
+
+## Why a part is open
+
+A future that the application makes itself, or that is passed on later, shows neither sign if a wrapper keeps it in a
+collection. Searching all that a task refers to was not built: it would find unrelated futures, and start the code of
+revoked jobs. Letting every task run until its first write would do that too. The design that is left is for the guard to
+remember each future of a job, and to fail them all when one of its tasks is refused.
 
 ## Test
 
-`OffsetsIT.aRefusedTasksFutureCompletesBehindAWrappingExecutor` failed without the fix, under both versions of Boot.
-`andBehindOneThatKeepsItInAList` is an expected failure.
+`OffsetsIT.aRefusedTasksFutureCompletesBehindAWrappingExecutor` and `andBehindOneThatKeepsItInAList` each failed without
+its fix. `evenIfTheApplicationMadeTheFutureItself` is an expected failure.

@@ -392,9 +392,15 @@ class HandOffsIT extends OnCluster {
   @Test
   void taskOfTheMakersOtherCodeIsRefusedUntilThatIsListed() throws Exception {
     ApplicationCode.addPackage("org.example.service");
-    assertThat(catchThrowable(() -> guard.run(ticket, permit -> Flusher.start())))
-        .as("an effect's task")
-        .hasMessageContaining("org.example.shared");
+    guard.run(
+        ticket,
+        permit -> {
+          try (Permit.Scope job = enterUnit(List.of(ticket))) {
+            assertThat(catchThrowable(Flusher::start))
+                .as("a listener's task")
+                .hasMessageContaining("org.example.shared");
+          }
+        });
     try (Permit.Scope request = enterUnit(List.of(ticket))) {
       assertThat(catchThrowable(Flusher::start))
           .as("a request's task")

@@ -225,7 +225,7 @@ public final class Work {
    * row that lacks the reader's tickets fails unless it states the row's tickets.
    *
    * <p>Inside a transaction or a part, it holds until that ends. It also holds for the
-   * transactions, parts and tasks that begin inside this work from now on.
+   * transactions, parts and tasks of Spring's executors that begin inside this work from now on.
    */
   public void readerAddsNothing() {
     principal = principal.withNothingFromReaders();

@@ -154,6 +154,11 @@ public final class ApplicationCode {
     return true;
   }
 
+  public static boolean isListedLibrary(Class<?> type) {
+    Boolean stated = statedFor(type.getPackageName());
+    return stated != null && !stated;
+  }
+
   private static @Nullable Boolean statedFor(String name) {
     Boolean stated = PACKAGES.get(name);
     int dot = name.lastIndexOf('.');

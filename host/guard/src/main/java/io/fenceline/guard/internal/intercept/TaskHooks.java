@@ -207,7 +207,8 @@ final class TaskHooks {
                 task.getProtectionDomain().getCodeSource())
             && ApplicationCode.organisation(effect.getPackageName())
                 .equals(ApplicationCode.organisation(task.getPackageName()));
-    return isBesideEffect || (isFramed && ApplicationCode.ownsTask(task, WriteGate.isObserving()));
+    return (isBesideEffect && !ApplicationCode.isListedLibrary(task))
+        || (isFramed && ApplicationCode.ownsTask(task, WriteGate.isObserving()));
   }
 
   private static boolean isWrapper(Class<?> task) {

@@ -53,7 +53,15 @@ class Edits {
       case "replaced" -> notes.save(new Note(id, id, way));
       case "part" -> inPart.run();
       case "executor" -> executor.submitCompletable(managed).join();
-      case "common-pool" -> CompletableFuture.runAsync(inPart).join();
+      case "common-pool" ->
+          CompletableFuture.runAsync(
+                  () -> {
+                    try (var own = Work.begin(guard)) {
+                      Work.current().readerAddsNothing();
+                      managed.run();
+                    }
+                  })
+              .join();
       case "hand-off" -> {
         var task = new FutureTask<>(HandOff.runnable(managed), true);
         new Thread(task).start();

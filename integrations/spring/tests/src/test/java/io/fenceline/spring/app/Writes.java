@@ -109,6 +109,11 @@ class Writes {
     note.carry(Work.current().tickets());
   }
 
+  @PostMapping("/overwrite")
+  void overwrite(String id, String body) {
+    notes.findById(id).orElseThrow().body = body;
+  }
+
   @PostMapping("/edit")
   void edit(String patient) {
     Work.current().readerAddsNothing();

@@ -53,6 +53,7 @@ class GateIT {
       app.awaitStart();
       workADay(app, boot, files, "kernel-timer-observing");
       aRequestsFileNeedsAllThatTheRequestHasRead(app, files, true);
+      aReadersChangeIsReported(app, 200, "would refuse");
       assertThat(app.metric("fenceline.gate.refusals")).isPositive();
       app.stop();
       List<String> needed = declarationsAskedFor(app);
@@ -68,6 +69,7 @@ class GateIT {
       app.awaitStart();
       workADay(app, boot, files, "kernel-timer");
       aRequestsFileNeedsAllThatTheRequestHasRead(app, files, false);
+      aReadersChangeIsReported(app, 500, "refused");
       assertThat(app.child.output())
           .containsPattern(
               "WARN.*withheld a line of .*Office.print.* with java.lang.IllegalStateException");
@@ -186,6 +188,14 @@ class GateIT {
       assertThat(files.resolve("service.log")).content().contains("called " + to);
     }
     assertThat(app.metric("fenceline.aborts?tag=reason:revoked")).isPositive();
+  }
+
+  private static void aReadersChangeIsReported(App app, int status, String verdict)
+      throws Exception {
+    Patient patient = site.patientWithNote();
+    String path = "/write/overwrite?body=sent&id=" + patient.id();
+    assertThat(app.post(path, site.reader(patient, "writer")).statusCode()).isEqualTo(status);
+    app.child.awaitOutput(verdict + " a changed Note");
   }
 
   private static List<String> declarationsAskedFor(App app) throws IOException {

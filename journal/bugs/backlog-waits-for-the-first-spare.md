@@ -43,7 +43,21 @@ The first version kept that window for as long as fewer than 16 were open. A tes
 admits only one spare then throttles the log for good: at 180 ms each way a batch took 6.7 s, against 0.8 s with no spare,
 and the host lost its lease. The window now lapses once no further spare has opened for 2 s.
 
+## A second cause
+
+Spares were dialled only as a large frame was sent, and only once the path had stayed slow for 500 ms. The Raft library
+sends nothing while its window is full. So if it filled within those 500 ms, dialling began after 2.5 to 5 s, with the
+whole backlog on one connection. The first fix left that as it was.
+
+A large frame on a path that has given one slow answer is now cut into pieces and remembered for 5 s. The connection's
+tick dials for it as soon as the path has proved slow. A pause alone still dials nothing.
+
+A reviewer, a model, found this, and measured a prototype of the same idea without the first fix: 7 of 220 timed storms
+missed the limit before, and 0 of 223 after. That prototype used no spare until half were open, which was not taken,
+since a path that admits one spare would then never use it. The two fixes together have not been timed in that way.
+
 ## Test
+`PiecesTest.aBacklogFromBeforeThePathWasKnownToStaySlowOpensTheSpareLinks` forces that order, and failed before.
 `SlowNetworkTest.aPathThatAdmitsOnlyOneSpareConnectionIsNotThrottled` failed with that first version.
 `SlowNetworkTest.aBacklogFromBeforeTheSpareConnectionsOpenedIsSpreadOverThem` sends one message that a single connection
 needs 30 s for. It failed without the fix, and takes 11 s with it, set-up included. A first version ran at 27 kB/s and

@@ -40,14 +40,25 @@ class Sidecar:
         return False
 
     def find_revoked(self, tickets: Iterable[str]) -> set[str]:
-        """The tickets that are known to be revoked. The others are permitted nothing."""
+        """The tickets that are known to be revoked. The others are permitted nothing.
+
+        It raises `ValueError` for a ticket that `find_foreign` names, of which nothing is known.
+        """
+        return self._find("revoked", tickets)
+
+    def find_foreign(self, tickets: Iterable[str]) -> set[str]:
+        """The tickets of another cluster, or from before a restore. They never work here."""
+        return self._find("foreign", tickets)
+
+    def _find(self, kind: str, tickets: Iterable[str]) -> set[str]:
         distinct = list(set(tickets))
-        revoked: set[str] = set()
+        found: set[str] = set()
         for start in range(0, len(distinct), _TICKETS_A_CALL):
             part = distinct[start:start + _TICKETS_A_CALL]
-            answer = self._api.call("POST", "/v1/find-revoked", {"tickets": part})
-            revoked.update(part[index] for index in answer["revoked"])
-        return revoked
+            body = {"tickets": part, "list_foreign": kind == "foreign"}
+            answer = self._api.call("POST", "/v1/find-revoked", body)
+            found.update(part[index] for index in answer[kind])
+        return found
 
     def write(self, file: IO[Any], data: bytes, tickets: Iterable[str]) -> None:
         """Writes to an open local file, past its buffer.

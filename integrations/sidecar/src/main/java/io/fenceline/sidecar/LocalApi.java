@@ -22,6 +22,7 @@ import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The guard's calls that mean something across a process boundary. A caller may freeze after any
@@ -107,8 +108,7 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       }
       reply(response, Map.of("position", guard.position()));
     } else if (call.equals("POST /v1/find-revoked")) {
-      List<Ticket> tickets = Json.tickets(JSON.readTree(request.body()));
-      reply(response, Map.of("revoked", guard.findRevoked(tickets).stream().toArray()));
+      reply(response, findRevoked(JSON.readTree(request.body())));
     } else if (call.equals("POST " + PERMITS)) {
       reply(response.status(201), issue(request, caller));
     } else if (call.startsWith(check)) {
@@ -140,6 +140,22 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     } else {
       response.fail(404, "not-found", "version 1 of the local API has no " + call);
     }
+  }
+
+  /** Nothing is known here of another cluster's ticket, which must not read as "not revoked". */
+  private Map<String, int[]> findRevoked(JsonNode body) {
+    List<Ticket> tickets = Json.tickets(body);
+    int[] revoked = guard.findRevoked(tickets).stream().toArray();
+    int[] foreign =
+        IntStream.range(0, tickets.size()).filter(i -> guard.isForeign(tickets.get(i))).toArray();
+    if (body.path("list_foreign").asBoolean()) {
+      return Map.of("revoked", revoked, "foreign", foreign);
+    } else if (foreign.length > 0) {
+      throw new IllegalArgumentException(
+          "the ticket %s is another cluster's, or from before a restore, so it may be revoked and will never work here. Give 'list_foreign' to have such tickets listed"
+              .formatted(tickets.get(foreign[0])));
+    }
+    return Map.of("revoked", revoked);
   }
 
   private void useFile(String id, boolean finish, Request request, HttpExport response)

@@ -179,6 +179,22 @@ class SidecarIT {
   }
 
   @Test
+  void aTicketFromBeforeARestoreNeverPassesForOneThatIsNotRevoked() throws Exception {
+    String tickets =
+        "\"tickets\":[\"%s\",\"%s\"]"
+            .formatted(cluster.grant("fay", "restored"), new Ticket(1, 0, 0, 0));
+
+    assertAnswer(apiPort, "POST", "/v1/find-revoked", "{" + tickets + "}", 400, "before a restore");
+    assertAnswer(
+        apiPort,
+        "POST",
+        "/v1/find-revoked",
+        "{" + tickets + ",\"list_foreign\":true}",
+        200,
+        "\"foreign\":[1]");
+  }
+
+  @Test
   void aSidecarThatTakesACallersWordSaysSoInReceipts() {
     cluster.grant("ida", "labs");
     assertThat(cluster.revoke("ida", "labs").components())

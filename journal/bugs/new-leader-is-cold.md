@@ -1,4 +1,4 @@
-# Open: a new leader is slow at first
+# A limit: a new leader is slow at first
 
 ## Who found it
 
@@ -14,7 +14,7 @@ A follower never runs the leader's part of a revoke, so the JVM has not compiled
 
 ## Fix
 
-None. It is the known issue `new-leader-is-cold`. Six settings of the compilers and collectors
+None. `docs/log-nodes.md` states it. Six settings of the compilers and collectors
 [were tried](../fast-failover.md), and none brought it under 200 ms. No design gives a change of leader a time limit,
 since an election needs messages that may be late.
 

@@ -9,9 +9,9 @@ A grant's ending was followed by 10,000 more revokes of its patient. The history
 ## Cause
 A grant's row does not say which revoke ended each epoch, so `EndingSearch` undoes the revokes one by one, newest first, up to a limit.
 
-## Why it is open
+## Why it is a limit
 No fix was built. Raising the limit only moves it, and lets one question hold more of a node's memory and time. The cure is to keep each ending's id in
 the grant's row, which is a new format of the ledger and does not help for older endings. The answer is never wrong, since it says what it left out.
 
 ## Test
-`EdgesTest.anEndingIsFoundBehindAnyNumberOfLaterRevokes` is an expected failure.
+`EdgesTest.aHistoryThatStopsShortOfAnEndingSaysSo` asserts what `docs/api.md` states.

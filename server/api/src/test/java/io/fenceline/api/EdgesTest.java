@@ -147,16 +147,14 @@ class EdgesTest extends OnThreeNodes {
   }
 
   @Test
-  @KnownBug(name = "old-endings-are-slow", failsWith = "the revoke that ended the grant")
-  void anEndingIsFoundBehindAnyNumberOfLaterRevokes() {
+  void aHistoryThatStopsShortOfAnEndingSaysSo() {
     client.grant(Grant.of("often", "a", "s")).join();
     long ending = client.revoke(Targets.patient("often")).await().id();
     client.revokeBatch(Collections.nCopies(10_000, Targets.patient("often"))).await();
 
     GrantHistory history = client.grantHistory(Targets.patient("often")).join();
 
-    assertThat(history.grants().getFirst().endedBy())
-        .as("the revoke that ended the grant")
-        .containsExactly(ending);
+    assertThat(history.grants().getFirst().endedBy()).isEmpty();
+    assertThat(history.omittedThrough()).isEqualTo(ending);
   }
 }

@@ -81,3 +81,14 @@ tests:
           - { labels: '{alertname="FencelineRevokesRefused"}', value: 1 }
           - { labels: '{alertname="FencelineCredentialTrouble"}', value: 1 }
           - { labels: '{alertname="FencelineArchiveTrouble"}', value: 1 }
+  - name: a dead member raises an alarm until it is removed, even if nothing scrapes it
+    interval: 1m
+    input_series:
+      - { series: 'fenceline_node_in_touch{instance="n1"}', values: 1x30 }
+      - { series: 'fenceline_nodes_unreachable{instance="n1"}', values: 1x20 0x9 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertname="FencelineMemberGone", alertstate="firing"}', eval_time: 14m, exp_samples: [] }
+      - expr: count(ALERTS{alertname="FencelineMemberGone", alertstate="firing"})
+        eval_time: 16m
+        exp_samples: [{ labels: "{}", value: 1 }]
+      - { expr: 'ALERTS{alertname="FencelineMemberGone"}', eval_time: 22m, exp_samples: [] }

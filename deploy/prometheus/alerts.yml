@@ -54,6 +54,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} is down, or out of touch with the majority."
+      - alert: FencelineMemberGone
+        expr: max(fenceline_nodes_unreachable and on (instance) fenceline_node_in_touch == 1) > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: A member of the log is gone. Start or remove it, or a power cut will stop the log until an operator acts.
       - alert: FencelineRevokesRefused
         expr: sum(rate(fenceline_api_requests_total{endpoint=~"POST /v1/revokes(/batch)?", status=~"429|5.."}[1m])) > 0
         for: 2m

@@ -1,4 +1,4 @@
-# Mostly fixed: a member starts on another cluster's old disk
+# A member starts on another cluster's old disk
 
 ## Who found it
 
@@ -6,7 +6,7 @@ A developer, a model, as what was left of [another bug](readded-survivor-keeps-o
 
 ## How it showed
 
-A member was started on data that another cluster had written, with no `data/owner`, as release 0.3.0 leaves it. It
+A member was started on data that another cluster had written, with no `data/owner`, as release 0.4.0 leaves it. It
 started, passed its gate, and reported no trouble.
 
 ## Cause
@@ -30,21 +30,26 @@ and a sound node would then be kept out for good.
 Neither check deletes or moves anything. A tester, a model, noted that a damaged `data/owner` was never written again. It
 now counts as none, which `aDamagedRecordOfTheOwnerIsWrittenAgain` shows.
 
-## What is left
+## Doubt now refuses
 
-The first check passes data with no records, and that of a restored cluster unless it has more authorities than restores.
-The records cannot settle this: a copy that was restored from this cluster's backup has records under both authorities,
-and so has this cluster if it was restored from the other's. The second check needs an upgraded peer with the right data,
-and an id on both sides. A one-node log that had the same name and address also elects itself without asking. To refuse
-all ownerless data would stop every upgrade.
+The first check passed whatever it could not prove foreign: data with no records, and a restored cluster's, which has
+records under two authorities. The second needs an upgraded peer. The guess that the records cannot settle a restore was
+wrong. Every node's certificate lasts two years, so the latest end shows which authority came last.
+
+Ownerless data now passes only if no authority is missing and the node's is the last. Anything else is refused, and names
+`fenceline node claim`, by which an operator vouches for it. To refuse all ownerless data would have been simpler, but
+would add a step on every node to every upgrade. The step is left for data that no release since 0.2.0 has run on, clusters
+that were restored from such data, and a cluster's first seconds. The order of authorities rests on the clock of the
+machine that issued them.
 
 ## Test
 
 `RestoredClusterIT.norOnOneThatAnEarlierReleaseWrote` and `aMemberWhoseDiskPassesForItsOwnIsKeptOutByTheOthers`, each with
-and without a snapshot. All four failed before the fix. They remove or replace `data/owner`, and run no program of 0.3.0.
-`aLoneNodeDoesNotStartOnTheOldDiskOfARestoredCopyOfItsCluster` is the expected failure of the rest.
+and without a snapshot. All four failed before the first fix.
+`aLoneNodeDoesNotStartOnTheOldDiskOfARestoredCopyOfItsCluster` was the expected failure of the rest. It now also shows that
+the restored cluster's own node needs no claim.
 
 ## Cost
 
-`PeerStateReply` has a new field, which 0.3.0 ignores. A start parses each entry of up to 8 KiB in the log once more, which
+`PeerStateReply` has a new field, which 0.4.0 ignores. A start parses each entry of up to 8 KiB in the log once more, which
 has not been timed. After a power cut, the log waits until the foreign data has been moved away.

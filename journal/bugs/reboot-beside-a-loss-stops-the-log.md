@@ -26,5 +26,5 @@ survive one loss during a reboot.
 
 ## Test
 
-`aNodeThatDiesDuringAnothersRebootDoesNotStopTheLog` and `aPowerCutBesideADeadNodeDoesNotStopTheLog` in
-`RestartMarkTest` are expected failures. The second is the known issue `power-cut-beside-a-dead-node`.
+`aNodeThatDiesDuringAnothersRebootDoesNotStopTheLog` in `RestartMarkTest` is an expected failure. The wait after
+[a power cut](power-cut-beside-a-dead-node.md) is a limit.

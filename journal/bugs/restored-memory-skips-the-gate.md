@@ -1,4 +1,4 @@
-# K35, second half, no fix possible: a node that is resumed from an old image votes at once
+# K35, narrowed, and now a limit: a node that is resumed from an old image votes at once
 
 ## Who found it
 
@@ -24,6 +24,15 @@ Only the hypervisor knows. Linux's driver for the virtual machine's generation i
 random numbers, and shows nothing to a process. The newer VMClock device has a counter for this. It needs a kernel and a
 hypervisor that have it, and none was at hand to test with.
 
+It is narrowed where a peer saw the node after the image. The mark counts its writes, probes carry that count, and each new
+connection tells a node what the other last saw of it. A node that is behind empties its mark and stops. A check in the probes
+themselves would race with the first vote, but no connection outlives a step back, so the greeting comes first. The count is
+in the mark and not in the process, so that a restart after the resume does not hide it. Stopping reuses the start gate,
+which never shuts again within a run.
+
+`docs/log-nodes.md` states the rest.
+
 ## Test
 
-`RestartMarkTest.aNodeThatIsResumedFromAnOldImageLosesNothing` is an expected failure.
+`RestartMarkTest.aPeerThatSawItLaterKeepsItFromVoting`, which failed with the check taken out.
+`aNodeThatIsResumedFromAnOldImagePassesForPausedIfNoPeerSawItLater` asserts the limit.

@@ -1,4 +1,4 @@
-# K3, no fix possible: `node trust` can lose a revoke
+# K3, narrowed, and now a limit: `node trust` can lose a revoke
 
 ## Who found it
 
@@ -19,10 +19,14 @@ None is possible. Take a second run in which the power fails just after the copy
 and n2 have the same disks and the same empty memory in both, so the command does the same in both. Starting loses the
 revoke in the first, and refusing in the second is what the log does without the command.
 
-Asking the hosts was considered. Their tables are in memory, so the same power cut takes them, and a revoke is accepted
-before any host has it. A host that did see it already refuses the log. Only a counter that cannot be rolled back would
-tell the runs apart, and that is hardware or an outside service.
+It is narrowed by the hosts that outlive the power cut. Nodes tell agents and feeders the index of their last applied entry,
+and those name the highest in each Hello. `node trust` refuses if that is beyond the longest running log. A revoke's position
+would not do: a node at its gate has not replayed its log, so it does not know its own. The index also shows a lost grant.
+
+A revoke is accepted before any host hears of it, so the rest stays. It takes a lost and a rolled-back disk of three, which
+breaks the second assumption of `docs/safety.md`, and `docs/log-nodes.md` states it.
 
 ## Test
 
-`RestartMarkTest.trustLosesNothingToADiskThatWasPutBack` is an expected failure.
+`RestartMarkTest.trustInADiskThatWasPutBackIsRefusedOnlyIfAHostHasHeardOfLaterEntries` asserts both sides of the limit.
+`LostMinorityIT.aHostThatHasHeardOfALostRevokeKeepsAnOldDiskFromBeingTrusted` runs the real programs.

@@ -14,7 +14,7 @@ import java.nio.file.Path;
  * Ties a node's data to its cluster's certificate authority. Raft tells logs apart by terms and
  * indexes, which two clusters can share, so a member with another cluster's disk would serve it.
  */
-final class DataOwner {
+public final class DataOwner {
   private static final String FILE = "owner";
 
   private DataOwner() {}
@@ -22,9 +22,9 @@ final class DataOwner {
   /**
    * Refuses another cluster's data, and claims a directory that has no log.
    *
-   * @return whether it has a log that does not say whose it is, as those of release 0.3.0 do not
+   * @return whether it has a log that does not say whose it is, as up to release 0.4.0
    */
-  static boolean check(ServerConfig config, Credential credential) throws IOException {
+  public static boolean check(ServerConfig config, Credential credential) throws IOException {
     Path file = config.data().resolve(FILE);
     if (Files.notExists(file) || !isSound(Files.readString(file, ISO_8859_1))) {
       if (Files.exists(config.raft())) {
@@ -39,7 +39,8 @@ final class DataOwner {
     return false;
   }
 
-  static void claim(ServerConfig config, Credential credential) throws IOException {
+  /** Records that the data belongs to the cluster of the node's keys. */
+  public static void claim(ServerConfig config, Credential credential) throws IOException {
     record(Files.createDirectories(config.data()).resolve(FILE), hash(credential));
   }
 

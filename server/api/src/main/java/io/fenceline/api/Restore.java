@@ -88,7 +88,7 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
     DataOwner.record(config.keys().resolve(NEW_KEYS_FILE), authorityOf(config));
   }
 
-  /** A restore by release 0.3.0 replaces the keys, and leaves the mark of the former ones. */
+  /** A restore by release 0.4.0 replaces the keys, and leaves the mark of the former ones. */
   private static boolean hasNewKeys(ServerConfig config) throws IOException {
     Path mark = config.keys().resolve(NEW_KEYS_FILE);
     return Files.exists(mark) && !DataOwner.namesAnother(mark, authorityOf(config));

@@ -58,7 +58,7 @@ class FilesTest {
     assertThatThrownBy(() -> Restore.checkKeys(config)).hasMessageContaining("later version");
   }
 
-  /** Release 0.3.0 replaces the keys at a restore, and leaves the files that it does not know. */
+  /** Release 0.4.0 replaces the keys at a restore, and leaves the files that it does not know. */
   @Test
   void theMarkOfARestoresKeysCountsForThoseKeysAlone() throws IOException {
     ServerConfig config = files.config("n1");

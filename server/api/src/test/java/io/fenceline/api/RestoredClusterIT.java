@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.log.Service;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Renewals;
@@ -125,7 +124,7 @@ class RestoredClusterIT extends OnOwnNodes {
     assertThatThrownBy(() -> start("n1")).hasMessageContaining("belongs to another cluster");
   }
 
-  /** Data that release 0.3.0 wrote has no file that names its owner. */
+  /** Data that release 0.4.0 wrote has no file that names its owner. */
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void norOnOneThatAnEarlierReleaseWrote(boolean withSnapshot) throws Exception {
@@ -177,7 +176,6 @@ class RestoredClusterIT extends OnOwnNodes {
 
   /** Each of the two clusters has records under both authorities, or may have. */
   @Test
-  @KnownBug(name = "member-starts-on-foreign-old-disk", failsWith = "the refusal of the disk")
   void aLoneNodeDoesNotStartOnTheOldDiskOfARestoredCopyOfItsCluster() throws Exception {
     try (Cluster lone = Cluster.start(directory.resolve("lone"), 1)) {
       awaitOwnRecord(lone);
@@ -189,19 +187,32 @@ class RestoredClusterIT extends OnOwnNodes {
       File copied = directory.resolve("copy").toFile();
       FileUtils.copyDirectory(lone.files.directory().toFile(), copied);
       ClusterFiles copy = ClusterFiles.open(copied.toPath());
+      // A certificate's end is in whole seconds, and the restore's must be the later one.
+      Thread.sleep(1_000);
       Restore.run(copy, backup);
       ServerConfig restored = copy.config("n1");
       Path mark = restored.restartMark();
       lone.closing(() -> Files.deleteIfExists(mark));
       Server server = lone.start(restored);
-      Awaitility.await().atMost(Cluster.START).until(server.service()::inTouch);
+      String id = NodeKeys.read(restored.keys()).credential().id();
+      Awaitility.await()
+          .atMost(Cluster.START)
+          .until(() ->
+              server.service().settings().keySet().stream().anyMatch(key -> key.endsWith(id)));
+      lone.log.stopAll();
+      Files.delete(restored.data().resolve("owner"));
+      lone.start(restored);
+      assertThat(restored.data().resolve("owner")).as("under its own keys").exists();
       lone.log.stopAll();
       FileUtils.copyDirectory(restored.raft().toFile(), original.raft().toFile());
       FileUtils.copyDirectory(restored.state().toFile(), original.state().toFile());
 
       assertThat(catchThrowable(() -> lone.start(original)))
           .as("the refusal of the disk")
-          .isNotNull();
+          .hasMessageContainingAll("nothing shows which cluster", "node claim");
+
+      DataOwner.claim(original, NodeKeys.read(original.keys()).credential());
+      assertThat(lone.start(original).stopped()).as("on the operator's word").isNotDone();
     }
   }
 
@@ -253,6 +264,7 @@ class RestoredClusterIT extends OnOwnNodes {
       FileUtils.copyDirectory(other.files.config("n1").data().toFile(), added.data().toFile());
     }
     Files.copy(owner("n1"), added.data().resolve("owner"), StandardCopyOption.REPLACE_EXISTING);
+    Files.delete(added.raft().resolve("data/node"));
     cluster.start(added);
 
     assertThatThrownBy(() -> client.addNode("n4", added.peerAddress()).join())

@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Clock;
@@ -35,5 +36,19 @@ class StalledFollowerIT extends OnOwnNodes {
     }
 
     await().atMost(Cluster.START).until(() -> http.get("/readyz").status() == 200);
+  }
+
+  /** Its disk and its clock are sound, and its gate is open. */
+  @Test
+  void theStatusNamesAFollowerThatIsNotReadyForAnyReason() throws Exception {
+    String sick = othersThan(leader()).getFirst();
+    othersThan(sick).forEach(cluster.log::stop);
+    Http http = Http.to(cluster.files, sick, HttpClient.Version.HTTP_2);
+    await().atMost(Cluster.START).until(() -> http.get("/readyz").status() == 503);
+
+    assertThat(cluster.servers.get(sick).service().status().join().getNodesList())
+        .filteredOn(node -> node.getName().equals(sick))
+        .singleElement()
+        .satisfies(node -> assertThat(node.getTrouble()).isNotEmpty());
   }
 }

@@ -47,7 +47,7 @@ record Remnant(ByteString digest, Map<Key, byte[]> records) {
     return new Remnant(digest, records);
   }
 
-  /** False for an era that release 0.3.0 dropped, until its file has been read again. */
+  /** False for an era that release 0.4.0 dropped, until its file has been read again. */
   static boolean isIn(Cursor store, Era era) {
     return store.exactly(casesKey(era, 0)).isPresent();
   }

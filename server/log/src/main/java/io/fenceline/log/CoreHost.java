@@ -2,27 +2,37 @@ package io.fenceline.log;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.history.History;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
+import io.fenceline.log.core.StatusReport;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.raft.startup.Witness;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
+import java.util.function.BinaryOperator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -59,6 +69,12 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   private volatile BiConsumer<String, PeerMessage> onSigning = (_, _) -> {};
   private volatile BiConsumer<String, PeerMessage> onRecords = (_, _) -> {};
+
+  /** By cluster. An agent hangs up on a node that is not ready, so its word outlives its link. */
+  private final Cache<Long, Witness> witnesses =
+      CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(16).build();
+
+  private volatile BooleanSupplier behind = () -> false;
   private @Nullable Core core;
   private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
 
@@ -86,11 +102,15 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   /**
    * Messages about signatures and lost records go to their own handlers, and never wait for the
    * core.
+   *
+   * @param isBehind whether the node would fail its check of readiness
    */
   void start(
       Core.Setting ready,
+      BooleanSupplier isBehind,
       BiConsumer<String, PeerMessage> signing,
       BiConsumer<String, PeerMessage> records) {
+    behind = isBehind;
     onRecords = records;
     onSigning = signing;
     setting.complete(ready);
@@ -249,6 +269,11 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
+  public Optional<Witness> furthestWitness() {
+    return Optional.ofNullable(witnesses.getIfPresent(cluster()));
+  }
+
+  @Override
   public boolean isStalled() {
     return thread.isStalled() || appended.isStalled();
   }
@@ -256,7 +281,8 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   @Override
   public List<String> warnings() {
     History history = state.history();
-    return Stream.concat(
+    return Streams.concat(
+            behind.getAsBoolean() ? Stream.of(StatusReport.NOT_READY) : Stream.empty(),
             history
                 .mending()
                 .describeLoss()
@@ -287,6 +313,15 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   @Override
   public void received(AgentConnection link, FromAgent message, Runnable handled) {
+    if (message.getHello().hasFurthest()) {
+      NodeState heard = message.getHello().getFurthest();
+      witnesses
+          .asMap()
+          .merge(
+              heard.getCluster(),
+              new Witness(link.host(), heard.getAppliedIndex()),
+              BinaryOperator.maxBy(Comparator.comparingLong(Witness::index)));
+    }
     thread.execute(() -> {
       core().received(link, message);
       handled.run();

@@ -40,6 +40,10 @@ final class Gauges {
     gauge(meters, "hosts.in.trouble", () -> count(host -> !host.getTrouble().isEmpty()));
     gauge(
         meters,
+        "nodes.unreachable",
+        () -> status.getNodesList().stream().filter(n -> !n.getReachable()).count());
+    gauge(
+        meters,
         "nodes.in.trouble",
         () -> status.getNodesList().stream().filter(n -> !n.getTrouble().isEmpty()).count());
   }

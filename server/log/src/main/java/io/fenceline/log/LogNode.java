@@ -150,6 +150,7 @@ public final class LogNode implements Service, AutoCloseable {
             meters,
             host.thread(),
             entry -> CompletableFuture.supplyAsync(() -> state.readAhead(entry), state.readers())),
+        this::isBehind,
         signatures::received,
         repair::received);
     repair.start(onFatal);
@@ -290,6 +291,10 @@ public final class LogNode implements Service, AutoCloseable {
   private static CompletableFuture<Answer> refused(Rejection.Kind kind, String reason) {
     Rejection rejection = Requests.rejection(kind, reason);
     return CompletableFuture.completedFuture(Answer.newBuilder().setRejection(rejection).build());
+  }
+
+  private boolean isBehind() {
+    return !inTouch() || lags();
   }
 
   private Moment now() {

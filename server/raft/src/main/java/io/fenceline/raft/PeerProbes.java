@@ -11,6 +11,7 @@ import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.startup.ImageCheck;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.storage.DiskMonitor;
 import io.fenceline.raft.storage.RestartMark;
@@ -60,6 +61,7 @@ final class PeerProbes {
   private final Peers peers;
   private final StartGate gate;
   private final RestartMark mark;
+  private final ImageCheck images;
   private final DiskMonitor disk;
   private final AdaptiveTimeout timeout;
   private final Replica replica;
@@ -76,6 +78,7 @@ final class PeerProbes {
       Peers peers,
       StartGate gate,
       RestartMark mark,
+      ImageCheck images,
       DiskMonitor disk,
       AdaptiveTimeout timeout,
       Replica replica) {
@@ -89,6 +92,7 @@ final class PeerProbes {
     this.peers = peers;
     this.gate = gate;
     this.mark = mark;
+    this.images = images;
     this.disk = disk;
   }
 
@@ -180,6 +184,7 @@ final class PeerProbes {
             body -> {
               long answeredNanos = clock.bootNanos();
               ProbeReply probe = ProbeReply.parseFrom(body);
+              images.saw(member.name(), probe.getMark());
               answered(member, askedNanos, answeredNanos, probe);
               if (probe.getLearned() && probe.getLineage() != 0) {
                 lineage.accept(probe.getLineage());
@@ -215,6 +220,7 @@ final class PeerProbes {
         .setLatestMicros(time.latestMicros())
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
+        .setMark(mark.sighting())
         .setSyncedIndex(synced.index())
         .setSyncedTerm(synced.term())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))

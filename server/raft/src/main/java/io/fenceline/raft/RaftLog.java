@@ -12,6 +12,7 @@ import io.fenceline.raft.group.Member;
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.jraft.OutboundRpc;
 import io.fenceline.raft.jraft.SnapshotSender;
+import io.fenceline.raft.startup.ImageCheck;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.startup.TrustRequest;
@@ -128,12 +129,14 @@ public final class RaftLog implements ReplicatedLog {
     DiskMonitor disk = new DiskMonitor(options.beforeSync(), fatalErrors::fail);
     DataDirectory directory = new DataDirectory(options.directory());
     parts.push(directory);
+    directory.refuseCopy(self.name());
     marks =
         new MarkFiles(restartMark(options.credential()), directory.stopMark(), fatalErrors::fail);
     parts.push(marks);
     parts.push(this::leaveMark);
     RestartMark mark = marks.mark();
-    peers = new Peers(options, timeout, replica::mayBeWithdrawn);
+    ImageCheck images = new ImageCheck(mark, fatalErrors::fail);
+    peers = new Peers(options, timeout, images, replica::mayBeWithdrawn);
     parts.push(peers);
     Storage storage =
         Storage.open(
@@ -167,7 +170,8 @@ public final class RaftLog implements ReplicatedLog {
             new RecoveryNode(jraft, peers, directory, timeout, trust, replica),
             millis);
     probes =
-        new PeerProbes(self, options.clock(), jraft, peers, gate, mark, disk, timeout, replica);
+        new PeerProbes(
+            self, options.clock(), jraft, peers, gate, mark, images, disk, timeout, replica);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
     election =
         new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
@@ -180,6 +184,7 @@ public final class RaftLog implements ReplicatedLog {
     jraft.start(
         driver, outbound, directory.snapshots(), election::isLeaderless, peers::hears, timeout);
     replica.checkOrigin();
+    directory.claim(self.name());
     mark.check(jraft.term(), jraft.syncedLogEnd());
 
     Executor workers = pool("raft-worker", MAX_WORKERS, new SynchronousQueue<>());
@@ -201,7 +206,7 @@ public final class RaftLog implements ReplicatedLog {
             workers,
             fileReader,
             fatalErrors);
-    parts.push(new PeerServer(options, self.member(), timeout, inbound));
+    parts.push(new PeerServer(options, self.member(), timeout, images, inbound));
     fatalErrors.onFailure(this::failed);
     startJobs(recovery, storage.log());
   }

@@ -7,6 +7,7 @@ import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.startup.PeerState;
 import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.startup.TrustRequest;
+import io.fenceline.raft.startup.Witness;
 import io.fenceline.raft.storage.DataDirectory;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.Peers;
@@ -61,6 +62,11 @@ record RecoveryNode(
   @Override
   public long cluster() {
     return replica.cluster();
+  }
+
+  @Override
+  public Optional<Witness> furthestWitness() {
+    return replica.furthestWitness();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.startup.Witness;
 import io.fenceline.raft.storage.CorruptionException;
 import io.fenceline.raft.storage.StateChecks;
 import java.io.Closeable;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +107,11 @@ public interface Replica extends StateChecks {
   /** Tells its state from every other cluster's, or is 0 if it has none. Any thread may call. */
   default long cluster() {
     return 0;
+  }
+
+  /** Who outside the log has heard of the latest of this cluster's entries. Any thread may call. */
+  default Optional<Witness> furthestWitness() {
+    return Optional.empty();
   }
 
   /** Whether it is blocked, as by a disk, and so cannot lead. Any thread may call. */

@@ -100,7 +100,9 @@ final class SnapshotBorrower implements Storage.Lenders {
         }
         answers.values().forEach(answer -> others.addAll(answer.membership().all()));
         if (round == QUIET_ROUNDS) {
-          waiting.register(new PeerServer(options, self.member(), timeout, this::answer)::close);
+          waiting.register(
+              new PeerServer(options, self.member(), timeout, peers.sightings(), this::answer)
+                  ::close);
           waiting.register(
               replica.heldUp(
                   new ReplicatedLog.NodeView(self.name(), self.member().address(), true, TROUBLE)));

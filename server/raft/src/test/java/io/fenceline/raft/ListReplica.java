@@ -2,6 +2,7 @@ package io.fenceline.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.raft.startup.Witness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -21,6 +23,9 @@ class ListReplica implements Replica {
   volatile long leadingTerm;
   volatile boolean stalled;
   volatile String doubted = "";
+  volatile List<String> warnings = List.of();
+  volatile long appliedIndex;
+  volatile long heardByHost;
 
   List<String> texts() {
     return List.copyOf(applied);
@@ -29,6 +34,7 @@ class ListReplica implements Replica {
   @Override
   public void apply(List<Entry> entries) {
     for (Entry entry : entries) {
+      appliedIndex = entry.index();
       applied.add(text(entry.data()));
       if (entry.proposal() instanceof CompletableFuture<?> done) {
         done.complete(null);
@@ -57,6 +63,16 @@ class ListReplica implements Replica {
   @Override
   public boolean mayBeWithdrawn(String credential) {
     return doubted.equals(credential);
+  }
+
+  @Override
+  public List<String> warnings() {
+    return warnings;
+  }
+
+  @Override
+  public Optional<Witness> furthestWitness() {
+    return Optional.of(new Witness("h1", heardByHost));
   }
 
   @Override

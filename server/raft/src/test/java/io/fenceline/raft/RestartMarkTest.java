@@ -4,7 +4,6 @@ import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.harness.KnownBug;
 import io.fenceline.raft.TestCluster.Node;
@@ -177,38 +176,43 @@ class RestartMarkTest {
   }
 
   @Test
-  @KnownBug(name = "power-cut-beside-a-dead-node", failsWith = "the two that are left resume")
-  void aPowerCutBesideADeadNodeDoesNotStopTheLog() throws Exception {
+  void aPowerCutBesideADeadNodeLeavesTheLogWaitingForIt() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       cluster.assertAgree(cluster.nodes, cluster.commit(10));
       cluster.nodes.forEach(Node::stop);
 
       Node first = startAsAfterAPowerCut(cluster.nodes.subList(0, 2));
 
-      assertThat(first.log.leader()).as("the two that are left resume").isPresent();
+      await().until(() -> first.trouble().endsWith("waiting to hear from n3"));
+      assertThat(first.log.leader()).isEmpty();
     }
   }
 
+  /** With no host that heard of the entry, nothing that runs has any trace of it. */
   @Test
-  @KnownBug(name = "trust-can-lose-a-revoke", failsWith = "the entries after a trusted start")
-  void trustLosesNothingToADiskThatWasPutBack() throws Exception {
+  void trustInADiskThatWasPutBackIsRefusedOnlyIfAHostHasHeardOfLaterEntries() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       cluster.assertAgree(cluster.nodes, cluster.commit(10));
       Node putBack = cluster.nodes.get(0);
+      long sharedIndex = putBack.replica.appliedIndex;
       Path copy = putBack.copyDisk();
       cluster.nodes.get(1).stop();
       List<String> accepted = cluster.commit(1);
+      cluster.assertAgree(cluster.running(), accepted);
+      long acceptedIndex = putBack.replica.appliedIndex;
       cluster.running().forEach(Node::stop);
       putBack.replaceDisk(copy);
       startAsAfterAPowerCut(cluster.nodes.subList(0, 2));
 
-      // A refusal would lose nothing.
-      if (catchThrowable(() -> TrustRequest.send(putBack.directory)) == null) {
-        cluster.assertAgree(cluster.running(), cluster.commit(1));
-        assertThat(putBack.replica.texts())
-            .as("the entries after a trusted start")
-            .containsAll(accepted);
-      }
+      putBack.replica.heardByHost = acceptedIndex;
+      assertThatThrownBy(() -> TrustRequest.send(putBack.directory))
+          .hasMessageContaining("h1 has heard of accepted entries that no running node has");
+      assertThat(putBack.log.leader()).isEmpty();
+
+      putBack.replica.heardByHost = sharedIndex;
+      TrustRequest.send(putBack.directory);
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+      assertThat(putBack.replica.texts()).doesNotContainAnyElementsOf(accepted);
     }
   }
 
@@ -286,10 +290,11 @@ class RestartMarkTest {
                 || stopped.trouble().contains("too few nodes can confirm"));
   }
 
-  /** An image of a machine holds its disk and its mark, as they were at one moment. */
+  /**
+   * The entry is lost, since the one node that is left saw nothing of the other after the image.
+   */
   @Test
-  @KnownBug(name = "restored-memory-skips-the-gate", failsWith = "the entries beside an old image")
-  void aNodeThatIsResumedFromAnOldImageLosesNothing() throws Exception {
+  void aNodeThatIsResumedFromAnOldImagePassesForPausedIfNoPeerSawItLater() throws Exception {
     try (TestCluster cluster = settled(3)) {
       Node resumed = cluster.nodes.get(0);
       Node lagging = cluster.nodes.get(1);
@@ -309,14 +314,43 @@ class RestartMarkTest {
       cluster.heal();
       resumed.start();
 
-      // A node that waited would lose nothing.
-      await().until(() -> resumed.log.leader().isPresent() || resumed.trouble().contains("disk"));
-      if (resumed.log.leader().isPresent()) {
-        cluster.assertAgree(cluster.running(), cluster.commit(1));
-        assertThat(resumed.replica.texts())
-            .as("the entries beside an old image")
-            .containsAll(accepted);
-      }
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+      assertThat(resumed.replica.texts()).doesNotContainAnyElementsOf(accepted);
+    }
+  }
+
+  /** An image of a machine holds its disk and its mark, as they were at one moment. */
+  @Test
+  void aPeerThatSawItLaterKeepsItFromVoting() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node resumed = cluster.nodes.get(0);
+      Node lagging = cluster.nodes.get(1);
+      Node lost = cluster.nodes.get(2);
+      byte[] memory = resumed.stopAsInACrash();
+      Path disk = root.resolve("image");
+      FileUtils.copyDirectory(resumed.directory.toFile(), disk.toFile());
+      resumed.start();
+      cluster.awaitOpen();
+      cluster.assertAgree(cluster.nodes, cluster.commit(1));
+      resumed.replica.warnings = List.of("after the image");
+      await().until(() -> !lagging.viewOf(resumed).warnings().isEmpty());
+      cluster.isolate(lagging);
+      List<String> accepted = cluster.commitAmong(List.of(resumed, lost), 1);
+      cluster.isolate(lost);
+      resumed.stop();
+
+      resumed.replaceDisk(disk);
+      Files.write(resumed.memoryFile(), memory);
+      resumed.start();
+      cluster.mend(resumed, lagging);
+
+      await().until(() -> resumed.fatal.isDone() || resumed.log.leader().isPresent());
+      assertThat(resumed.fatal.getNow(null)).hasMessageContaining("an old image");
+      resumed.stop();
+      resumed.start();
+      await().until(() -> resumed.trouble().contains("nothing shows that its disk"));
+      cluster.heal();
+      cluster.assertAgree(cluster.nodes, accepted);
     }
   }
 

@@ -2,6 +2,7 @@ package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.harness.KnownBug;
@@ -172,7 +173,7 @@ class StartGateTest {
   }
 
   @Test
-  void aMajorityOfEmptyDisksIsRefusedUntilTheyAreGivenACopy() throws Exception {
+  void aMajorityOfEmptyDisksIsRefusedAndSoIsACopyOfTheSurvivors() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       List<String> accepted = cluster.commit(100);
       cluster.assertAgree(cluster.nodes, accepted);
@@ -189,8 +190,9 @@ class StartGateTest {
       }
       cluster.nodes.forEach(Node::stop);
       cluster.nodes.get(0).replaceDisk(survivor.directory);
-      cluster.start().assertAgree(cluster.nodes, accepted);
-      assertThat(survivor.viewOf(survivor).trouble()).isNull();
+      assertThatThrownBy(cluster.nodes.get(0)::start)
+          .hasMessageContainingAll("a copy of n3's log", "restore");
+      assertThat(cluster.nodes.get(0).directory.resolve("damaged-1")).doesNotExist();
     }
   }
 }

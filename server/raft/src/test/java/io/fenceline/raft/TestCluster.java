@@ -222,6 +222,18 @@ final class TestCluster implements AutoCloseable {
       stopping.close();
     }
 
+    /** Leaves no mark of an orderly stop, and returns the one that was in memory before it. */
+    byte[] stopAsInACrash() throws IOException {
+      isolate(this);
+      await().until(() -> others(this).stream().noneMatch(other -> viewOf(other).reachable()));
+      byte[] memory = Files.readAllBytes(memoryFile());
+      stop();
+      Files.delete(directory.resolve("stopped"));
+      Files.write(memoryFile(), memory);
+      heal();
+      return memory;
+    }
+
     boolean leads() {
       return log != null && replica.leadingTerm > 0;
     }

@@ -1,5 +1,9 @@
 package io.fenceline.acceptance;
 
+import io.fenceline.client.FencelineClient;
+import org.apache.commons.io.FileUtils;
+import java.nio.file.Files;
+import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.client.Targets;
@@ -15,7 +19,9 @@ class LostMinorityIT extends OnSite {
   private static final List<String> N2 = List.of("n2");
   private static final List<String> BOTH = List.of("n1", "n2");
 
-  private final List<Receipt> receipts = new ArrayList<>();
+  private static final Pattern HELLO = Pattern.compile("kind=\"hello\".*} [1-9]");
+
+private final List<Receipt> receipts = new ArrayList<>();
 
   @Test
   void onlyAPowerCutNeedsAnOperator() throws Exception {
@@ -49,6 +55,32 @@ class LostMinorityIT extends OnSite {
     site.awaitHealthy(BOTH);
     revoke();
     assertServed(receipts, BOTH);
+  }
+
+  @Test
+  void aHostThatHasHeardOfALostRevokeKeepsAnOldDiskFromBeingTrusted() throws Exception {
+    site.awaitHealthy(FOUNDERS);
+    revoke();
+    assertServed(receipts, BOTH);
+    site.stop(N2);
+    site.stop(N1);
+    FileUtils.copyDirectory(site.data("n1").toFile(), site.file("copy").toFile());
+    site.startNodes(N1);
+    revoke();
+    site.addHost("h1");
+    site.process("h1").awaitOutput("serves the guards");
+
+    site.kill(List.of("n1", "n3"));
+    Files.move(site.data("n1"), site.file("lost"));
+    Files.move(site.file("copy"), site.data("n1"));
+    site.loseMemory(BOTH);
+    site.launch(BOTH);
+    FencelineClient n1 = site.own(site.client(N1));
+    Wait.until("the status to name the command", Site.PATIENCE, () -> n1.status().get().toString().contains("fenceline node trust"));
+    Wait.until("the agent to dial", Site.PATIENCE, () -> HELLO.matcher(n1.metrics("n1").get()).find());
+
+    assertThat(site.run(1, "node trust --accept-risk --config " + Site.nodeFile("n1")))
+        .contains("h1 has heard of accepted entries");
   }
 
   private void startAndRevoke(List<String> nodes) throws Exception {

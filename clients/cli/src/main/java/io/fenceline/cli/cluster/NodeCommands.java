@@ -28,6 +28,7 @@ import picocli.CommandLine.Parameters;
       NodeCommands.Remove.class,
       NodeCommands.Renew.class,
       NodeCommands.Compact.class,
+      ClaimCommand.class,
       TrustCommand.class
     })
 public final class NodeCommands {

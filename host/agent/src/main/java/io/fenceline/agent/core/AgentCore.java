@@ -103,6 +103,7 @@ public final class AgentCore {
             .setVersion(AgentLink.VERSION)
             .setGeneration(table.table().generation())
             .setIncarnation(table.incarnation())
+            .setFurthest(nodes.furthest())
             .setCluster(table.hasCluster() ? table.table().cluster() : 0);
     return FromAgent.newBuilder().setHello(hello).build();
   }

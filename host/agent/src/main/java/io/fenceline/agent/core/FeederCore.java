@@ -87,7 +87,9 @@ public final class FeederCore {
   public FromAgent hello() {
     Hello.Builder hello =
         Hello.newBuilder().setVersion(AgentLink.VERSION).setGeneration(generation);
-    return FromAgent.newBuilder().setHello(hello.setIncarnation(1)).build();
+    return FromAgent.newBuilder()
+        .setHello(hello.setIncarnation(1).setFurthest(nodes.furthest()))
+        .build();
   }
 
   public void opened(Child child, HostTerms terms) {

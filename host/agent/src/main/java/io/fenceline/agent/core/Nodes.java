@@ -96,6 +96,7 @@ final class Nodes {
   private final Stagger stagger;
   private final int feeders;
   private @Nullable Node primary;
+  private NodeState furthest = NodeState.getDefaultInstance();
   private @Nullable Node backup;
 
   /** It has feeders, and its last primary was not a log node. */
@@ -189,6 +190,18 @@ final class Nodes {
       unansweredSinceNanos = NEVER;
     }
     nodes.get(node).said(state);
+    if (state.getCluster() != furthest.getCluster()
+        || state.getAppliedIndex() > furthest.getAppliedIndex()) {
+      furthest = state;
+    }
+  }
+
+  /** How far any node has said that the log goes, which a log that has lost entries must hear. */
+  NodeState furthest() {
+    return NodeState.newBuilder()
+        .setCluster(furthest.getCluster())
+        .setAppliedIndex(furthest.getAppliedIndex())
+        .build();
   }
 
   void lost(int node) {

@@ -519,6 +519,7 @@ public final class Core {
               .setLeaseMillis(ledger.terms().leaseMillis())
               .setPosition(ledger.position())
               .setSealedThrough(ledger.firstOpen() - 1)
+              .setAppliedIndex(ledger.appliedIndex())
               .setInTouch(hasLeaderOfThisRelease())
               .setTerm(knownTerm);
       ledger.ticketKey().ifPresent(state::setTicketKey);

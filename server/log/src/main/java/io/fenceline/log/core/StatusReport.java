@@ -23,7 +23,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** Describes the cluster for operators, in a size that does not grow with its trouble. */
-final class StatusReport {
+public final class StatusReport {
+  /** A node's warning while its check of readiness fails. Any trouble that it has says more. */
+  public static final String NOT_READY = "not ready: it has no leader, or lags behind it";
+
   /** Shared evenly among the hosts that have any. A host lists at least one. */
   private static final int LAGGARDS = 10_000;
 
@@ -60,9 +63,7 @@ final class StatusReport {
               .setName(node.name())
               .setAddress(node.address())
               .setReachable(node.reachable())
-              .setTrouble(
-                  Stream.concat(Stream.ofNullable(node.trouble()), node.warnings().stream())
-                      .collect(joining("; ")))
+              .setTrouble(trouble(node))
               .addAllWarnings(node.warnings()));
     }
     long lagging =
@@ -83,6 +84,14 @@ final class StatusReport {
       status.addHosts(host);
     }
     return status;
+  }
+
+  private static String trouble(ReplicatedLog.NodeView node) {
+    return Stream.concat(
+            Stream.ofNullable(node.trouble()),
+            node.warnings().stream()
+                .filter(each -> node.trouble() == null || !each.equals(NOT_READY)))
+        .collect(joining("; "));
   }
 
   private static HostStatus.Builder host(HostState table, long share, long nowNanos) {

@@ -165,6 +165,11 @@ public final class Ledger {
     commit(0);
   }
 
+  /** Of the last entry that changed the state. */
+  public long appliedIndex() {
+    return head.getAppliedIndex();
+  }
+
   /** Whether the state already holds the entry with this index. */
   public boolean holds(long index) {
     return index <= head.getAppliedIndex();

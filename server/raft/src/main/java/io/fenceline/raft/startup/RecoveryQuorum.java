@@ -215,7 +215,7 @@ public final class RecoveryQuorum {
         };
     if (members.couldBeQuorum(lost)) {
       return new Waiting(
-          "%s have lost their data, and they are a majority: accepted revokes may be gone, so the log will not start by itself"
+          "%s have lost their data, and they are a majority: accepted revokes may be gone, so the log will not start by itself. Restore it from a backup"
               .formatted(String.join(", ", names(members, lost))));
     }
     return new Floor(term(answers), longest.last());

@@ -57,6 +57,10 @@ public final class StartupRecovery {
       return 0;
     }
 
+    default Optional<Witness> furthestWitness() {
+      return Optional.empty();
+    }
+
     /** From its {@link AdaptiveTimeout}. */
     int extraMillis();
 
@@ -212,6 +216,15 @@ public final class StartupRecovery {
    */
   private RecoveryQuorum.Outcome trust(Map<Member, PeerState> running) throws IOException {
     RecoveryQuorum.Outcome outcome = RecoveryQuorum.fromRunning(running, earlier);
+    Witness witness = node.furthestWitness().orElse(null);
+    if (outcome instanceof RecoveryQuorum.Floor longest
+        && witness != null
+        && witness.index() > longest.last().index()) {
+      outcome =
+          new RecoveryQuorum.Waiting(
+              "%s has heard of accepted entries that no running node has, so one of their disks is old. Start an absent node, or restore from a backup"
+                  .formatted(witness.name()));
+    }
     if (outcome instanceof RecoveryQuorum.Floor) {
       trusted = running.values().stream().map(PeerState::incarnation).collect(toUnmodifiableSet());
       LOG.warn("{}: an operator has started the log from {}", self.name(), running.keySet());

@@ -1,6 +1,7 @@
 package io.fenceline.raft.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -11,9 +12,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's directory, held by one process at a time.
@@ -24,7 +27,7 @@ import java.util.regex.Pattern;
  * stopped      the {@link RestartMark} of an orderly stop, until the node next takes part
  * repairing    there from when damage or an empty disk was found until the node has caught up
  * damaged-N/   data that was set aside; never read or deleted
- * data/        format, vote, entries/, snapshots/
+ * data/        format, node (whose log it is), vote, entries/, snapshots/
  * </pre>
  */
 public final class DataDirectory implements AutoCloseable {
@@ -64,6 +67,39 @@ public final class DataDirectory implements AutoCloseable {
   /** Where a snapshot that does not come from the library is put together. */
   Path nextSnapshot() {
     return data().resolve("next-snapshot");
+  }
+
+  /**
+   * Refuses another node's log. A copy would count as a second witness of all that it lacks, and a
+   * log that forgets a grant gives its ticket to another patient.
+   */
+  public void refuseCopy(String node) throws IOException {
+    String writer = writer();
+    if (writer != null && !writer.equals(node)) {
+      throw new IOException(
+          "%s is a copy of %s's log, which may lack accepted grants and revokes. Start %s with its own data, or with none. If most nodes have lost theirs, restore from a backup"
+              .formatted(root, writer, node));
+    }
+  }
+
+  /** Records whose log this is. Call it before the node takes part. */
+  public void claim(String node) throws IOException {
+    if (writer() == null) {
+      DurableFiles.replace(writerFile(), Checksums.seal(node.getBytes(UTF_8)));
+    }
+  }
+
+  /** Null if that is not known, as in the data of releases up to 0.4.0. */
+  private @Nullable String writer() throws IOException {
+    try {
+      return new String(Checksums.unseal(Files.readAllBytes(writerFile()), writerFile()), UTF_8);
+    } catch (NoSuchFileException | CorruptionException _) {
+      return null;
+    }
+  }
+
+  private Path writerFile() {
+    return data().resolve("node");
   }
 
   /** Checks the format's version, or writes it if there is no data yet. */

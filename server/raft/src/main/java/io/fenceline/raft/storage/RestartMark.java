@@ -8,6 +8,7 @@ import io.fenceline.raft.storage.pb.Mark;
 import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.pb.EarlierLineage;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
+import io.fenceline.raft.transport.pb.Sighting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class RestartMark {
   private Membership membership;
   private boolean learned;
   private boolean proven;
+  private boolean voided;
   private LogEnd floor = LogEnd.EMPTY;
 
   /**
@@ -79,6 +81,22 @@ public final class RestartMark {
 
   public synchronized long lineage() {
     return mark.getLineage();
+  }
+
+  public synchronized Sighting sighting() {
+    return Sighting.newBuilder().setLineage(mark.getLineage()).setSaves(mark.getSaves()).build();
+  }
+
+  /**
+   * Empties a mark of which another node has seen a later state. Returns whether that has happened
+   * in this run, which must then end.
+   */
+  public synchronized boolean voidIfBehind(Sighting seen) {
+    if (seen.getLineage() == mark.getLineage() && seen.getSaves() > mark.getSaves()) {
+      voided = true;
+      save();
+    }
+    return voided;
   }
 
   public synchronized PeerStateRequest request() {
@@ -182,7 +200,7 @@ public final class RestartMark {
    * @param silentMillis how long ago each other node last answered
    */
   public synchronized @Nullable Mark end(Map<String, Long> silentMillis) {
-    if (!learned) {
+    if (!learned || voided) {
       return null;
     }
     learned = false;
@@ -243,7 +261,8 @@ public final class RestartMark {
   }
 
   private void save() {
-    memory.accept(versioned(mark));
+    mark.setSaves(mark.getSaves() + 1);
+    memory.accept(versioned(voided ? Mark.newBuilder().setLineage(freshLineage()) : mark));
   }
 
   private static Mark versioned(Mark.Builder mark) {

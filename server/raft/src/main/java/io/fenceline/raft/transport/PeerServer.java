@@ -51,9 +51,16 @@ public final class PeerServer implements AutoCloseable {
   private final Map<ConnectionName, ServerConnection> greeted = new ConcurrentHashMap<>();
   private final EventLoopGroup threads;
   private final Channel listener;
+  private final Sightings sightings;
 
-  public PeerServer(RaftOptions options, Member self, AdaptiveTimeout timeout, Handler handler)
+  public PeerServer(
+      RaftOptions options,
+      Member self,
+      AdaptiveTimeout timeout,
+      Sightings sightings,
+      Handler handler)
       throws IOException {
+    this.sightings = sightings;
     var address = Addresses.resolve(options.bindAddress());
     threads = Framing.threads("raft-from", THREADS);
     ChannelFuture bound =
@@ -153,10 +160,16 @@ public final class PeerServer implements AutoCloseable {
         call.refuse(
             "this is %s, not %s: a member keeps the address that it joined with"
                 .formatted(self, hello.getTo()));
+      } else if (!sightings.admits(call.from(), hello.getSeen())) {
+        call.refuse(self.name() + " was resumed from an old image, and is stopping");
       } else {
         name = new ConnectionName(call.from(), hello.getConnection());
         greeted.put(name, this);
-        call.answer(Hello.newBuilder().setTakesPieces(hello.getConnection() != 0).build());
+        Hello.Builder welcome = Hello.newBuilder().setTakesPieces(hello.getConnection() != 0);
+        if (hello.hasSeen()) {
+          welcome.setSeen(sightings.of(call.from()));
+        }
+        call.answer(welcome.build());
       }
     }
   }

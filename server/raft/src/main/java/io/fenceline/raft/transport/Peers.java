@@ -37,6 +37,7 @@ public final class Peers implements AutoCloseable {
   private final RaftOptions options;
   private final AdaptiveTimeout timeout;
   private final SslContext tls;
+  private final Sightings sightings;
   private final Predicate<String> getsNoEntries;
   private final Map<Member, Peer> peers = new ConcurrentHashMap<>();
   private volatile boolean closed;
@@ -44,7 +45,12 @@ public final class Peers implements AutoCloseable {
   /**
    * Takes whether the credential with an id is to be sent no entries, though it is not withdrawn.
    */
-  public Peers(RaftOptions options, AdaptiveTimeout timeout, Predicate<String> getsNoEntries) {
+  public Peers(
+      RaftOptions options,
+      AdaptiveTimeout timeout,
+      Sightings sightings,
+      Predicate<String> getsNoEntries) {
+    this.sightings = sightings;
     this.getsNoEntries = getsNoEntries;
     this.timeout = timeout;
     this.options = options;
@@ -58,6 +64,10 @@ public final class Peers implements AutoCloseable {
     }
     peer.usedNanos = System.nanoTime();
     return Objects.requireNonNull(peer.links.get(lane));
+  }
+
+  public Sightings sightings() {
+    return sightings;
   }
 
   public boolean isConnected(Member member) {
@@ -133,7 +143,7 @@ public final class Peers implements AutoCloseable {
       InetSocketAddress address =
           Addresses.parse(options.routes().getOrDefault(member.address(), member.address()));
       IntFunction<ClientConnection> connections =
-          millis -> new ClientConnection(member, refused, timeout, spares, millis);
+          millis -> new ClientConnection(member, refused, timeout, sightings, spares, millis);
       return new PeerLink(thread, tls, address, timeout, connections);
     }
 

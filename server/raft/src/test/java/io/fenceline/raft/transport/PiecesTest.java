@@ -1,12 +1,15 @@
 package io.fenceline.raft.transport;
 
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.raft.group.Member;
 import io.fenceline.raft.transport.pb.Frame;
 import io.fenceline.raft.transport.pb.Piece;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,12 +57,7 @@ class PiecesTest {
 
   @Test
   void neitherAPauseNorSmallFramesOnASlowPathOpenASpareLink() throws InterruptedException {
-    SpareLinks spares =
-        new SpareLinks(
-            "spare",
-            _ -> {
-              throw new AssertionError("a spare link was dialled");
-            });
+    SpareLinks spares = sparesThatFailWhenDialled();
     long beforePauseNanos = System.nanoTime();
     Thread.sleep(700);
     spares.answered(beforePauseNanos);
@@ -73,5 +71,40 @@ class PiecesTest {
 
   private static ByteString zeroes(int size) {
     return ByteString.copyFrom(new byte[size]);
+  }
+
+  /** The Raft library sends nothing more while its window is full, so no later frame may come. */
+  @Test
+  void aBacklogFromBeforeThePathWasKnownToStaySlowOpensTheSpareLinks() throws InterruptedException {
+    SpareLinks spares = sparesThatFailWhenDialled();
+    ClientConnection own =
+        new ClientConnection(
+            new Member("n2", "127.0.0.1:1"),
+            _ -> false,
+            new AdaptiveTimeout(),
+            null,
+            spares,
+            60_000);
+    EmbeddedChannel channel = new EmbeddedChannel(own);
+    PieceSender sender = new PieceSender(own, 1, spares);
+    long firstCallNanos = System.nanoTime();
+    spares.answered(firstCallNanos + HOURS.toNanos(1)); // Quick, however busy this machine is.
+    Thread.sleep(700);
+    spares.answered(firstCallNanos);
+    sender.send(Frame.newBuilder().setBody(zeroes(100_000)).build());
+
+    spares.answered(System.nanoTime() - MILLISECONDS.toNanos(100));
+
+    assertThatThrownBy(sender::sendQueued).hasMessageContaining("dialled");
+    spares.close();
+    channel.finishAndReleaseAll();
+  }
+
+  private static SpareLinks sparesThatFailWhenDialled() {
+    return new SpareLinks(
+        "spare",
+        _ -> {
+          throw new AssertionError("a spare link was dialled");
+        });
   }
 }

@@ -118,7 +118,7 @@ final class HttpApi implements AutoCloseable {
                 new BundleEndpoints(receipts, cosigning, pool("bundles", 1)).all(),
                 new ConsentRecordEndpoints(log, pool("consent-records", 1)).all(),
                 new DeclarationEndpoints(log, administration).all(),
-                new AdminEndpoints(node, log, receipts).all(),
+                new AdminEndpoints(node, keys.signer(), log, receipts).all(),
                 new RestoreEndpoints(log).all(),
                 new CredentialEndpoints(log, keys, records, administration).all(),
                 StaticFiles.all())

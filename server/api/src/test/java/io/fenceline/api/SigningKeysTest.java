@@ -1,9 +1,10 @@
 package io.fenceline.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.FencelineClient;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,13 +60,31 @@ class SigningKeysTest {
   }
 
   @Test
-  @KnownBug(name = "grown-cluster-keeps-old-quorum", failsWith = "how many of five must sign")
-  void aClusterThatHasGrownNeedsItsNewMajority() throws IOException {
-    ClusterFiles files = found(3);
-    files.issueJoiningNode(Cluster.node("n4"));
-    files.issueJoiningNode(Cluster.node("n5"));
+  void aClusterGrowsOnlyUnderKeysThatNeedItsNewMajority() throws Exception {
+    try (Cluster cluster = Cluster.start(directory, 3)) {
+      FencelineClient client = cluster.client(cluster.files.profile().withPatience(Cluster.START));
+      ServerConfig fourth = cluster.files.issueJoiningNode(Cluster.node("n4"));
+      ServerConfig fifth = cluster.files.issueJoiningNode(Cluster.node("n5"));
+      for (Path mark : List.of(fourth.restartMark(), fifth.restartMark())) {
+        cluster.closing(() -> Files.deleteIfExists(mark));
+      }
+      cluster.start(fourth);
+      cluster.start(fifth);
+      client.addNode("n4", fourth.peerAddress()).join();
 
-    assertThat(quorumOf(files.config("n1"))).as("how many of five must sign").isEqualTo(3);
+      assertThatThrownBy(() -> client.addNode("n5", fifth.peerAddress()).join())
+          .hasMessageContainingAll("2 of the 5 nodes could sign", "key rotate");
+
+      cluster.files.rotateSigners();
+      cluster.log.stopAll();
+      for (ServerConfig node : cluster.files.configs()) {
+        cluster.start(node);
+      }
+      client.addNode("n5", fifth.peerAddress()).join();
+      assertThat(quorumOf(cluster.files.config("n1")))
+          .as("how many of five must sign")
+          .isEqualTo(3);
+    }
   }
 
   private ClusterFiles found(int size) throws IOException {

@@ -23,6 +23,7 @@ import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.NodeStatus;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
+import io.fenceline.receipt.Signer;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +40,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Membership, the archive, backups and compaction. Each is logged with who asked for it. */
-public record AdminEndpoints(String node, LogClient log, HistoryReader receipts) {
+public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryReader receipts) {
   private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
 
   public List<Endpoint> all() {
@@ -101,11 +102,26 @@ public record AdminEndpoints(String node, LogClient log, HistoryReader receipts)
     return call.body()
         .map(body -> peerAddress(RequestReader.fields(body, List.of("address"))))
         .compose(at ->
+            call.await(log.service().status()).map(status -> checkSigners(status, name)).map(at))
+        .compose(at ->
             changeMember(
                 call,
                 name,
                 "added " + name + " at " + at,
                 turn -> log.service().addNode(name, at, turn)));
+  }
+
+  /** Half may sign, as while a node is added before the one that it replaces is removed. */
+  private ClusterStatus checkSigners(ClusterStatus status, String added) {
+    int members = status.getNodesCount() + 1;
+    if (2 * signer.quorum() < members
+        && !signer.isFromBeforeQuorums()
+        && status.getNodesList().stream().noneMatch(each -> each.getName().equals(added))) {
+      throw NOT_DONE.because(
+          "with %s, a minority of %d of the %d nodes could sign a proof. If it replaces a node, remove that first. If the cluster is growing, first run 'fenceline key rotate' and restart each node with its new keys"
+              .formatted(added, signer.quorum(), members));
+    }
+    return status;
   }
 
   private Future<Reply> removeNode(ApiCall call) {

@@ -4,6 +4,7 @@ import io.fenceline.harness.Child;
 import io.fenceline.harness.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A log node in a process of its own, which ends when its parent does. */
@@ -12,11 +13,12 @@ record NodeProcess(Child child) implements AutoCloseable {
     return start(configFile, "2g");
   }
 
-  static NodeProcess start(Path configFile, String heap) throws IOException {
-    List<String> command =
+  static NodeProcess start(Path configFile, String heap, String... wrapper) throws IOException {
+    List<String> command = new ArrayList<>(List.of(wrapper));
+    command.addAll(
         JavaCommand.SERVER
             .with("-Xmx" + heap, "@" + Path.of("../../bin/log-node.options").toAbsolutePath())
-            .forMain(NodeProcess.class.getName(), configFile);
+            .forMain(NodeProcess.class.getName(), configFile));
     return new NodeProcess(Child.start(configFile.resolveSibling("output.txt"), command));
   }
 

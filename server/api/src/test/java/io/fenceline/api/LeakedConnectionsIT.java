@@ -1,0 +1,52 @@
+package io.fenceline.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Targets;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LeakedConnectionsIT {
+  private static final int FILES = 1_024;
+
+  @Test
+  void theyLeaveTheLogTheFilesThatItNeeds(@TempDir Path directory) throws Exception {
+    try (Cluster cluster = new Cluster(directory, 1)) {
+      cluster.closing(
+          NodeProcess.start(cluster.files.configFile("n1"), "1g", "prlimit", "--nofile=" + FILES));
+      FencelineClient client = cluster.client(cluster.files.profile().withPatience(Cluster.START));
+      client.revoke(Targets.patient("before")).await();
+      Http http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_1_1);
+      assertThat(http.get("/healthz").status()).isEqualTo(200);
+
+      Queue<RawCaller> leaked = new ConcurrentLinkedQueue<>();
+      long open =
+          IntStream.range(0, FILES * 5 / 8)
+              .boxed()
+              .gather(Gatherers.mapConcurrent(16, _ -> isServed(http, leaked)))
+              .filter(served -> served)
+              .count();
+      leaked.forEach(cluster::closing);
+
+      assertThat(open).isBetween(FILES / 4L, FILES / 2L);
+      assertThat(http.send("POST", "/v1/compactions", "").status()).isEqualTo(200);
+    }
+  }
+
+  private static boolean isServed(Http http, Queue<RawCaller> leaked) {
+    return catchThrowable(() -> {
+      RawCaller caller = new RawCaller(http);
+      leaked.add(caller);
+      caller.head("GET /healthz", "a: b").lineStarting("{");
+    })
+        == null;
+  }
+}

@@ -53,6 +53,7 @@ public final class AgentLink {
     return new Bootstrap()
         .group(threads)
         .channel(EpollSocketChannel.class)
+        .resolver(Lookups.SYSTEM)
         .option(ChannelOption.TCP_NODELAY, true)
         // What is unsent at a hang-up is stale, and would only arrive when the log is busiest.
         .option(ChannelOption.SO_LINGER, 0)

@@ -55,6 +55,7 @@ public final class Framing {
     return new Bootstrap()
         .group(threads)
         .channel(NioSocketChannel.class)
+        .resolver(Lookups.SYSTEM)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }

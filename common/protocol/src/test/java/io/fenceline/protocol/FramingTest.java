@@ -14,12 +14,14 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayOutputStream;
+import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -167,6 +169,38 @@ class FramingTest {
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
       closed.complete(null);
+    }
+  }
+
+  @Test
+  void aLookupThatHangsLeavesItsThreadFreeAndThenEndsTheAttempt() throws Exception {
+    CompletableFuture<Void> asked = new CompletableFuture<>();
+    CompletableFuture<Void> timedOut = new CompletableFuture<>();
+    Lookups hanging =
+        new Lookups(name -> {
+          asked.complete(null);
+          timedOut.join();
+          throw new UnknownHostException(name);
+        });
+    EventLoopGroup thread = Framing.threads("test", 1);
+    try {
+      assertThat(List.of(Framing.client(thread), AgentLink.client(thread)))
+          .allMatch(client -> client.config().resolver() instanceof Lookups);
+      Channel channel =
+          Framing.client(thread)
+              .resolver(hanging)
+              .handler(new ChannelInboundHandlerAdapter())
+              .connect(Addresses.parse("n1.test:1"))
+              .channel();
+      asked.get(20, SECONDS);
+
+      thread.submit(() -> {}).get(20, SECONDS);
+
+      timedOut.complete(null);
+      channel.closeFuture().get(20, SECONDS);
+    } finally {
+      timedOut.complete(null);
+      thread.shutdownGracefully(0, 1, SECONDS);
     }
   }
 }

@@ -95,6 +95,25 @@ class UpgradeTest extends OnOneNode {
     assertThat(state.ledger().entryVersion()).isEqualTo(2);
     assertThat(state.ledger().recent().digest()).isEqualTo(-549138479670307724L);
 
+    assertAllSurviveTheUpgrade();
+    assertThat(ask(revoking("k1", target("p0", "diary", "labs"))).getFirstPosition()).isOne();
+  }
+
+  /** A running cluster of three wrote this set. Empty renewals stand for Raft's own entries. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoThoseOfTheFourthRelease(boolean fromSnapshot) throws IOException, VerificationException {
+    replay("0.4.0", fromSnapshot);
+    assertThat(state.ledger().entryVersion()).isEqualTo(4);
+    assertThat(state.ledger().position()).isEqualTo(6);
+
+    assertAllSurviveTheUpgrade();
+    Request.Builder repeat = revoking("k1", target("p0", "diary", "labs")).toBuilder();
+    repeat.getRevokeBuilder().setRequester("admin");
+    assertThat(ask(repeat.build()).getFirstPosition()).isOne();
+  }
+
+  private void assertAllSurviveTheUpgrade() throws IOException, VerificationException {
     state.history().held(ask(revoking("", target("somebody", "", ""))).getEvent()).join();
     state.save(Files.createDirectories(directory.resolve("upgraded"))).join();
     state.load(directory.resolve("upgraded"));
@@ -109,7 +128,6 @@ class UpgradeTest extends OnOneNode {
     for (long id = 1; id <= 6; id++) {
       assertThat(assertStillServed(id).format()).isEqualTo(2);
     }
-    assertThat(ask(revoking("k1", target("p0", "diary", "labs"))).getFirstPosition()).isOne();
   }
 
   @Test

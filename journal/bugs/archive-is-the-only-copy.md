@@ -22,6 +22,10 @@ A large archive cannot be held: it exists because the history outgrew the node's
 disk stops the node. So the copies get 2 minutes and half of the free room. Beyond that `backup` exits with 4, unless the
 operator has taken the archive over with `--without-archive`. Nothing can bring back a file whose every copy is gone.
 
+A further design was weighed and not built: `backup` copies what its destination lacks, and a node drops an era only once a
+backup holds it. A third archive directory on the backup's storage already does just that, at any size, and the manual now
+says so. To require it would only move the loss from two storages to three, and fill the nodes' disks at sites that have two.
+
 ## Test
 
 `ArchiveIT` restores from a backup after the loss of both directories. `ArchiveTest.aBackupsCopyOutlivesTheLossOfTheArchive`

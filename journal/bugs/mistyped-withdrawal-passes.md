@@ -24,6 +24,13 @@ For the ids that exist, no fix is possible in the log. They are issued offline, 
 that the cluster's directory could have issued, and the log is in the same state whether it did or not. To answer 404
 would say of every token that leaked before its first use that it was not withdrawn.
 
+### Tried, and not kept
+
+Confirming only the ids that the log has recorded was tried, by dropping the check digits from the endpoint. The withdrawal
+of an unused token or of a new host then fails with 404, and so did `WithdrawalTest`. Recording each first use would not help
+those. It trades a false "withdrawn" in one of 65,536 slips of several digits for a false "unknown" at each such withdrawal.
+The exact fix is a longer id, once no node of 0.4.0 has to read it.
+
 ## Test
 
 `CheckedIdsTest`, which cannot be compiled without the fix. `EdgesTest.anIdThatWasNeverIssuedIsNotCalledWithdrawn`

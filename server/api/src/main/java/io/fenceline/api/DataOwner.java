@@ -26,8 +26,9 @@ public final class DataOwner {
    */
   public static boolean check(ServerConfig config, Credential credential) throws IOException {
     Path file = config.data().resolve(FILE);
-    if (Files.notExists(file) || !isSound(Files.readString(file, ISO_8859_1))) {
-      if (Files.exists(config.raft())) {
+    String kept = Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1);
+    if (!isSound(kept)) {
+      if (Files.exists(config.raft()) && !kept.contains(hash(credential).toString())) {
         return true;
       }
       claim(config, credential);

@@ -128,6 +128,7 @@ class RestoredClusterIT extends OnOwnNodes {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void norOnOneThatAnEarlierReleaseWrote(boolean withSnapshot) throws Exception {
+    awaitOwnRecord(cluster);
     giveAnotherClustersDiskToN1(withSnapshot);
     Files.delete(owner("n1"));
 

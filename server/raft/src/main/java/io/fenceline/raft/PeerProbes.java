@@ -49,6 +49,9 @@ final class PeerProbes {
   /** For a follower on which {@link #now} has not been called recently. */
   private static final int IDLE_PERIOD_MILLIS = 25;
 
+  /** Longer than a failed attempt to connect and the pause after it. */
+  private static final int UNDIALLED_MILLIS = 700;
+
   private static final long RECENT_NANOS = 10_000_000_000L;
 
   private record LastReply(
@@ -68,6 +71,9 @@ final class PeerProbes {
   private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private volatile ClockRate ownRate = ClockRate.POSSIBLE;
+  private long dialledNanos = System.nanoTime();
+  private volatile List<String> cannotDial = List.of();
+  private volatile boolean undialled;
   private volatile long readNanos;
   private int turn;
 
@@ -129,7 +135,32 @@ final class PeerProbes {
     List<LastReply> recent = heard.values().stream().filter(this::isRecent).toList();
     List<ClockRate> rates = recent.stream().map(h -> ClockRate.of(h.rate().faultyRatio())).toList();
     ownRate = ClockRate.judge(rates, members.size());
+    judgeDialling(members, others, recent);
     timeout.adjust(recent.stream().map(LastReply::roundTrip).toList(), members.size());
+  }
+
+  /**
+   * A leader's heartbeats go by its own connections, and calls reach it by the others'. It is unfit
+   * once a majority answer it and cannot dial it. Fewer could not elect another node.
+   */
+  private void judgeDialling(Set<Member> members, List<Member> connected, List<LastReply> recent) {
+    cannotDial =
+        members.stream()
+            .filter(each -> !each.equals(self.member()) && !connected.contains(each))
+            .map(Member::name)
+            .toList();
+    long failing =
+        recent.stream()
+            .filter(each -> each.probe().getCannotDialList().contains(self.name()))
+            .count();
+    long nowNanos = System.nanoTime();
+    if (failing <= members.size() / 2) {
+      dialledNanos = nowNanos;
+    }
+    // After a start or a split, the others' handshakes may end several round trips after its own.
+    undialled =
+        NANOSECONDS.toMillis(nowNanos - dialledNanos)
+            > UNDIALLED_MILLIS + 4L * timeout.extraMillis();
   }
 
   /** Asks every connected member now, out of turn. */
@@ -221,6 +252,7 @@ final class PeerProbes {
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
         .setMark(mark.sighting())
+        .addAllCannotDial(cannotDial)
         .setSyncedIndex(synced.index())
         .setSyncedTerm(synced.term())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
@@ -250,16 +282,19 @@ final class PeerProbes {
 
   /** Why this node should give up the lead now, if there is a reason. */
   @Nullable String reasonToResign() {
-    return clockOrDisk(disk.isStalled());
+    return fault(disk.isStalled());
   }
 
   /** Why this node should not be given the lead, if there is a reason. */
   private @Nullable String ownTrouble() {
     String gateTrouble = gate.trouble();
-    return gateTrouble != null ? gateTrouble : clockOrDisk(disk.hasStalledRecently());
+    return gateTrouble != null ? gateTrouble : fault(disk.hasStalledRecently());
   }
 
-  private @Nullable String clockOrDisk(boolean stalled) {
+  private @Nullable String fault(boolean stalled) {
+    if (undialled) {
+      return "most nodes cannot dial it";
+    }
     return switch (ownRate) {
       case FAST -> "its clock runs too fast against the majority's";
       case SLOW -> "its clock runs too slowly against the majority's";

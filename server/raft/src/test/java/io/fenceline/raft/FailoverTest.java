@@ -180,4 +180,21 @@ class FailoverTest {
       assertThat(blocked.trouble()).contains("stalled");
     }
   }
+
+  @Test
+  void aLeaderThatMostNodesCannotDialHandsOverAndSaysWhy() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node deaf = cluster.leader();
+      // One at a time, or both might give it up as their connections close.
+      for (Node other : cluster.others(deaf)) {
+        cluster.proxy(other, deaf).drop();
+        await().until(() -> !other.viewOf(deaf).reachable());
+      }
+
+      cluster.assertAgree(cluster.others(deaf), cluster.commitAmong(cluster.others(deaf), 1));
+      await().until(() -> deaf.trouble().equals("most nodes cannot dial it"));
+      cluster.heal();
+      await().until(() -> deaf.viewOf(deaf).trouble() == null);
+    }
+  }
 }

@@ -1,16 +1,16 @@
 package io.fenceline.acceptance;
 
-import io.fenceline.client.FencelineClient;
-import org.apache.commons.io.FileUtils;
-import java.nio.file.Files;
-import java.util.regex.Pattern;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
 /** One node of three is gone for good, so the log stops whenever another does. */
@@ -21,7 +21,7 @@ class LostMinorityIT extends OnSite {
 
   private static final Pattern HELLO = Pattern.compile("kind=\"hello\".*} [1-9]");
 
-private final List<Receipt> receipts = new ArrayList<>();
+  private final List<Receipt> receipts = new ArrayList<>();
 
   @Test
   void onlyAPowerCutNeedsAnOperator() throws Exception {
@@ -76,8 +76,12 @@ private final List<Receipt> receipts = new ArrayList<>();
     site.loseMemory(BOTH);
     site.launch(BOTH);
     FencelineClient n1 = site.own(site.client(N1));
-    Wait.until("the status to name the command", Site.PATIENCE, () -> n1.status().get().toString().contains("fenceline node trust"));
-    Wait.until("the agent to dial", Site.PATIENCE, () -> HELLO.matcher(n1.metrics("n1").get()).find());
+    Wait.until(
+        "the status to name the command",
+        Site.PATIENCE,
+        () -> n1.status().get().toString().contains("fenceline node trust"));
+    Wait.until(
+        "the agent to dial", Site.PATIENCE, () -> HELLO.matcher(n1.metrics("n1").get()).find());
 
     assertThat(site.run(1, "node trust --accept-risk --config " + Site.nodeFile("n1")))
         .contains("h1 has heard of accepted entries");

@@ -8,6 +8,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.linux.UnnamedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;
@@ -59,12 +60,9 @@ public final class FileExport extends Export implements AutoCloseable {
     pending = new PendingFile(path);
   }
 
-  /**
-   * Removes the hidden copies that crashed exporters left in a directory whose file system lacks
-   * {@code O_TMPFILE}. Starting an export there does that too.
-   */
-  public static void removeOrphans(Path directory) throws IOException {
-    PartFile.removeOrphans(directory);
+  /** Throws, with the cause, if no export can be made in this directory. */
+  public static void checkDirectory(Path directory) throws IOException {
+    UnnamedFile.in(directory).close();
   }
 
   /**
@@ -199,11 +197,10 @@ public final class FileExport extends Export implements AutoCloseable {
   }
 
   private boolean tryToFinish() throws Refused, IOException {
-    PendingFile.Naming naming = pending.naming();
-    try (var check = new FinalPermit(guard, naming)) {
+    try (var check = new FinalPermit(guard, pending)) {
       List<Ticketed<?>> parts = parts();
       remove(spansOf(check.begin(parts), parts));
-      naming.prepare();
+      pending.sync();
       return check.link();
     }
   }

@@ -9,7 +9,6 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -28,19 +27,18 @@ final class FinalPermit implements AutoCloseable {
   private static final int MAX_TICKETS = 12_000;
 
   private final Guard guard;
-  private final PendingFile.Naming naming;
+  private final PendingFile file;
   private final CountDownLatch ended = new CountDownLatch(1);
   private final EffectOptions options = EffectOptions.DEFAULT.withAbort(() -> giveUpSoon(ended));
   private Permit.@Nullable Scope permit;
 
-  /** It closes the naming before the permit, so that no hidden copy outlasts a receipt. */
-  FinalPermit(Guard guard, PendingFile.Naming naming) {
+  FinalPermit(Guard guard, PendingFile file) {
     this.guard = guard;
-    this.naming = naming;
+    this.file = file;
   }
 
   /** Opens the permit for the parts that are not revoked, and returns the indexes of the others. */
-  BitSet begin(List<? extends Ticketed<?>> parts) throws Refused, IOException {
+  BitSet begin(List<? extends Ticketed<?>> parts) throws Refused {
     while (true) {
       guard.check(Tickets.withCurrent(List.of()));
       BitSet revoked = Batches.findRevoked(guard, parts);
@@ -59,7 +57,7 @@ final class FinalPermit implements AutoCloseable {
     }
   }
 
-  private BitSet beginForAll(List<? extends Ticketed<?>> parts) throws Refused, IOException {
+  private BitSet beginForAll(List<? extends Ticketed<?>> parts) throws Refused {
     var wide = new WidePermit(guard, this::giveUpSoon);
     keep(wide);
     while (true) {
@@ -87,29 +85,25 @@ final class FinalPermit implements AutoCloseable {
     if (ended.getCount() == 0) {
       return false;
     }
-    naming.link();
+    file.link();
     return true;
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     Permit.Scope open;
     synchronized (this) {
       ended.countDown();
       open = permit;
       permit = null;
     }
-    try {
-      naming.close();
-    } finally {
-      if (open != null) {
-        open.close();
-      }
+    if (open != null) {
+      open.close();
     }
   }
 
   /** Its abort may have come and gone already. */
-  private void keep(Permit.Scope opened) throws IOException {
+  private void keep(Permit.Scope opened) {
     synchronized (this) {
       permit = opened;
     }
@@ -126,10 +120,6 @@ final class FinalPermit implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    try {
-      close();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    close();
   }
 }

@@ -262,7 +262,7 @@ class FileExportIT {
     var rows = Rows.grant(cluster, "large", 12_001, 0);
     cluster.grant("unrelated", "large");
     try (var pending = new PendingFile(directory.resolve("export"));
-        var finishing = new FinalPermit(guard, pending.naming())) {
+        var finishing = new FinalPermit(guard, pending)) {
       assertThat(finishing.begin(rows).isEmpty()).isTrue();
       cluster.revoke("unrelated", "large");
       assertThat(finishing.link())
@@ -270,7 +270,7 @@ class FileExportIT {
           .isTrue();
     }
     try (var pending = new PendingFile(directory.resolve("late"));
-        var finishing = new FinalPermit(guard, pending.naming())) {
+        var finishing = new FinalPermit(guard, pending)) {
       cluster.grant("another", "large");
       assertThat(finishing.begin(rows).isEmpty()).isTrue();
       cluster.revoke("another", "large");

@@ -31,7 +31,7 @@ final class FileExports {
       throw new IllegalArgumentException("--export-dir " + directory + " is not a directory");
     }
     if (directory != null) {
-      FileExport.removeOrphans(directory);
+      FileExport.checkDirectory(directory);
     }
     this.guard = guard;
     open = new Handles<>("file", MAX_OPEN, idleTimeout, nanos, FileExports::close);

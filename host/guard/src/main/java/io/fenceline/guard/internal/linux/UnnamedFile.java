@@ -1,11 +1,11 @@
 package io.fenceline.guard.internal.linux;
 
 import java.io.IOException;
+import java.nio.file.AccessMode;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 
 /** A file that no directory lists until it is linked, and that goes with its process till then. */
 public final class UnnamedFile implements AutoCloseable {
@@ -20,12 +20,18 @@ public final class UnnamedFile implements AutoCloseable {
     this.descriptor = descriptor;
   }
 
-  /** One for this user alone. Null if the directory or its file system does not allow it. */
-  public static @Nullable UnnamedFile in(Path directory) {
+  /** One for this user alone. */
+  public static UnnamedFile in(Path directory) throws IOException {
     try (NativeBuffer name = NativeBuffer.of(directory.toString())) {
       int flags = O_TMPFILE | O_RDWR | Descriptor.O_CLOEXEC;
       long result = Linux.OPENAT.call(AT_FDCWD, name.address(), flags, 0600);
-      return result < 0 ? null : new UnnamedFile(new Descriptor((int) result));
+      if (result < 0) {
+        directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
+        throw new IOException(
+            "cannot make a file without a name in %s. It needs free space on a file system with O_TMPFILE, such as a local ext4 or XFS volume, as a crash would leave any other file behind"
+                .formatted(directory));
+      }
+      return new UnnamedFile(new Descriptor((int) result));
     }
   }
 

@@ -52,6 +52,9 @@ final class PendingFile implements AutoCloseable {
 
   /** Moves bytes towards the start. */
   void move(long from, long to, long length) throws IOException {
+    if (from == to) {
+      return;
+    }
     byte[] buffer = new byte[(int) Math.min(COPY_BYTES, length)];
     for (long done = 0; done < length; done += buffer.length) {
       var part = ByteBuffer.wrap(buffer, 0, (int) Math.min(buffer.length, length - done));

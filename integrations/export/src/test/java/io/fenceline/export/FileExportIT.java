@@ -200,6 +200,48 @@ class FileExportIT {
   }
 
   @Test
+  void aLongFileNeedsNoMoreMemoryThanItsPatientsTickets(@TempDir Path logs) throws Exception {
+    Path path = directory.resolve("export");
+    Object[] arguments = {
+      host.directory(), path, cluster.grant("long-a", "labs"), cluster.grant("long-a", "drugs"), cluster.grant("long-b", "labs")
+    };
+    List<String> command = new ArrayList<>(Child.javaCommand(LongFile.class.getName(), arguments));
+    command.add(command.indexOf(LongFile.class.getName()), "-Xmx48m");
+    try (Child child = Child.start(logs.resolve("log"), command)) {
+      child.awaitOutput("written");
+      cluster.revoke("long-b", "labs");
+      child.tell("");
+      child.awaitOutput("left out " + LongFile.RECORDS / 100);
+    }
+    assertThat(Files.readString(path).equals("a".repeat(LongFile.RECORDS / 100 * 99))).isTrue();
+  }
+
+  /** Writes records whose neighbours have other tickets. One in a hundred needs the second. */
+  static final class LongFile {
+    static final int RECORDS = 2_000_000;
+
+    public static void main(String[] arguments) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(arguments[0]), "long", "test", "tests"));
+      own.awaitLease(Duration.ofMinutes(1));
+      List<Ticketed<byte[]>> rows = new ArrayList<>();
+      for (int i = 0; i < 1_000; i++) {
+        Ticket ticket = Ticket.parse(arguments[i % 100 == 7 ? 4 : 2 + i % 2]);
+        rows.add(Ticketed.of(ticket, (i % 100 == 7 ? "b" : "a").getBytes(UTF_8)));
+      }
+      try (var export = new FileExport(own, Path.of(arguments[1]))) {
+        for (int i = 0; i < RECORDS; i += rows.size()) {
+          export.writeAll(rows);
+        }
+        System.out.println("written");
+        System.in.read();
+        export.finish();
+        System.out.println("left out " + export.leftOut());
+        System.in.read();
+      }
+    }
+  }
+
+  @Test
   void whatWasWrittenInAPermitGoesWithThatPermitsTicket() throws Exception {
     var row = Ticketed.of(cluster.grant("source", "labs"), "row ".getBytes(UTF_8));
     Path path = directory.resolve("export");
@@ -243,6 +285,8 @@ class FileExportIT {
     Path path = directory.resolve("export");
     try (var export = new FileExport(guard, path)) {
       export.write(row);
+      assertThatThrownBy(() -> export.writeAll(rows)).hasMessageContaining("cluster");
+      rows.addAll(0, Collections.nCopies(5_000, row));
       assertThatThrownBy(() -> export.writeAll(rows)).hasMessageContaining("cluster");
       try {
         assertThatThrownBy(() -> export.transfer(stream)).hasMessageStartingWith("lease expired");

@@ -17,15 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class FileExports {
   private static final int MAX_OPEN = 256;
 
+  /** What fits in the sidecar's heap, in all open files together. */
+  static final int MAX_TICKETS = 1_000_000;
+
   private final Guard guard;
   private final @Nullable Path directory;
   private final Handles<FileExport> open;
+  private final long maxTickets;
 
   FileExports(Guard guard, @Nullable Path directory, Duration idleTimeout) throws IOException {
-    this(guard, directory, idleTimeout, System::nanoTime);
+    this(guard, directory, idleTimeout, System::nanoTime, MAX_TICKETS);
   }
 
-  FileExports(Guard guard, @Nullable Path directory, Duration idleTimeout, LongSupplier nanos)
+  FileExports(Guard guard, @Nullable Path directory, Duration idleTimeout, LongSupplier nanos, long maxTickets)
       throws IOException {
     if (directory != null && !Files.isDirectory(directory)) {
       throw new IllegalArgumentException("--export-dir " + directory + " is not a directory");
@@ -34,6 +38,7 @@ final class FileExports {
       FileExport.checkDirectory(directory);
     }
     this.guard = guard;
+    this.maxTickets = maxTickets;
     open = new Handles<>("file", MAX_OPEN, idleTimeout, nanos, FileExports::close);
     this.directory = directory;
   }
@@ -59,7 +64,14 @@ final class FileExports {
     FileExport file = open.find(id);
     try {
       synchronized (file) {
+        long before = file.ticketsKept();
         file.writeAll(records);
+        if (file.ticketsKept() > before
+            && open.values().mapToLong(FileExport::ticketsKept).sum() > maxTickets) {
+          throw new IllegalArgumentException(
+              "the open files may hold %d different tickets together; export fewer patients at a time"
+                  .formatted(maxTickets));
+        }
       }
     } catch (Refused | IOException | RuntimeException failure) {
       discard(id);

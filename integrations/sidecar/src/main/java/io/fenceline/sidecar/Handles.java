@@ -8,6 +8,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,10 @@ final class Handles<T> {
     }
     entry.usedNanos = nanos.getAsLong();
     return entry.value;
+  }
+
+  Stream<T> values() {
+    return open.values().stream().map(entry -> entry.value);
   }
 
   void discard(String id) {

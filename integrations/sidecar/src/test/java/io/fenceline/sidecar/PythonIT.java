@@ -248,7 +248,7 @@ class PythonIT {
     Guard guard = host.guard("impatient");
     var now = new AtomicLong();
     var calls = new AtomicLong();
-    var impatient = new FileExports(guard, files, Duration.ofMillis(300), now::get);
+    var impatient = new FileExports(guard, files, Duration.ofMillis(300), now::get, FileExports.MAX_TICKETS);
     String abandoned = impatient.create("abandoned", null);
     try (var api = new LocalApi(guard, Set.of(Caller.ownUser()), false, impatient);
         var server =

@@ -1,5 +1,8 @@
 package io.fenceline.sidecar;
 
+import java.util.stream.Stream;
+import io.fenceline.data.Ticketed;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -264,6 +267,25 @@ class SidecarIT {
       Gate.declare("address:127.0.0.1:" + server.port());
       assertAnswer(server.port(), "GET", "/v1/ready", "", 401, "own user");
     }
+  }
+
+  @Test
+  void aFileWithMoreTicketsThanFitIsRefusedAndTheOthersGoOn() throws Exception {
+    var files = new FileExports(host.guard("limited"), directory, Handles.IDLE_TIMEOUT, () -> 0, 3);
+    var rows =
+        Stream.of("a", "b", "c", "d")
+            .map(scope -> Ticketed.of(cluster.grant("many", scope), new byte[] {'x'}))
+            .toList();
+    String first = files.create("first", null);
+    String second = files.create("second", null);
+    files.write(first, rows.subList(0, 2));
+
+    assertThatThrownBy(() -> files.write(second, rows.subList(2, 4)))
+        .hasMessageContaining("3 different tickets");
+
+    files.write(first, rows.subList(0, 3));
+    assertThat(files.finish(first)).isZero();
+    assertThat(directory.resolve("first")).hasContent("xxxxx");
   }
 
   private static String curlAs(int user, String... arguments) throws Exception {

@@ -27,6 +27,8 @@ public record WeakGuards(List<Member> members) {
       return Optional.of("observing");
     } else if (enforcement.endsWith("-sinks-only") || enforcement.equals("receiver")) {
       return Optional.of("no gate");
+    } else if (enforcement.endsWith("-sidecar")) {
+      return Optional.of("only what passes its sidecar");
     } else if (enforcement.equals("self-reported")) {
       return Optional.of("trusted to stop itself");
     }

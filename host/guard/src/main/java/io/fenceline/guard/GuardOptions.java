@@ -18,6 +18,7 @@ import java.time.Duration;
  * @param intercepts whether opening instruments the JDK, so that plain I/O in a direct effect is
  *     held as if it had used a sink, and the {@link Gate} sees every other write
  * @param observes whether the gate only reports the writes that it would refuse
+ * @param sidecar whether the component is another process, which has no gate
  */
 public record GuardOptions(
     Path directory,
@@ -28,7 +29,8 @@ public record GuardOptions(
     Duration abortLead,
     Clock clock,
     boolean intercepts,
-    boolean observes) {
+    boolean observes,
+    boolean sidecar) {
   public static final Duration DEFAULT_ABORT_LEAD = Duration.ofSeconds(1);
 
   public GuardOptions {
@@ -52,6 +54,7 @@ public record GuardOptions(
         DEFAULT_ABORT_LEAD,
         Clock.system(),
         true,
+        false,
         false);
   }
 
@@ -62,23 +65,32 @@ public record GuardOptions(
    */
   public GuardOptions withEnforcement(Enforcement value) {
     return new GuardOptions(
-        directory, name, kind, owner, value, abortLead, clock, intercepts, observes);
+        directory, name, kind, owner, value, abortLead, clock, intercepts, observes, sidecar);
   }
 
   public GuardOptions withAbortLead(Duration value) {
     return new GuardOptions(
-        directory, name, kind, owner, enforcement, value, clock, intercepts, observes);
+        directory, name, kind, owner, enforcement, value, clock, intercepts, observes, sidecar);
   }
 
   public GuardOptions withClock(Clock value) {
     return new GuardOptions(
-        directory, name, kind, owner, enforcement, abortLead, value, intercepts, observes);
+        directory, name, kind, owner, enforcement, abortLead, value, intercepts, observes, sidecar);
+  }
+
+  /** For a guard that stands for another process, whose own writes it cannot see. Receipts say so. */
+  public GuardOptions asSidecar() {
+    return new GuardOptions(
+        directory, name, kind, owner, enforcement, abortLead, clock, intercepts, observes, true);
   }
 
   /** What receipts say held this component's deadlines. */
   public String claim() {
     if (!intercepts || observes) {
       return enforcement.label() + (intercepts ? "-observing" : "-sinks-only");
+    }
+    if (sidecar && enforcement != Enforcement.SELF_REPORTED) {
+      return enforcement.label() + "-sidecar";
     }
     // In the receipts of older guards, the bare word means that there was no gate.
     return enforcement.label() + (enforcement == Enforcement.RECEIVER ? "-gated" : "");
@@ -94,7 +106,7 @@ public record GuardOptions(
    */
   public GuardOptions observing() {
     return new GuardOptions(
-        directory, name, kind, owner, enforcement, abortLead, clock, intercepts, true);
+        directory, name, kind, owner, enforcement, abortLead, clock, intercepts, true, sidecar);
   }
 
   /**
@@ -107,6 +119,6 @@ public record GuardOptions(
    */
   public GuardOptions withoutInterception() {
     return new GuardOptions(
-        directory, name, kind, owner, enforcement, abortLead, clock, false, observes);
+        directory, name, kind, owner, enforcement, abortLead, clock, false, observes, sidecar);
   }
 }

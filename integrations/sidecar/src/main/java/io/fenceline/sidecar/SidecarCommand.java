@@ -89,7 +89,7 @@ public final class SidecarCommand implements Callable<Integer> {
       names = "--self-reported-permits",
       description =
           "Also lend permits on the caller's word that a receiver has a time limit. Receipts then"
-              + " say self-reported, and not kernel-timer.")
+              + " say self-reported, and not kernel-timer-sidecar.")
   boolean selfReportedPermits;
 
   @Option(names = "--pid-permits-only", hidden = true, description = "The default.")
@@ -167,7 +167,7 @@ public final class SidecarCommand implements Callable<Integer> {
     boolean allowsSelfReported = apiPort != null && selfReportedPermits;
     Enforcement enforcement =
         allowsSelfReported ? Enforcement.SELF_REPORTED : Enforcement.KERNEL_TIMER;
-    var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement);
+    var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement).asSidecar();
     Set<Long> users = new HashSet<>(otherUsers);
     users.add(Caller.ownUser());
     var closed = new CountDownLatch(1);

@@ -191,7 +191,7 @@ class PythonIT {
     assertThat(cluster.revoke("dead", "calls").components())
         .filteredOn(component -> component.name().equals("python"))
         .singleElement()
-        .satisfies(component -> assertThat(component.enforcement()).startsWith("kernel-timer"));
+        .satisfies(component -> assertThat(component.enforcement()).isEqualTo("kernel-timer-sidecar"));
     try (Child tests = python(environment, "calls.py")) {
       tests.finish();
     }

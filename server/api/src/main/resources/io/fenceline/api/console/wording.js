@@ -151,6 +151,7 @@ export function weakness({ enforcement }) {
   if (enforcement === "kernel-timer" || enforcement === "receiver-gated") return "";
   if (enforcement.endsWith("-observing")) return "observing";
   if (enforcement.endsWith("-sinks-only") || enforcement === "receiver") return "no gate";
+  if (enforcement.endsWith("-sidecar")) return "only what passes its sidecar";
   return enforcement === "self-reported" ? "trusted to stop itself" : `enforcement "${enforcement}"`;
 }
 

@@ -112,6 +112,8 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
       response.finish();
     } catch (Resumption.Impossible impossible) {
       response.fail(409, "cannot-resume", String.valueOf(impossible.getMessage()));
+    } catch (HttpExport.Uncountable uncountable) {
+      response.fail(406, "cannot-count", String.valueOf(uncountable.getMessage()));
     } catch (Exception | Error failure) {
       Refused refused = Refused.find(failure);
       if (refused == null) {

@@ -58,6 +58,7 @@ public abstract sealed class Export permits FileExport, HttpExport {
    * @return the indexes of the records that were left out
    */
   public final BitSet writeAll(List<Ticketed<byte[]>> records) throws Refused, IOException {
+    beforeWriteAll();
     Runnable undo = mark();
     long leftOutBefore = leftOut;
     try {
@@ -138,6 +139,8 @@ public abstract sealed class Export permits FileExport, HttpExport {
   long awaitRoom(int bytes) throws Refused, IOException {
     return CHUNK_BYTES;
   }
+
+  void beforeWriteAll() throws IOException {}
 
   void beforeTransfer() throws IOException {}
 

@@ -31,6 +31,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The response to one request. Its head goes out with the first write, under that write's tickets.
@@ -41,10 +43,7 @@ import java.util.Map;
  * room for, and the response says how many records were left out.
  */
 public final class HttpExport extends Export {
-  /**
-   * Says how many records were left out, if any were. As a trailer it counts them all, and as a
-   * header those before the body began.
-   */
+  /** Says how many records were left out, as a trailer, or as a header if none was sent. */
   public static final String LEFT_OUT = "fenceline-left-out";
 
   /** Each would have a proxy keep the response in spite of {@code Cache-Control}. */
@@ -65,6 +64,15 @@ public final class HttpExport extends Export {
   private boolean last;
   private boolean lostPlace;
   private long sentBytes;
+  private @Nullable LongFunction<String> closingLine;
+
+  /** The reader could not be told that records were left out. */
+  static final class Uncountable extends IOException {
+    Uncountable() {
+      super(
+          "this response could not say that revoked records were left out; ask with 'TE: trailers' over HTTP/1.1, or have the service send uncompressed NDJSON or set a closing line");
+    }
+  }
 
   /** HTTP/1.0, which nginx speaks by default, has no chunks. */
   HttpExport(Guard guard, GuardedSocket socket, Request request, boolean chunked) {
@@ -92,6 +100,15 @@ public final class HttpExport extends Export {
       throw new IllegalArgumentException(name + " would have a proxy send the data unguarded");
     }
     head.headers().add(name, value);
+    return this;
+  }
+
+  /**
+   * Says how the body ends if records were left out, given their count. {@link #writeAll} needs this
+   * unless the body is uncompressed NDJSON, or the reader takes trailers.
+   */
+  public HttpExport closingLine(LongFunction<String> line) {
+    closingLine = line;
     return this;
   }
 
@@ -165,6 +182,13 @@ public final class HttpExport extends Export {
   }
 
   @Override
+  void beforeWriteAll() throws Uncountable {
+    if (!headOnly && !(takesTrailers && chunked) && !hasLastLine()) {
+      throw new Uncountable();
+    }
+  }
+
+  @Override
   void beforeTransfer() throws IOException {
     if (resumption.isSeeking()) {
       throw new Resumption.Impossible("this response is a stream, and not a series of records");
@@ -210,10 +234,6 @@ public final class HttpExport extends Export {
     if (!started) {
       if (!headOnly) {
         head.headers().remove(CONTENT_LENGTH);
-      }
-      if (leftOut > 0 && !(takesTrailers && chunked) && !hasLastLine()) {
-        // This reader will get no count at the end.
-        head.headers().set(LEFT_OUT, leftOut);
       }
       HttpUtil.setTransferEncodingChunked(head, chunked && !headOnly);
       begin();
@@ -261,13 +281,16 @@ public final class HttpExport extends Export {
 
   private boolean hasLastLine() {
     return !head.headers().contains(CONTENT_ENCODING)
-        && (type().contains("ndjson") || type().contains("jsonl"));
+        && (closingLine != null || type().contains("ndjson") || type().contains("jsonl"));
   }
 
   /** Proxies drop trailers and few clients show them, so a body of JSON lines says it as well. */
   private byte[] notice() {
     if (leftOut == 0 || !hasLastLine()) {
       return new byte[0];
+    }
+    if (closingLine != null) {
+      return closingLine.apply(leftOut).getBytes(UTF_8);
     }
     String line =
         type().contains("fhir")

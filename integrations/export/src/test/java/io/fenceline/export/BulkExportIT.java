@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
 import java.io.BufferedReader;
@@ -22,6 +21,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** One patient's revoke does not spoil an export of many. */
 class BulkExportIT {
   private static final int ROW_BYTES = 1_000;
+  private static final LongFunction<String> CLOSING = count -> "# left out: " + count + "\n";
 
   private static TestCluster cluster;
   private static Guard guard;
@@ -74,7 +75,7 @@ class BulkExportIT {
         var socket = new Socket(InetAddress.getLoopbackAddress(), csv.port())) {
       assertThat(get(fhir).body().lines().toList().get(2))
           .contains("OperationOutcome", "left out: 1");
-      assertThat(get(csv).body()).isEqualTo("0 x\n2 x\n");
+      assertThat(get(csv).body()).isEqualTo("0 x\n2 x\n# left out: 1\n");
       assertThat(get(none).headers().allValues(HttpExport.LEFT_OUT)).containsExactly("1");
 
       String request = "GET / HTTP/1.1\r\nHost: a\r\nTE: trailers\r\nConnection: close\r\n\r\n";
@@ -90,14 +91,11 @@ class BulkExportIT {
     var rows = Rows.grant(cluster, "untold", 3, 1);
     cluster.revoke("p1", "untold");
     try (var csv = serve(rows, "text/csv")) {
-      assertThat(get(csv).headers().allValues(HttpExport.LEFT_OUT))
-          .as("the count of those left out")
-          .containsExactly("1");
+      assertThat(get(csv).body()).as("the count of those left out").endsWith("# left out: 1\n");
     }
   }
 
   @Test
-  @KnownBug(name = "csv-download-omits-in-silence", failsWith = "the count of those left out later")
   void aReaderThatTakesNoTrailersIsToldOfAPatientWhoIsLeftOutLater() throws Exception {
     var rows = Rows.grant(cluster, "later", 3, 1);
     cluster.revoke("p1", "later");
@@ -106,14 +104,34 @@ class BulkExportIT {
             guard,
             0,
             (request, response) -> {
-              response.header("content-type", "text/csv").write(rows.get(0));
+              response.header("content-type", "text/csv").closingLine(CLOSING).write(rows.get(0));
               response.writeAll(rows.subList(1, 3));
             })) {
-      var response = get(csv);
-      assertThat(response.body()).isEqualTo("0 x\n2 x\n");
-      assertThat(response.headers().allValues(HttpExport.LEFT_OUT))
-          .as("the count of those left out later")
-          .containsExactly("1");
+      assertThat(get(csv).body()).isEqualTo("0 x\n2 x\n# left out: 1\n");
+    }
+  }
+
+  @Test
+  void aDownloadThatCouldNotSayWhatItLeftOutIsRefusedBeforeItsFirstByte() throws Exception {
+    var rows = Rows.grant(cluster, "uncounted", 3, 1);
+    try (var server =
+        ExportServer.onLoopback(
+            guard,
+            0,
+            (request, response) -> {
+              if (request.headers().get("accept-encoding") != null) {
+                response.header("content-encoding", "gzip");
+              }
+              response.header("content-type", request.headers().get("accept", "")).writeAll(rows);
+            })) {
+      for (var refused :
+          List.of(
+              get(server, "accept", "text/csv"),
+              get(server, "accept", "application/x-ndjson", "accept-encoding", "gzip"))) {
+        assertThat(refused.statusCode()).isEqualTo(406);
+        assertThat(refused.body()).contains("TE: trailers", "closing line").doesNotContain("0 x");
+      }
+      assertThat(get(server, "accept", "text/csv", "te", "trailers").body()).hasLineCount(3);
     }
   }
 
@@ -124,7 +142,8 @@ class BulkExportIT {
     cluster.revoke("p1998", "resumed");
     try (var server = serve(rows, "text/csv")) {
       var rest = get(server, Resumption.HEADER, hash(rows.get(1_995)));
-      assertThat(Rows.patients(rest.body().lines().toList())).containsExactly(1_996, 1_997, 1_999);
+      assertThat(rest.body()).hasLineCount(4).endsWith("# left out: 2\n");
+      assertThat(Rows.patients(rest.body().lines().limit(3).toList())).containsExactly(1_996, 1_997, 1_999);
       assertThat(get(server, Resumption.HEADER, hash(rows.get(5))).statusCode()).isEqualTo(409);
       assertThat(get(server, Resumption.HEADER, "7").statusCode()).isEqualTo(400);
     }
@@ -137,7 +156,12 @@ class BulkExportIT {
 
   private static ExportServer serve(List<Ticketed<byte[]>> rows, String type) throws Exception {
     return ExportServer.onLoopback(
-        guard, 0, (request, response) -> response.header("content-type", type).writeAll(rows));
+        guard, 0, (request, response) -> {
+          if (type.equals("text/csv")) {
+            response.closingLine(CLOSING);
+          }
+          response.header("content-type", type).writeAll(rows);
+        });
   }
 
   private static HttpResponse<String> get(ExportServer server, String... headers) throws Exception {

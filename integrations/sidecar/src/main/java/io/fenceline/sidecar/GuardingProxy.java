@@ -38,6 +38,9 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
   /** Its first word when each line of the body names its own tickets. */
   private static final String PER_LINE = "per-line";
 
+  /** The last line of such a body if records were left out, with {count} for their number. */
+  private static final String CLOSING_LINE = "fenceline-closing-line";
+
   private static final int MAX_UNGUARDED_BYTES = 1 << 20;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(60);
   private static final Set<String> READS = Set.of("GET", "HEAD", "OPTIONS", "QUERY");
@@ -54,6 +57,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           "trailer",
           "transfer-encoding",
           "upgrade",
+          CLOSING_LINE,
           Tickets.HEADER);
 
   /** What a client needs in order to act on an error whose body is withheld. */
@@ -208,6 +212,7 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           }
         });
     if (perLine) {
+      headers.firstValue(CLOSING_LINE).ifPresent(line -> response.closingLine(count -> line.replace("{count}", "" + count) + "\n"));
       var whole = new UnitOfWork(guard);
       whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
       boolean empty = headOnly || BODILESS.contains(answer.statusCode());

@@ -322,7 +322,7 @@ class ProxyIT {
         HttpRequest.newBuilder(request(port, "GET", "/script", ""), (name, value) -> true)
             .header("range", "bytes=" + first.length() + "-");
     var response = HTTP.send(ranged.build(), HttpResponse.BodyHandlers.ofString());
-    assertThat(response.body()).isEmpty();
+    assertThat(response.body()).isEqualTo("# left out: 1\n");
     assertThat(response.statusCode()).isEqualTo(200);
     assertThat(response.headers().map())
         .containsKey("fenceline-left-out")
@@ -396,6 +396,7 @@ class ProxyIT {
   private static void begin(HttpExchange exchange, int status, String tickets, byte[] start)
       throws IOException {
     exchange.getResponseHeaders().set("fenceline-tickets", tickets);
+    exchange.getResponseHeaders().set("fenceline-closing-line", "# left out: {count}");
     exchange.sendResponseHeaders(status, 0);
     exchange.getResponseBody().write(start);
     exchange.getResponseBody().flush();

@@ -55,7 +55,7 @@ final class DatabaseRoutes {
         (request, response) ->
             notes.scan(
                 Ticket.parse(request.headers().get("Reader-Ticket")),
-                rows -> response.writeAll(Ticketed.mapAll(rows, row -> row.body.getBytes(UTF_8))),
+                rows -> response.closingLine(count -> "\nleft out: " + count).writeAll(Ticketed.mapAll(rows, row -> row.body.getBytes(UTF_8))),
                 "patient = ?",
                 request.path().substring("/download/".length())));
   }

@@ -60,24 +60,49 @@ class ReleaseIT {
     }
   }
 
-  /** Builds it with an empty local repository, and sees that the release supplied the guard. */
+  /** Each brings another version of Netty, and Maven would mix their modules. */
+  @Test
+  void theLibrariesWorkBesideTheAwsSdkSpringBootAndGrpc() throws Exception {
+    Shell shell = Shell.in(directory);
+    maven(
+        shell,
+        CONSUMER.resolveSibling("neighbours"),
+        RELEASE.resolve("maven"),
+        "dependency:copy-dependencies");
+    try {
+      shell.ok("up --port 0");
+      String java = System.getProperty("java.home") + "/bin/java";
+      String jars = "project/target/dependency/*";
+      var run = shell.run(List.of(java, "-cp", jars, "project/Neighbours.java", ".fenceline"));
+      assertThat(run.expect(0).out())
+          .contains("the SDK read an export", "the SDK read a page", "gRPC connected");
+    } finally {
+      shell.ok("down --delete");
+    }
+  }
+
+  /** Runs the goals on a copy of the project, with an empty local repository. */
+  private static void maven(Shell shell, Path project, Path release, String... goals)
+      throws Exception {
+    shell.run(List.of("cp", "-r", project.toString(), "project")).expect(0);
+    Stream<String> command =
+        Stream.of(
+            "mvn",
+            "-q",
+            "-B",
+            "--file=project",
+            "-Dmaven.repo.local=" + shell.file("repository"),
+            "-Dfenceline.repository=" + release.toUri(),
+            "-Dcache.repository=" + localRepository(),
+            "-Dfenceline.version=" + version);
+    shell.run(Stream.concat(command, Stream.of(goals)).toList()).expect(0);
+  }
+
+  /** Builds it, and sees that the release supplied the guard. */
   private String buildNewProject(Shell shell) throws Exception {
-    shell.run(List.of("cp", "-r", CONSUMER.toString(), "project")).expect(0);
-    shell
-        .run(
-            List.of(
-                "mvn",
-                "-q",
-                "-B",
-                "--file=project",
-                "-Dmaven.repo.local=" + shell.file("repository"),
-                "-Dfenceline.repository=" + shell.file("fenceline-" + version + "/maven").toUri(),
-                "-Dcache.repository=" + localRepository(),
-                "-Dfenceline.version=" + version,
-                "compiler:compile",
-                // This goal also fetches what is needed only at run time.
-                "compiler:testCompile"))
-        .expect(0);
+    // The second goal also fetches what is needed only at run time.
+    Path release = shell.file("fenceline-" + version + "/maven");
+    maven(shell, CONSUMER, release, "compiler:compile", "compiler:testCompile");
     try (Stream<Path> files = Files.walk(shell.file("repository/io/fenceline"))) {
       List<Path> all = files.toList();
       assertThat(all)
@@ -104,7 +129,7 @@ class ReleaseIT {
     }
   }
 
-  /** Where this build's libraries lie. It has all that Maven needs, so nothing is downloaded. */
+  /** Where this build's libraries lie. Maven downloads only what it lacks. */
   static String localRepository() {
     String junit = Test.class.getProtectionDomain().getCodeSource().getLocation().toString();
     return junit.substring(0, junit.lastIndexOf("/org/junit/"));

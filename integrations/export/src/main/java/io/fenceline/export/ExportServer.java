@@ -14,7 +14,12 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -67,7 +72,14 @@ public final class ExportServer implements AutoCloseable {
 
   /** Serves HTTPS. It ends TLS itself: a proxy in front would hold bytes that nothing guards. */
   public static ExportServer withTls(
-      Guard guard, InetSocketAddress address, SslContext tls, Handler handler) throws IOException {
+      Guard guard, InetSocketAddress address, SSLContext tls, Handler handler) throws IOException {
+    return withTls(guard, address, tls::createSSLEngine, handler);
+  }
+
+  /** The same with an engine for each connection, such as one that needs a client's certificate. */
+  public static ExportServer withTls(
+      Guard guard, InetSocketAddress address, Supplier<SSLEngine> tls, Handler handler)
+      throws IOException {
     return start(guard, address, tls, handler);
   }
 
@@ -83,15 +95,14 @@ public final class ExportServer implements AutoCloseable {
         .awaitUninterruptibly();
   }
 
-  @SuppressWarnings("deprecation") // Its successor is not in Netty 4.1, which Spring Boot 3 has.
   private static ExportServer start(
-      Guard guard, InetSocketAddress address, @Nullable SslContext tls, Handler handler)
+      Guard guard, InetSocketAddress address, @Nullable Supplier<SSLEngine> tls, Handler handler)
       throws IOException {
     SocketSink.prepare(guard);
     // The gate leaves their connections to GuardedSocket.
     var loops =
-        new io.netty.channel.epoll.EpollEventLoopGroup(
-            EVENT_LOOPS, OwnThreads.of(new DefaultThreadFactory("fenceline-export")));
+        new MultiThreadIoEventLoopGroup(
+            EVENT_LOOPS, OwnThreads.of(new DefaultThreadFactory("fenceline-export")), EpollIoHandler.newFactory());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
@@ -113,7 +124,7 @@ public final class ExportServer implements AutoCloseable {
   }
 
   private static ChannelInitializer<EpollSocketChannel> acceptor(
-      Guard guard, @Nullable SslContext tls, Handler handler) {
+      Guard guard, @Nullable Supplier<SSLEngine> tls, Handler handler) {
     Semaphore room = new Semaphore(MAX_CONNECTIONS);
     return new ChannelInitializer<>() {
 
@@ -125,7 +136,9 @@ public final class ExportServer implements AutoCloseable {
         }
         channel.closeFuture().addListener(closed -> room.release());
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          SSLEngine engine = tls.get();
+          engine.setUseClientMode(false);
+          channel.pipeline().addLast(new SslHandler(engine));
         }
         channel
             .pipeline()

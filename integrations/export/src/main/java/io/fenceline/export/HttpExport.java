@@ -80,7 +80,7 @@ public final class HttpExport extends Export {
     this.socket = socket;
     this.chunked = chunked;
     headOnly = request.method().equals("HEAD");
-    takesTrailers = request.headers().containsValue("te", "trailers", true);
+    takesTrailers = request.headers().takesTrailers();
     resumption = new Resumption(request.headers().get(Resumption.HEADER));
   }
 

@@ -10,7 +10,7 @@ import java.net.InetSocketAddress;
 public final class Request {
   private final String method;
   private final String target;
-  private final HttpHeaders headers;
+  private final Headers headers;
   private final byte[] content;
   private final InetSocketAddress local;
   private final InetSocketAddress remote;
@@ -24,7 +24,7 @@ public final class Request {
       InetSocketAddress remote) {
     this.method = method;
     this.target = target;
-    this.headers = headers;
+    this.headers = new Headers(headers);
     this.content = content;
     this.local = local;
     this.remote = remote;
@@ -44,7 +44,7 @@ public final class Request {
     return new QueryStringDecoder(target).path();
   }
 
-  public HttpHeaders headers() {
+  public Headers headers() {
     return headers;
   }
 

@@ -4,7 +4,9 @@ import io.fenceline.export.ExportServer;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -200,9 +202,9 @@ public final class SidecarCommand implements Callable<Integer> {
     if (tls == null) {
       return ExportServer.onLoopback(guard, proxy.port, relay);
     }
-    var context = SslContextBuilder.forServer(tls.certificate.toFile(), tls.key.toFile()).build();
+    var context = SslContextBuilder.forServer(tls.certificate.toFile(), tls.key.toFile()).sslProvider(SslProvider.JDK).build();
     var address = new InetSocketAddress(tls.address, proxy.port);
-    return ExportServer.withTls(guard, address, context, relay);
+    return ExportServer.withTls(guard, address, ((JdkSslContext) context).context(), relay);
   }
 
   /** The JVM stays up until the guard has left the registry. */

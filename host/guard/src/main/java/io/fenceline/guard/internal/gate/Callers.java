@@ -123,7 +123,7 @@ public final class Callers {
 
   static boolean isOwn(String writer) {
     return OWN.stream().anyMatch(writer::startsWith)
-        || (writer.startsWith("io.netty.") && OwnThreads.includeCurrent());
+        || (writer.contains("io.netty.") && OwnThreads.includeCurrent());
   }
 
   static boolean isKafkaReader(String writer) {

@@ -100,6 +100,7 @@ def service(worker: Worker, port: int) -> ThreadingHTTPServer:
                 label, body = fenceline.http.UNGUARDED, b""
             self.send_response_only(status)
             self.send_header(*label)
+            self.send_header("Fenceline-Closing-Line", "left out: {count}")
             self.send_header("Content-Length", str(len(body)))
             with suppress(ConnectionError):
                 self.end_headers()

@@ -11,7 +11,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs bin/fenceline with a script for its JVM, so that making the cache takes as long as needed. */
+/**
+ * Runs bin/fenceline with a script for its JVM, so that making the cache takes as long as needed.
+ */
 class LauncherTest {
   private static final String JAVA =
       """

@@ -162,12 +162,14 @@ public final class Pipeline {
   private void exporter(int port) throws Exception {
     serve(
         port,
-        (app, patient, response) ->
-            observations.scan(
-                app,
-                rows -> response.writeAll(Ticketed.mapAll(rows, Observation::line)),
-                "patient = ? ORDER BY id",
-                patient));
+        (app, patient, response) -> {
+          response.closingLine(count -> "# left out: " + count + "\n");
+          observations.scan(
+              app,
+              rows -> response.writeAll(Ticketed.mapAll(rows, Observation::line)),
+              "patient = ? ORDER BY id",
+              patient);
+        });
   }
 
   private void consume(

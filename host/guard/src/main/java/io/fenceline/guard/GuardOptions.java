@@ -78,7 +78,9 @@ public record GuardOptions(
         directory, name, kind, owner, enforcement, abortLead, value, intercepts, observes, sidecar);
   }
 
-  /** For a guard that stands for another process, whose own writes it cannot see. Receipts say so. */
+  /**
+   * For a guard that stands for another process, whose own writes it cannot see. Receipts say so.
+   */
   public GuardOptions asSidecar() {
     return new GuardOptions(
         directory, name, kind, owner, enforcement, abortLead, clock, intercepts, observes, true);

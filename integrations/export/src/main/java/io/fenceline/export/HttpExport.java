@@ -104,8 +104,8 @@ public final class HttpExport extends Export {
   }
 
   /**
-   * Says how the body ends if records were left out, given their count. {@link #writeAll} needs this
-   * unless the body is uncompressed NDJSON, or the reader takes trailers.
+   * Says how the body ends if records were left out, given their count. {@link #writeAll} needs
+   * this unless the body is uncompressed NDJSON, or the reader takes trailers.
    */
   public HttpExport closingLine(LongFunction<String> line) {
     closingLine = line;

@@ -143,7 +143,8 @@ class BulkExportIT {
     try (var server = serve(rows, "text/csv")) {
       var rest = get(server, Resumption.HEADER, hash(rows.get(1_995)));
       assertThat(rest.body()).hasLineCount(4).endsWith("# left out: 2\n");
-      assertThat(Rows.patients(rest.body().lines().limit(3).toList())).containsExactly(1_996, 1_997, 1_999);
+      assertThat(Rows.patients(rest.body().lines().limit(3).toList()))
+          .containsExactly(1_996, 1_997, 1_999);
       assertThat(get(server, Resumption.HEADER, hash(rows.get(5))).statusCode()).isEqualTo(409);
       assertThat(get(server, Resumption.HEADER, "7").statusCode()).isEqualTo(400);
     }
@@ -156,7 +157,9 @@ class BulkExportIT {
 
   private static ExportServer serve(List<Ticketed<byte[]>> rows, String type) throws Exception {
     return ExportServer.onLoopback(
-        guard, 0, (request, response) -> {
+        guard,
+        0,
+        (request, response) -> {
           if (type.equals("text/csv")) {
             response.closingLine(CLOSING);
           }

@@ -92,7 +92,11 @@ class ExportIT {
             .toList();
     cluster.revoke("row777", "labs");
     try (var own =
-        ExportServer.onLoopback(guard, 0, (unused, response) -> response.header("content-type", "application/x-ndjson").writeAll(rows))) {
+        ExportServer.onLoopback(
+            guard,
+            0,
+            (unused, response) ->
+                response.header("content-type", "application/x-ndjson").writeAll(rows))) {
       assertThat(get(own.port(), "/").body()).hasSize(19_990);
     }
   }
@@ -248,7 +252,11 @@ class ExportIT {
             Ticketed.of(cluster.grant("large", "rows"), new byte[FITS_IN_OUR_SOCKET]),
             Ticketed.of(cluster.grant("small", "rows"), new byte[] {'#'}));
     try (var own =
-            ExportServer.onLoopback(guard, 0, (unused, response) -> response.header("content-type", "application/x-ndjson").writeAll(rows));
+            ExportServer.onLoopback(
+                guard,
+                0,
+                (unused, response) ->
+                    response.header("content-type", "application/x-ndjson").writeAll(rows));
         var reader = Gate.exempt();
         var socket = new Socket()) {
       socket.setReceiveBufferSize(65_536);

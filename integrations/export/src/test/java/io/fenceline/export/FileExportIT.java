@@ -203,7 +203,11 @@ class FileExportIT {
   void aLongFileNeedsNoMoreMemoryThanItsPatientsTickets(@TempDir Path logs) throws Exception {
     Path path = directory.resolve("export");
     Object[] arguments = {
-      host.directory(), path, cluster.grant("long-a", "labs"), cluster.grant("long-a", "drugs"), cluster.grant("long-b", "labs")
+      host.directory(),
+      path,
+      cluster.grant("long-a", "labs"),
+      cluster.grant("long-a", "drugs"),
+      cluster.grant("long-b", "labs")
     };
     List<String> command = new ArrayList<>(Child.javaCommand(LongFile.class.getName(), arguments));
     command.add(command.indexOf(LongFile.class.getName()), "-Xmx48m");

@@ -29,7 +29,12 @@ final class FileExports {
     this(guard, directory, idleTimeout, System::nanoTime, MAX_TICKETS);
   }
 
-  FileExports(Guard guard, @Nullable Path directory, Duration idleTimeout, LongSupplier nanos, long maxTickets)
+  FileExports(
+      Guard guard,
+      @Nullable Path directory,
+      Duration idleTimeout,
+      LongSupplier nanos,
+      long maxTickets)
       throws IOException {
     if (directory != null && !Files.isDirectory(directory)) {
       throw new IllegalArgumentException("--export-dir " + directory + " is not a directory");

@@ -212,7 +212,10 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           }
         });
     if (perLine) {
-      headers.firstValue(CLOSING_LINE).ifPresent(line -> response.closingLine(count -> line.replace("{count}", "" + count) + "\n"));
+      headers
+          .firstValue(CLOSING_LINE)
+          .ifPresent(
+              line -> response.closingLine(count -> line.replace("{count}", "" + count) + "\n"));
       var whole = new UnitOfWork(guard);
       whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
       boolean empty = headOnly || BODILESS.contains(answer.statusCode());

@@ -169,7 +169,8 @@ public final class SidecarCommand implements Callable<Integer> {
     boolean allowsSelfReported = apiPort != null && selfReportedPermits;
     Enforcement enforcement =
         allowsSelfReported ? Enforcement.SELF_REPORTED : Enforcement.KERNEL_TIMER;
-    var options = GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement).asSidecar();
+    var options =
+        GuardOptions.of(directory, name, kind, owner).withEnforcement(enforcement).asSidecar();
     Set<Long> users = new HashSet<>(otherUsers);
     users.add(Caller.ownUser());
     var closed = new CountDownLatch(1);
@@ -202,7 +203,10 @@ public final class SidecarCommand implements Callable<Integer> {
     if (tls == null) {
       return ExportServer.onLoopback(guard, proxy.port, relay);
     }
-    var context = SslContextBuilder.forServer(tls.certificate.toFile(), tls.key.toFile()).sslProvider(SslProvider.JDK).build();
+    var context =
+        SslContextBuilder.forServer(tls.certificate.toFile(), tls.key.toFile())
+            .sslProvider(SslProvider.JDK)
+            .build();
     var address = new InetSocketAddress(tls.address, proxy.port);
     return ExportServer.withTls(guard, address, ((JdkSslContext) context).context(), relay);
   }

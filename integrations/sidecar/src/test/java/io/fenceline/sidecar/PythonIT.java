@@ -191,7 +191,8 @@ class PythonIT {
     assertThat(cluster.revoke("dead", "calls").components())
         .filteredOn(component -> component.name().equals("python"))
         .singleElement()
-        .satisfies(component -> assertThat(component.enforcement()).isEqualTo("kernel-timer-sidecar"));
+        .satisfies(
+            component -> assertThat(component.enforcement()).isEqualTo("kernel-timer-sidecar"));
     try (Child tests = python(environment, "calls.py")) {
       tests.finish();
     }
@@ -248,7 +249,8 @@ class PythonIT {
     Guard guard = host.guard("impatient");
     var now = new AtomicLong();
     var calls = new AtomicLong();
-    var impatient = new FileExports(guard, files, Duration.ofMillis(300), now::get, FileExports.MAX_TICKETS);
+    var impatient =
+        new FileExports(guard, files, Duration.ofMillis(300), now::get, FileExports.MAX_TICKETS);
     String abandoned = impatient.create("abandoned", null);
     try (var api = new LocalApi(guard, Set.of(Caller.ownUser()), false, impatient);
         var server =

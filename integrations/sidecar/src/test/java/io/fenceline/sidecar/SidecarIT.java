@@ -1,14 +1,13 @@
 package io.fenceline.sidecar;
 
-import java.util.stream.Stream;
-import io.fenceline.data.Ticketed;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
+import io.fenceline.data.Ticketed;
 import io.fenceline.export.ExportServer;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -34,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

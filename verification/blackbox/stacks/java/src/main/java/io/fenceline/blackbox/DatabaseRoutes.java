@@ -52,12 +52,14 @@ final class DatabaseRoutes {
     return ExportServer.onLoopback(
         guard,
         port,
-        (request, response) ->
-            notes.scan(
-                Ticket.parse(request.headers().get("Reader-Ticket")),
-                rows -> response.closingLine(count -> "\nleft out: " + count).writeAll(Ticketed.mapAll(rows, row -> row.body.getBytes(UTF_8))),
-                "patient = ?",
-                request.path().substring("/download/".length())));
+        (request, response) -> {
+          response.header("content-type", "application/x-ndjson");
+          notes.scan(
+              Ticket.parse(request.headers().get("Reader-Ticket")),
+              rows -> response.writeAll(Ticketed.mapAll(rows, row -> row.body.getBytes(UTF_8))),
+              "patient = ?",
+              request.path().substring("/download/".length()));
+        });
   }
 
   private void put(Job job) throws Refused, SQLException {

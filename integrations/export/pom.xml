@@ -81,6 +81,10 @@
                 <includes>
                   <include>io.netty:*</include>
                 </includes>
+                <excludes>
+                  <!-- Only the tests' log nodes need it. -->
+                  <exclude>io.netty:netty-tcnative*</exclude>
+                </excludes>
               </artifactSet>
               <relocations>
                 <relocation>

@@ -21,7 +21,6 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** One patient's revoke does not spoil an export of many. */
 class BulkExportIT {
   private static final int ROW_BYTES = 1_000;
-  private static final LongFunction<String> CLOSING = count -> "# left out: " + count + "\n";
 
   private static TestCluster cluster;
   private static Guard guard;
@@ -104,7 +102,10 @@ class BulkExportIT {
             guard,
             0,
             (request, response) -> {
-              response.header("content-type", "text/csv").closingLine(CLOSING).write(rows.get(0));
+              response
+                  .header("content-type", "text/csv")
+                  .closingLine(BulkExportIT::closingLine)
+                  .write(rows.get(0));
               response.writeAll(rows.subList(1, 3));
             })) {
       assertThat(get(csv).body()).isEqualTo("0 x\n2 x\n# left out: 1\n");
@@ -150,6 +151,10 @@ class BulkExportIT {
     }
   }
 
+  private static String closingLine(long count) {
+    return "# left out: " + count + "\n";
+  }
+
   private static String hash(Ticketed<byte[]> row) throws Exception {
     return HexFormat.of()
         .formatHex(MessageDigest.getInstance("SHA-256").digest(row.uncheckedValue()));
@@ -161,7 +166,7 @@ class BulkExportIT {
         0,
         (request, response) -> {
           if (type.equals("text/csv")) {
-            response.closingLine(CLOSING);
+            response.closingLine(BulkExportIT::closingLine);
           }
           response.header("content-type", type).writeAll(rows);
         });

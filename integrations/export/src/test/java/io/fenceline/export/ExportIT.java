@@ -93,11 +93,8 @@ class ExportIT {
     cluster.revoke("row777", "labs");
     try (var own =
         ExportServer.onLoopback(
-            guard,
-            0,
-            (unused, response) ->
-                response.header("content-type", "application/x-ndjson").writeAll(rows))) {
-      assertThat(get(own.port(), "/").body()).hasSize(19_990);
+            guard, 0, (unused, response) -> response.closingLine(Long::toString).writeAll(rows))) {
+      assertThat(get(own.port(), "/").body()).hasSize(19_990 + 1).endsWith('1');
     }
   }
 

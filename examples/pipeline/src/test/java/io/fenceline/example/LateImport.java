@@ -109,6 +109,10 @@ final class LateImport {
     List<String> imported = deliverHeld();
 
     cluster.client().revoke(Targets.grant("ann", TestCluster.APP, "labs"), REVOKE_KEY).await();
+    // At once, since a node's own snapshots drop it after 11 to 30 s.
+    for (ServerConfig node : cluster.nodes()) {
+      await("the revoke in the log at first", () -> logHoldsRevoke(node));
+    }
     purge(host);
     List<String> whileMarked = deliverHeld();
     site.producer.send(new ProducerRecord<>("imports", "old", null)).get();
@@ -185,7 +189,6 @@ final class LateImport {
 
   private void compactFenceline() throws Exception {
     for (ServerConfig node : cluster.nodes()) {
-      require(logHoldsRevoke(node), "the revoke is in the log at first");
       cluster.client().compact(node.name()).get();
     }
     for (ServerConfig node : cluster.nodes()) {

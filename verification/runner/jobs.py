@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+MACHINE = os.sched_getaffinity(0)
 TESTS = "/src/test/java/"
 NOT_SOURCE = {"target", "build", "node_modules", ".git"}
 GUARD = ("host/guard", "examples/effects")
@@ -13,7 +14,21 @@ GUARD = ("host/guard", "examples/effects")
 MODELS = "verification/models/check"
 # A guard's gate stays in the test's JVM, where these go on writing. pom.xml has the same list.
 DECLARED = "code:org.junit.,code:io.fenceline.harness.,code:io.fenceline.testkit."
+# Tests make load with parallel streams and virtual threads, which pinning must not narrow.
+FULL_WIDTH = [
+    f"-Djava.util.concurrent.ForkJoinPool.common.parallelism={max(len(MACHINE) - 1, 1)}",
+    f"-Djdk.virtualThreadScheduler.parallelism={len(MACHINE)}",
+]
 TIME_LIMIT = ["timeout", "--foreground", "-k", "10", "600"]
+
+
+@dataclass(frozen=True, order=True)
+class Usage:
+    """How long a job took, and how many cores it kept busy on average."""
+
+    seconds: float
+    cores: float
+    name: str
 
 
 @dataclass(frozen=True)
@@ -76,7 +91,7 @@ class Job:
         test_class = self.path.partition(TESTS)[2].removesuffix(".java").replace("/", ".")
         return [
             *TIME_LIMIT, *java, "-ea", f"-Dfenceline.home={Path.cwd()}", "-cp", class_path,
-            f"-Dfenceline.gate.declare={DECLARED}",
+            f"-Dfenceline.gate.declare={DECLARED}", *FULL_WIDTH,
             "org.junit.platform.console.ConsoleLauncher", "execute", "--select-class", test_class,
             *(["--exclude-tag", "embedded-servers"] if self.older_java else []),
             "--reports-dir", str(reports), "--fail-if-no-tests",

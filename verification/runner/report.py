@@ -8,6 +8,9 @@ import re
 from pathlib import Path
 from xml.etree import ElementTree
 
+from jobs import Usage
+
+SLOWEST = 10
 BUDGET = 1850
 FRAME = re.compile(r"\s+at (?:\S*/)?([\w.$]+)\.[\w$<>]+\((\w+\.java:\d+)\)")
 
@@ -75,6 +78,16 @@ def block(log: Path, room: int) -> str:
 def has_trouble(log: Path) -> bool:
     """A test that was skipped has shown nothing, so its class fails although its JVM did not."""
     return any(trace(case) is not None for case in cases(log))
+
+
+def usage_table(used: list[Usage]) -> str:
+    by_name = sorted(used, key=lambda job: job.name)
+    return "".join(f"{job.seconds:.0f} {job.cores:.1f} {job.name}\n" for job in by_name)
+
+
+def slowest(used: list[Usage]) -> str:
+    lines = [f"{job.seconds:6.0f} s  {job.name}" for job in sorted(used, reverse=True)[:SLOWEST]]
+    return "\n".join(["The slowest jobs:", *lines])
 
 
 def report(logs: Path, failed: list[Path]) -> str:

@@ -55,7 +55,7 @@ final class DatabaseRoutes {
         (request, response) -> {
           response.header("content-type", "application/x-ndjson");
           notes.scan(
-              Ticket.parse(request.headers().get("Reader-Ticket")),
+              Ticket.parse(request.headers().get("Reader-Ticket", "")),
               rows -> response.writeAll(Ticketed.mapAll(rows, row -> row.body.getBytes(UTF_8))),
               "patient = ?",
               request.path().substring("/download/".length()));

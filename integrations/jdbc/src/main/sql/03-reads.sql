@@ -6,7 +6,7 @@ CREATE OR REPLACE FUNCTION fenceline_guard.plain_writes() RETURNS text
 LANGUAGE plpgsql AS $$
 BEGIN
   IF NOT current_setting('track_counts')::boolean THEN
-    RAISE 'a write cannot be checked while track_counts is off' USING ERRCODE = 'FL003';
+    RAISE 'a write cannot be checked while track_counts is off; turn that setting on' USING ERRCODE = 'FL003';
   END IF;
   RETURN (SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(c.oid) + pg_stat_get_xact_tuples_updated(c.oid)), 0)
     FROM pg_class c WHERE (c.oid >= 16384 OR c.oid = 'pg_largeobject'::regclass) AND relkind IN ('r', 'm')

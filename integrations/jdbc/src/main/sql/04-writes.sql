@@ -43,6 +43,8 @@ BEGIN
     -- The table may have been given one since the client looked.
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgconstrrelid <> 0 AND tgtype & 4 <> 0) THEN
       RAISE 'this table has a foreign key, so the write must be checked' USING ERRCODE = 'FL003';
+    ELSIF fenceline_guard.has_own_policies(TG_RELID) AND fenceline_guard.ignored(TG_RELID) IS NOT NULL THEN
+      RAISE 'cannot guard the table %: %', TG_RELID::regclass, fenceline_guard.ignored(TG_RELID) USING ERRCODE = 'FL003';
     END IF;
     done := fenceline_guard.require_undoable();
     RETURN NULL;

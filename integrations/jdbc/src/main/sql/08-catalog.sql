@@ -112,13 +112,23 @@ CREATE OR REPLACE VIEW fenceline_guard.undeclared AS
     AND NOT fenceline_guard.is_protected(c.oid) AND NOT fenceline_guard.is_declared(c.oid);
 GRANT SELECT ON fenceline_guard.undeclared TO PUBLIC;
 
+-- Whether this transaction may have stored rows in a relation that it has locked, other than by an
+-- INSERT or an UPDATE. The counts are optional, so only locks and sizes can show that it has not.
+-- Nothing changes the row of a system column, which so has the id of the transaction that made the table.
+CREATE OR REPLACE FUNCTION fenceline_guard.may_have_filled(part oid) RETURNS boolean
+LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM pg_class c JOIN pg_attribute a ON (attrelid, attname) = (c.oid, 'ctid') WHERE c.oid = part
+    AND CASE WHEN part >= 16384 AND (relkind = 'm' OR relkind = 'r' AND age(a.xmin) BETWEEN -10000000 AND 0) THEN pg_relation_size(part) > 0 END) $$;
+
 -- Before a commit under tickets, and after its deferred triggers. Its locks show what it has written,
 -- by whatever SQL. A table that it has made has another lock, and large objects have theirs when read too.
 CREATE OR REPLACE FUNCTION fenceline_guard.require_declared() RETURNS boolean
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
   written oid[] := ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND (mode = 'RowExclusiveLock' AND relation >= 16384
-    OR mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND fenceline_guard.rows_written(relation) > 0));
+    OR mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND fenceline_guard.rows_written(relation) > 0
+    OR mode = 'RowExclusiveLock' AND relation = 'pg_largeobject'::regclass AND NOT current_setting('track_counts')::boolean
+    OR mode = 'AccessExclusiveLock' AND fenceline_guard.may_have_filled(relation)));
   names text := (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class WHERE oid = ANY (written)
     AND CASE WHEN oid >= 16384 AND relkind IN ('r', 'f', 'm') THEN NOT fenceline_guard.is_protected(oid) AND NOT fenceline_guard.is_declared(oid) END);
 BEGIN

@@ -169,6 +169,20 @@ final class Catalog {
     }
   }
 
+  /** Refuses a set-up that is safe for each statement, and would still let its users down. */
+  void requireNoOmission(BaseConnection driver) throws SQLException {
+    if (!listing(driver).isInstalled) {
+      return;
+    }
+    try (Permit.Scope own = Gate.exempt();
+        Statement statement = driver.createStatement()) {
+      ResultSet omission = statement.executeQuery("SELECT * FROM fenceline_guard.omissions()");
+      if (omission.next()) {
+        throw Schema.refusal(omission.getString(1), omission.getString(2));
+      }
+    }
+  }
+
   private static @Nullable Table firstUsed(List<Table> faulty, BaseConnection driver)
       throws SQLException {
     if (faulty.isEmpty()) {

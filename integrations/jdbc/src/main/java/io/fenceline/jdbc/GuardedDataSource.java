@@ -57,6 +57,9 @@ public final class GuardedDataSource implements DataSource {
     for (Catalog.Table table : tables()) {
       table.requireSafe();
     }
+    try (Session session = openSession()) {
+      catalog.requireNoOmission(session.driver);
+    }
   }
 
   /** The tables with a {@code tickets} column that this role may use, quoted as needed. */

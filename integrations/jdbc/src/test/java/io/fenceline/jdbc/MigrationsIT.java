@@ -48,6 +48,36 @@ class MigrationsIT extends Patients {
   }
 
   @Test
+  void aCopyIsRefusedThoughNoStatisticsShowIt() throws Exception {
+    create(
+        "CREATE TABLE older (body text); CREATE TABLE keyless (LIKE t_stored); INSERT INTO keyless TABLE t_stored",
+        "keyless");
+    for (String copy :
+        List.of(
+            "CREATE TABLE backup AS SELECT body FROM t",
+            "CREATE TABLE backup AS SELECT body FROM keyless; RESET track_counts",
+            "CREATE TABLE backup AS SELECT body FROM t; DROP TABLE t",
+            "ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO older SELECT body FROM t",
+            "WITH gone AS (DELETE FROM t RETURNING body) INSERT INTO older TABLE gone; RESET track_counts")) {
+      assertThatThrownBy(() -> migrate("SET track_counts = off; " + copy), copy)
+          .hasMessageContaining("would outlive a revoke");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void aMigrationThatOnlyNamesAProtectedTableMayFillAnother(String counts) throws Exception {
+    create("CREATE VIEW bodies AS SELECT body FROM t");
+    migrate(
+        """
+        SET track_counts = %s; CREATE TABLE units (id int PRIMARY KEY); INSERT INTO units VALUES (1);
+        ALTER TABLE t ADD unit int REFERENCES units; CREATE VIEW ids AS SELECT id FROM t; INSERT INTO t VALUES (3, 'new', $BOB)
+        """
+            .formatted(counts));
+    assertThat(count("units")).isOne();
+  }
+
+  @Test
   void aMigrationThatTurnsTriggersOffIsEndedToo() throws Exception {
     postgres.execute(
         "SET LOCAL session_replication_role = replica; SELECT fenceline_guard.begin_migration(); UPDATE s.t SET body = trim(body)");
@@ -65,6 +95,17 @@ class MigrationsIT extends Patients {
   }
 
   @Test
+  void aPolicyThatIsEnabledUnderTheStoredNameIsNotIgnored() throws Exception {
+    migrate("CREATE POLICY tenant ON t USING (id > 2); INSERT INTO t VALUES (3, 'own', $BOB)");
+    create("SELECT fenceline_guard.protect('t'); SELECT fenceline_guard.begin_migration()");
+    assertThat(run("SELECT id FROM t")).containsExactlyInAnyOrder("2", "3");
+    postgres.execute("ALTER TABLE s.t_stored ENABLE ROW LEVEL SECURITY");
+    assertFails("SELECT id FROM t", "enforce_policies");
+    postgres.execute("SELECT fenceline_guard.enforce_policies('s.t', true)");
+    assertThat(run("SELECT id FROM t")).containsExactly("3");
+  }
+
+  @Test
   void rowsWithADeferredKeyCanBeChanged() throws Exception {
     migrate("ALTER TABLE t ADD parent int REFERENCES t INITIALLY DEFERRED");
     migrate("UPDATE t SET parent = 2");
@@ -76,6 +117,9 @@ class MigrationsIT extends Patients {
     create("CREATE PUBLICATION all_rows FOR TABLE t_stored");
     for (String change : List.of("UPDATE t SET body = ''", "DELETE FROM t", "TRUNCATE t")) {
       assertThatThrownBy(() -> migrate(change)).hasMessageContainingAll("t_stored", "subscribers");
+      assertThatThrownBy(
+              () -> migrate("SET track_counts = off; " + change + "; RESET track_counts"))
+          .hasMessageContaining("subscribers");
     }
     migrate("ALTER TABLE t ADD unit text");
     create("UPDATE t_stored SET unit = 'mg'");

@@ -222,22 +222,41 @@ class OwnersIT {
   void aMigrationDoesNotWaitForAutovacuum() throws Exception {
     try (var server = open(false)) {
       install(Protection.script());
-      server.execute(
-          """
-          ALTER TABLE results0_stored SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
-          INSERT INTO results_stored SELECT generate_series(3, 100000), 0, '{%s}'
-          """
-              .formatted(live));
-      server.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
-      server.execute("SELECT pg_reload_conf()");
-      String held =
-          "SELECT count(*) FROM pg_locks WHERE relation = 'results0_stored'::regclass AND mode = 'ShareUpdateExclusiveLock'";
-      await().atMost(Duration.ofMinutes(2)).until(() -> server.number(held) == 1);
+      startSlowAutovacuum();
       owner(
           "SET lock_timeout = '20s'; SELECT fenceline_guard.begin_migration(); ALTER TABLE results ADD unit text");
       assertThat(server.number("SELECT count(*) FROM results WHERE unit IS NULL"))
           .isEqualTo(100_000);
     }
+  }
+
+  @Test
+  void norDoesThePurgeOfATableWithADeleteTrigger() throws Exception {
+    try (var server = open(false)) {
+      install(Protection.script());
+      owner(
+          """
+          CREATE FUNCTION noted() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN OLD; END'; GRANT DELETE ON results TO component;
+          CREATE TRIGGER noted AFTER DELETE ON results_stored FOR EACH ROW EXECUTE FUNCTION noted()
+          """);
+      startSlowAutovacuum();
+      assertThat(new TablePurge(guard, source("postgres"), "results").run()).isOne();
+      assertThat(server.number("SELECT count(*) FROM results")).isEqualTo(99_999);
+    }
+  }
+
+  private void startSlowAutovacuum() throws SQLException {
+    postgres.execute(
+        """
+        ALTER TABLE results0_stored SET (autovacuum_vacuum_cost_delay = 100, autovacuum_vacuum_cost_limit = 1);
+        INSERT INTO results_stored SELECT generate_series(3, 100000), 0, '{%s}'
+        """
+            .formatted(live));
+    postgres.execute("ALTER SYSTEM SET autovacuum_naptime = 1");
+    postgres.execute("SELECT pg_reload_conf()");
+    String held =
+        "SELECT count(*) FROM pg_locks WHERE relation = 'results0_stored'::regclass AND mode = 'ShareUpdateExclusiveLock'";
+    await().atMost(Duration.ofMinutes(2)).until(() -> postgres.number(held) == 1);
   }
 
   @Test

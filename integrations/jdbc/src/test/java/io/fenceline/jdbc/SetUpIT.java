@@ -3,7 +3,9 @@ package io.fenceline.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.data.Ticketed;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -11,6 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An unsafe set-up is refused at start-up, and by the first statement that it would affect. */
 class SetUpIT extends Patients {
+  record Row(int id, String body) {}
+
   @BeforeEach
   void store() throws Exception {
     create(
@@ -35,6 +39,80 @@ class SetUpIT extends Patients {
           .hasMessageContaining("cannot guard the table");
     }
     assertThatThrownBy(source("")::verify).hasMessageContaining("cannot guard the table");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPolicyOnTheStoredNameIsRefusedUntilItsOwnerDecides(boolean enforces) throws Exception {
+    create("INSERT INTO t VALUES (2, 'north', $BOB), (3, 'south', $CY)");
+    assertThat(run("SELECT id FROM t")).hasSize(2);
+    postgres.execute("CREATE POLICY tenant ON s.t_stored USING (body = 'north')");
+    assertRefusedEverywhere("enforce_policies");
+    assertFails("TABLE t_stored", "enforce_policies");
+    postgres.execute("SELECT fenceline_guard.enforce_policies('s.t', " + enforces + ")");
+    for (String later : List.of("protect('s.t')", "begin_migration()")) {
+      postgres.execute("SELECT fenceline_guard." + later);
+      source("").verify();
+      assertThat(run("SELECT body FROM t ORDER BY id"))
+          .isEqualTo(enforces ? List.of("north") : List.of("north", "south"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE POLICY tenant ON t_stored AS RESTRICTIVE USING (body = 'north')",
+        "CREATE POLICY tenant ON t_stored USING (body = 'north'); DROP POLICY fenceline_all_rows ON t_stored"
+      })
+  void aPolicyThatTheViewWouldPassOverIsRefused(String policy) throws Exception {
+    create("INSERT INTO t VALUES (2, 'north', $BOB), (3, 'south', $CY)");
+    var table = new GuardedTable<>(guard, direct(""), "t", Row.class);
+    assertThat(run("SELECT id FROM t")).hasSize(2);
+    create(policy);
+    assertFails("SELECT id FROM t", "policies");
+    assertThatThrownBy(() -> table.put(Ticketed.of(cy, new Row(3, "west"))))
+        .hasMessageContaining("policies");
+    assertThatThrownBy(source("")::verify).hasMessageContaining("policies");
+    create("SELECT fenceline_guard.protect('t')");
+    assertThat(run("SELECT body FROM t")).containsExactly("north");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE RULE kept AS ON DELETE TO t DO INSTEAD NOTHING",
+        "CREATE FUNCTION forbid() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''no''; END'; CREATE TRIGGER kept BEFORE DELETE ON t EXECUTE FUNCTION forbid()"
+      })
+  void whatIsAttachedToTheViewIsNeitherIgnoredNorDropped(String attach) throws Exception {
+    run("TABLE t");
+    create(attach);
+    assertRefusedEverywhere("create it on");
+  }
+
+  private void assertRefusedEverywhere(String remedy) {
+    assertFails("SELECT id FROM t", remedy);
+    assertFails("DELETE FROM t", remedy);
+    assertThatThrownBy(source("")::verify).hasMessageContaining(remedy);
+    for (String call : List.of("protect('s.t')", "begin_migration()")) {
+      assertThatThrownBy(() -> postgres.execute("SELECT fenceline_guard." + call))
+          .hasMessageContaining(remedy);
+    }
+  }
+
+  @Test
+  void withoutStatisticsNoCopyCommits() throws Exception {
+    postgres.execute(
+        "GRANT CREATE ON SCHEMA s TO component; ALTER ROLE component SET track_counts = off");
+    try (Connection own = source("").getConnection()) {
+      for (String copy :
+          List.of("CREATE TABLE kept AS SELECT 'a value'", "SELECT lo_from_bytea(0, 'a value')")) {
+        assertThatThrownBy(() -> guard.run(bob, permit -> run(own, copy)), copy)
+            .hasMessageContaining("outlive a revoke");
+      }
+      assertThatThrownBy(source("")::verify).hasMessageContaining("track_counts");
+    } finally {
+      postgres.execute("ALTER ROLE component RESET track_counts");
+    }
   }
 
   @Test

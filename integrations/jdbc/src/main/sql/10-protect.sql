@@ -81,10 +81,8 @@ LANGUAGE sql IMMUTABLE AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.add_policy(part regclass, exempt text) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  IF NOT (SELECT relrowsecurity FROM pg_class WHERE oid = part) THEN
-    EXECUTE format('DROP POLICY IF EXISTS fenceline_all_rows ON %1$s; CREATE POLICY fenceline_all_rows ON %1$s USING (true);'
-      ' ALTER TABLE %1$s ENABLE ROW LEVEL SECURITY', part);
-  END IF;
+  PERFORM fenceline_guard.add_pass(part, 'fenceline_all_rows') FROM pg_class WHERE oid = part AND NOT relrowsecurity;
+  PERFORM fenceline_guard.renew_passes(part);
   -- A row that is being written has no place yet, and the triggers see to it.
   EXECUTE format($p$DROP POLICY IF EXISTS fenceline ON %1$s; CREATE POLICY fenceline ON %1$s AS RESTRICTIVE
     USING (CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
@@ -228,10 +226,6 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION fenceline_guard.has_own_policies(part regclass) RETURNS boolean
-LANGUAGE sql STABLE AS $$
-  SELECT ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = part AND polname <> 'fenceline_owner' ORDER BY 1) <> '{fenceline,fenceline_all_rows}' $$;
-
 -- Whether a component's role, which is one that hide_values has set up, has the owner's rights.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_owned_by_component(part regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
@@ -274,8 +268,8 @@ BEGIN
   END IF;
   -- The table's own policies did not apply to its owner, and must hide no row from it now.
   IF binds_owner AND NOT own.relforcerowsecurity THEN
-    EXECUTE format('DROP POLICY IF EXISTS fenceline_owner ON %1$s; CREATE POLICY fenceline_owner ON %1$s TO %2$s USING (true);'
-      ' ALTER TABLE %1$s FORCE ROW LEVEL SECURITY', part, own.relowner::regrole);
+    PERFORM fenceline_guard.add_pass(part, 'fenceline_owner');
+    EXECUTE format('ALTER TABLE %s FORCE ROW LEVEL SECURITY', part);
   END IF;
   IF invoker THEN
     PERFORM fenceline_guard.copy_grants(shown::regclass, part);
@@ -337,6 +331,14 @@ BEGIN
   END LOOP;
 END $$;
 
+-- The server cancels an autovacuum only for a wait of a whole deadlock_timeout. This one holds up no statement.
+CREATE OR REPLACE FUNCTION fenceline_guard.stop_autovacuum(parts regclass[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE coalesce((SELECT string_agg(format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass), ';' ORDER BY oid) FROM pg_class
+    WHERE oid = ANY (parts) AND relkind = 'r' AND pg_has_role(relowner, 'USAGE')), '');
+END $$;
+
 -- Locks these tables, their plain parents and the caller's views, outermost first. A component that waited for
 -- one while it held another would fail as a deadlock, so this lets go in time, and starts again.
 CREATE OR REPLACE FUNCTION fenceline_guard.lock_all(parts regclass[]) RETURNS void
@@ -350,9 +352,7 @@ DECLARE
   holders text[];
   pause float8 := 0.1;
 BEGIN
-  -- The server cancels an autovacuum only for a wait of a whole deadlock_timeout. This one holds up no statement.
-  EXECUTE coalesce((SELECT string_agg(format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', oid::regclass), ';' ORDER BY oid) FROM pg_class
-    WHERE oid = ANY (parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts)))) AND relkind = 'r' AND pg_has_role(relowner, 'USAGE')), '');
+  PERFORM fenceline_guard.stop_autovacuum(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))));
   LOOP
     relations := ARRAY(WITH RECURSIVE above(id, depth) AS (
         SELECT unnest(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))))::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
@@ -403,6 +403,7 @@ BEGIN
     RETURN;
   END IF;
   PERFORM fenceline_guard.lock_all(ARRAY(SELECT fenceline_guard.with_children(target))), fenceline_guard.spare_outdated(ARRAY[target]);
+  PERFORM fenceline_guard.require_settled(fenceline_guard.with_children(target));
   IF rolling THEN
     EXECUTE format($t$CREATE OR REPLACE TRIGGER fenceline BEFORE UPDATE ON %s FOR EACH ROW
       WHEN (current_setting('fenceline.update', true) IS DISTINCT FROM 'whole row' AND coalesce(current_setting('fenceline.mode', true), '') = '')

@@ -110,6 +110,9 @@ BEGIN
   END IF;
   IF watchers <> '{}' THEN
     SET CONSTRAINTS ALL IMMEDIATE;
+    PERFORM set_config('lock_timeout', (setting::int8 + 5000)::text, true) FROM pg_settings WHERE name = 'deadlock_timeout';
+    PERFORM fenceline_guard.stop_autovacuum(ARRAY(SELECT tgrelid FROM unnest(watchers)));
+    SET LOCAL lock_timeout = '500ms';
     EXECUTE (SELECT string_agg(format('ALTER TABLE ONLY %s DISABLE TRIGGER %I', tgrelid::regclass, tgname), ';') FROM unnest(watchers));
   END IF;
   -- The owner may have said no since the sweep began. This lock keeps that from changing now.

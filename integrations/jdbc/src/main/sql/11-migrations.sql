@@ -4,19 +4,21 @@
 CREATE OR REPLACE FUNCTION fenceline_guard.rows_written(part oid) RETURNS int8
 LANGUAGE sql AS $$ SELECT pg_stat_get_xact_tuples_inserted(part) + pg_stat_get_xact_tuples_updated(part) $$;
 
--- Differs once this session has changed a table's rows, or has emptied it.
+-- Differs once this session has emptied a table, or has changed its rows while they were counted.
 CREATE OR REPLACE FUNCTION fenceline_guard.change_mark(part oid) RETURNS text
 LANGUAGE sql AS $$
   SELECT concat(fenceline_guard.rows_written(part) + pg_stat_get_xact_tuples_deleted(part), pg_relation_size(part) > 0) $$;
 
--- What a migration's end compares with: each table's writes, the scans of each protected table that
--- has rows, and the names and the grants of those that it opens. The counts include earlier transactions'.
+-- What a migration's end compares with: each table's writes, the scans and the indexes of each protected table
+-- that has rows, and the names and the grants of those that it opens. The counts include earlier transactions'.
 CREATE OR REPLACE FUNCTION fenceline_guard.before_migration(parts regclass[]) RETURNS jsonb
 LANGUAGE sql AS $$
   SELECT jsonb_build_object(
     'writes', (SELECT jsonb_object_agg(oid, fenceline_guard.rows_written(oid)) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm')),
     'scans', (SELECT coalesce(jsonb_object_agg(id, pg_stat_get_xact_numscans(id)), '{}') FROM fenceline_guard.tables,
       LATERAL (SELECT stored::oid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = stored) AS scanned(id) WHERE pg_relation_size(stored) > 0),
+    'indexes', (SELECT jsonb_object_agg(stored::oid, ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = stored AND indisvalid)::text)
+      FROM fenceline_guard.tables WHERE pg_relation_size(stored) > 0),
     'published', (SELECT coalesce(jsonb_object_agg(part::oid, fenceline_guard.change_mark(part)), '{}') FROM unnest(parts) AS part
       WHERE EXISTS (SELECT FROM pg_publication_tables WHERE to_regclass(format('%I.%I', schemaname, tablename)) IN (part, pg_partition_root(part)))),
     'names', ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown WHERE stored = ANY (parts)),
@@ -39,6 +41,7 @@ DECLARE
       SELECT fenceline_guard.with_children(stored) FROM fenceline_guard.tables WHERE shown = ANY (targets)) END);
 BEGIN
   PERFORM fenceline_guard.lock_all(parts), fenceline_guard.spare_outdated(parts), set_config('fenceline.migrating', 'on', true), fenceline_guard.end_at_commit();
+  PERFORM fenceline_guard.require_settled(unnest(parts));
   INSERT INTO fenceline_guard.migrating VALUES (2, fenceline_guard.before_migration(parts));
   FOR each IN
     SELECT t.*, v.relname, ARRAY(SELECT polname::text FROM pg_policy WHERE polrelid = stored) AS policies, fenceline_guard.purger_of(stored) AS purger,
@@ -84,17 +87,28 @@ LANGUAGE sql AS $$
         AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = c.oid AND attname = 'tickets' AND atttypid = 'text[]'::regtype AND attnotnull)
         AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND before -> 'writes' ? inhparent::text AND NOT fenceline_guard.is_protected(inhparent))) $$;
 
+-- Whether a migration may have read protected rows. The counts show that, but can be off for any part
+-- of it. A view or a key locks a table too, whereas only a query locks all its indexes as well.
+CREATE OR REPLACE FUNCTION fenceline_guard.may_have_read(before jsonb) RETURNS boolean
+LANGUAGE sql AS $$
+  SELECT EXISTS (SELECT FROM jsonb_each_text(before -> 'scans') WHERE pg_stat_get_xact_numscans(key::oid) <> value::int8)
+    OR EXISTS (SELECT FROM jsonb_each_text(nullif(before -> 'indexes', 'null')), fenceline_guard.locked('AccessShareLock', 'RowShareLock', 'RowExclusiveLock') AS used
+      WHERE key::oid = ANY (used) AND ARRAY(SELECT indexrelid FROM pg_index WHERE indexrelid = ANY (value::oid[])) <@ used) $$;
+
 -- Refuses a migration that may have copied protected rows, and gives back the grants on stored tables.
 -- A new table that has taken the name of one that was purged only on request is so too.
 CREATE OR REPLACE FUNCTION fenceline_guard.after_migration(before jsonb) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
+  written oid[] := fenceline_guard.locked('RowExclusiveLock');
+  altered oid[] := fenceline_guard.locked('AccessExclusiveLock');
   names text;
 BEGIN
-  IF EXISTS (SELECT FROM jsonb_each_text(before -> 'scans') WHERE pg_stat_get_xact_numscans(key::oid) <> value::int8) THEN
+  IF before -> 'has_read' THEN
     names := (SELECT string_agg(oid::regclass::text, ', ') FROM pg_class
       WHERE oid >= 16384 AND relkind IN ('r', 'm') AND relpersistence <> 't' AND oid <> 'fenceline_guard.migrating'::regclass
         AND CASE WHEN fenceline_guard.rows_written(oid) <> coalesce((before -> 'writes' ->> oid::text)::int8, 0)
+            OR oid = ANY (written) AND pg_relation_size(oid) > 0 OR oid = ANY (altered) AND fenceline_guard.may_have_filled(oid)
           THEN NOT fenceline_guard.is_protected(oid) AND NOT fenceline_guard.is_declared(oid) END);
   END IF;
   IF names IS NOT NULL THEN
@@ -102,7 +116,7 @@ BEGIN
       names USING ERRCODE = 'FL003';
   END IF;
   names := (SELECT string_agg(stored::text, ', ') FROM jsonb_each_text(before -> 'published') JOIN fenceline_guard.tables ON stored = key::oid
-    WHERE fenceline_guard.change_mark(stored) <> value);
+    WHERE fenceline_guard.change_mark(stored) <> value OR stored = ANY (written) AND pg_relation_size(stored) > 0);
   IF names IS NOT NULL THEN
     RAISE 'this migration changes rows of the published table %, which would go out under another name and stop the subscribers; change them under that name, outside begin_migration',
       names USING ERRCODE = 'FL003';
@@ -129,7 +143,7 @@ BEGIN
   ELSIF NEW.target = 1 AND pg_trigger_depth() > 1 THEN
     PERFORM fenceline_guard.end_at_commit();
   ELSIF NEW.target = 1 THEN
-    befores := ARRAY(SELECT m.found FROM fenceline_guard.migrating m WHERE target = 2);
+    befores := ARRAY(SELECT m.found || jsonb_build_object('has_read', fenceline_guard.may_have_read(m.found)) FROM fenceline_guard.migrating m WHERE target = 2);
     targets := ARRAY(SELECT target FROM fenceline_guard.migrating UNION SELECT fenceline_guard.made_by_migration(unnest(befores)));
     PERFORM set_config('fenceline.migrating', '', true);
     DELETE FROM fenceline_guard.migrating;

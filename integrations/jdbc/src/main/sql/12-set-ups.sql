@@ -39,6 +39,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fenceline_guard.quick_fault(part regclass) RETURNS text
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
+  policies name[];
   other text;
 BEGIN
   IF NOT fenceline_guard.has_tickets(part) THEN
@@ -47,7 +48,9 @@ BEGIN
         AND has_any_column_privilege(part, 'INSERT, UPDATE') LIMIT 1);
   ELSIF EXISTS (SELECT FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolbypassrls) OR rolname = session_user AND rolsuper) THEN
     RETURN format('the role %I is a superuser or has BYPASSRLS, so nothing stops its unchecked queries', session_user);
-  ELSIF NOT fenceline_guard.is_protected(part) OR NOT EXISTS (SELECT FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE polrelid = part AND polname = 'fenceline' AND relrowsecurity)
+  END IF;
+  policies := ARRAY(SELECT polname FROM pg_policy JOIN pg_class c ON c.oid = polrelid WHERE polrelid = part AND relrowsecurity AND polname <> 'fenceline_owner' ORDER BY 1);
+  IF NOT fenceline_guard.is_protected(part) OR 'fenceline' <> ALL (policies)
       OR EXISTS (SELECT FROM pg_trigger WHERE tgrelid = part AND starts_with(tgname, '~fenceline_') AND tgenabled IN ('D', 'R')) THEN
     RETURN format('it is not protected, so a plain SELECT can read its revoked rows; give it "tickets text[] NOT NULL", run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)',
       coalesce((SELECT shown FROM fenceline_guard.tables WHERE stored = part), part));
@@ -62,7 +65,8 @@ BEGIN
   END IF;
   other := (SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
     WHERE attrelid = part AND attnum > 0 AND 'oid'::regtype IN (atttypid, typbasetype, typelem) LIMIT 1);
-  RETURN 'its column ' || quote_ident(other) || ' is for large objects, which have no tickets; make it bytea or text';
+  RETURN coalesce('its column ' || quote_ident(other) || ' is for large objects, which have no tickets; make it bytea or text',
+    CASE WHEN policies <> '{fenceline,fenceline_all_rows}' THEN fenceline_guard.ignored(part) END);
 END $$;
 
 CREATE OR REPLACE FUNCTION fenceline_guard.fault(part regclass) RETURNS text
@@ -75,7 +79,7 @@ BEGIN
   ELSIF has_any_column_privilege('public', named, 'SELECT, INSERT, UPDATE') THEN
     RETURN 'PUBLIC may use it, and so bypass the guard';
   END IF;
-  RETURN coalesce(fenceline_guard.quick_fault(part), fenceline_guard.bypass(part));
+  RETURN coalesce(fenceline_guard.quick_fault(part), fenceline_guard.bypass(part), fenceline_guard.unsettled(part));
 END $$;
 
 -- The tables that this role can reach and that have tickets or a fault. "Is usable" is false for one
@@ -111,8 +115,8 @@ BEGIN
     WHEN relkind = 'm' THEN true
     WHEN relkind = 'v' THEN (SELECT bool_or(refclassid = 'pg_class'::regclass AND fenceline_guard.is_protected(refobjid))
         AND (NOT bool_or((refclassid, refobjid) = ('pg_proc'::regclass, 'fenceline_guard.open_table'::regproc))
-          OR has_any_column_privilege('public', c.oid, 'SELECT, INSERT, UPDATE'))
-      FROM (SELECT DISTINCT refclassid, refobjid FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = ('pg_rewrite'::regclass, r.oid) WHERE ev_class = c.oid) AS needed)
+          OR relhastriggers OR bool_or(rulename <> '_RETURN') OR has_any_column_privilege('public', c.oid, 'SELECT, INSERT, UPDATE'))
+      FROM (SELECT DISTINCT rulename, refclassid, refobjid FROM pg_rewrite r JOIN pg_depend ON (classid, objid) = ('pg_rewrite'::regclass, r.oid) WHERE ev_class = c.oid) AS needed)
     WHEN relkind IN ('r', 'p', 'f') THEN fenceline_guard.quick_fault(c.oid) IS NOT NULL
       OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND fenceline_guard.is_protected(inhrelid) AND NOT fenceline_guard.is_protected(inhparent)) END);
   IF doubtful <> '{}' THEN
@@ -126,3 +130,9 @@ BEGIN
   PERFORM fenceline_guard.require_defaults(oid) FROM pg_class WHERE oid = ANY (written) AND relkind = 'v';
   RETURN true;
 END $$;
+
+-- What only a check at start-up refuses, since no statement is unsafe for it.
+CREATE OR REPLACE FUNCTION fenceline_guard.omissions() RETURNS TABLE (name text, why text)
+LANGUAGE sql STABLE AS $$
+  SELECT shown::text, 'its updates cannot be checked while track_counts is off; turn that setting on' FROM fenceline_guard.tables
+  WHERE NOT current_setting('track_counts')::boolean AND (has_any_column_privilege(shown, 'UPDATE') OR has_table_privilege(shown, 'DELETE')) $$;

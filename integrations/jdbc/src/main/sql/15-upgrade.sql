@@ -12,8 +12,12 @@ DO $$
 DECLARE
   parts regclass[] := ARRAY(SELECT stored FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
     WHERE pg_has_role(relowner, 'USAGE') AND fenceline_guard.is_protected(stored) AND fenceline_guard.is_outdated(stored));
+  refusal text;
 BEGIN
   PERFORM fenceline_guard.lock_all(parts), fenceline_guard.spare_outdated(parts);
   PERFORM fenceline_guard.add_triggers(stored, CASE WHEN shown IS NULL THEN format('fenceline_guard.is_admitted(%L::regclass)', stored) ELSE 'false' END)
   FROM fenceline_guard.tables WHERE stored = ANY (parts);
+  FOR refusal IN SELECT part || ': ' || why FROM unnest(parts) AS part, fenceline_guard.ignored(part) AS why WHERE why IS NOT NULL LOOP
+    RAISE WARNING 'components are now refused the table %', refusal;
+  END LOOP;
 END $$;

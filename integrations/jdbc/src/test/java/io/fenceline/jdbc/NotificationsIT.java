@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.fenceline.guard.Gate;
-import io.fenceline.harness.KnownBug;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
 
 /** A commit that drops a notification says so, and one that has only read ends quietly. */
 class NotificationsIT extends Patients {
@@ -76,15 +78,67 @@ class NotificationsIT extends Patients {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT 1::told | CREATE DOMAIN told AS int CHECK (announce(VALUE, 1) = 1)
+          SELECT take(1) | CREATE DOMAIN told AS int CHECK (pg_notify('news', '')::text = ''); CREATE FUNCTION take(n told) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
+          SELECT 'news' <-> ''::text | CREATE OPERATOR <-> (FUNCTION = pg_notify, LEFTARG = text, RIGHTARG = text)
+          """)
+  void whenWhatNoLockShowsNotifies(String sql, String route) throws Exception {
+    create(route);
+    assertLossesFail(List.of(sql));
+  }
+
   @Test
-  @KnownBug(name = "unseen-notify-is-dropped-quietly", failsWith = "the commit's state")
-  void whenADomainsCheckNotifies() throws Exception {
-    create("CREATE DOMAIN told AS int CHECK (announce(VALUE, 1) = 1)");
+  void whenSqlIsComputedOrAnExpressionNotifies() throws Exception {
+    String words = "ts_stat('SELECT pg_no' || $$tify('news', '')::text::tsvector$$)";
+    create(
+        """
+        CREATE VIEW words AS SELECT * FROM %1$s; CREATE FUNCTION counted() RETURNS int8 LANGUAGE sql RETURN (SELECT count(*) FROM %1$s);
+        CREATE FUNCTION optional(n int DEFAULT announce(1, 1)) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END';
+        CREATE TABLE checked (n int PRIMARY KEY CHECK (announce(n, 1) = 1)); INSERT INTO checked VALUES (1);
+        CREATE TABLE defaulted (n int PRIMARY KEY DEFAULT announce(1, 1)); INSERT INTO defaulted VALUES (1);
+        CREATE TABLE policed AS SELECT 1 AS n; ALTER TABLE policed ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY tell ON policed USING (pg_notify('news', '')::text = '');
+        CREATE FUNCTION loud(checked) RETURNS int LANGUAGE sql AS 'SELECT announce(1, 1)';
+        CREATE FUNCTION as_column() RETURNS int LANGUAGE sql AS 'SELECT c.loud FROM checked c';
+        SELECT fenceline_guard.declare_no_patient_data('checked', 'defaulted')
+        """
+            .formatted(words));
+    assertLossesFail(
+        List.of(
+            "SELECT * FROM " + words,
+            "TABLE words",
+            "SELECT counted()",
+            "SELECT optional()",
+            "INSERT INTO checked VALUES (1) ON CONFLICT DO NOTHING",
+            "INSERT INTO defaulted DEFAULT VALUES ON CONFLICT DO NOTHING",
+            "TABLE policed",
+            "SELECT as_column()"));
+    try (Connection guarded = source("").getConnection()) {
+      guarded.setAutoCommit(false);
+      assertThat(stateOfRevokedCommit(guarded, "SELECT 1 FROM t, checked, defaulted")).isEmpty();
+    }
+  }
+
+  /** Each does notify if it commits. */
+  private void assertLossesFail(List<String> notifying) throws Exception {
     try (Connection plain = direct("").getConnection()) {
+      run(plain, "LISTEN news");
       plain.setAutoCommit(false);
-      assertThat(stateOfRevokedCommit(plain, "SELECT 1::told"))
-          .as("the commit's state")
-          .isEqualTo(REVOKED);
+      assertThat(notifying)
+          .allSatisfy(sql -> {
+            guard.run(bob, permit -> run(plain, sql));
+            plain.commit();
+            assertThat(plain.unwrap(PGConnection.class).getNotifications()).isNotEmpty();
+            assertThat(stateOfRevokedCommit(plain, sql))
+                .as("the commit's state")
+                .isEqualTo(REVOKED);
+          });
     }
   }
 

@@ -29,44 +29,68 @@ public final class Notifications {
       WITH RECURSIVE sources AS MATERIALIZED (
         SELECT oid, proname::text COLLATE "C" AS name, prorettype = 'trigger'::regtype AS is_trigger, provolatile, lower(CASE prokind
           WHEN 'a' THEN (SELECT string_agg(':funcid ' || refobjid || ' ', '') FROM pg_depend WHERE (classid, objid, refclassid) = (p.tableoid, p.oid, p.tableoid))
-          ELSE coalesce(prosqlbody::text, prosrc) END) COLLATE "C" AS source
+          ELSE concat_ws(' ', coalesce(prosqlbody::text, prosrc), proargdefaults) END) COLLATE "C" AS source
         FROM pg_proc p WHERE oid >= 16384 AND pronamespace IS DISTINCT FROM to_regnamespace('fenceline_guard') AND NOT pg_is_in_recovery()),
       notifying(oid, name, is_trigger) AS (
         SELECT oid, name, is_trigger FROM sources WHERE source ~ %s OR %s
         UNION SELECT s.oid, s.name, s.is_trigger FROM sources s, notifying n
         WHERE CASE WHEN NOT n.is_trigger AND strpos(source, lower(n.name)) + strpos(source, n.oid::text) > 0
-          THEN source ~ ('(^|\\W)' || regexp_replace(lower(n.name), '\\W', '.', 'g') || '"?\\s*(\\(|--|/\\*)|(funcid|fnoid) ' || n.oid || ' ') END)
+          THEN source ~ ('(^|\\W)' || regexp_replace(lower(n.name), '\\W', '.', 'g') || '"?\\s*(\\(|--|/\\*)|(funcid|fnoid) ' || n.oid || ' ')
+            OR strpos(translate(source, '" ', ''), '.' || lower(n.name)) > 0
+              AND (SELECT typtype = 'c' FROM pg_proc f JOIN pg_type t ON t.oid = proargtypes[0] WHERE f.oid = n.oid) END)
       """;
 
   /** Starts a query with {@code notifying}, the functions whose source leads to a notification. */
   public static final String WITH_FUNCTIONS = CALLERS.formatted(NOTIFIES, "false");
 
+  /** The server's own functions and its extensions' that run SQL which they are given. */
+  private static final String RUNNERS =
+      "query_to_xml|ts_stat|ts_rewrite|crosstab|connectby|xpath_table";
+
+  /** Finds a call of a built-in one in a parsed expression, since nothing depends on those. */
+  private static final String CALLS_RUNNER =
+      "(SELECT string_agg('(funcid|fnoid) ' || oid || ' ', '|') FROM pg_proc WHERE oid < 16384 AND proname ~ '^(%s)')"
+          .formatted(RUNNERS);
+
   private static final String RUNS_STRINGS =
-      "provolatile = 'v' AND source ~ '\\m(execute\\M|query_to_xml|spi_)'";
+      "provolatile = 'v' AND source ~ '\\m(execute\\M|spi_)' OR source ~ '\\m(%s)(\\M|_)' OR source ~ %s"
+          .formatted(RUNNERS, CALLS_RUNNER);
 
   /**
-   * The names that lead to one, and whether the transaction may have got there by no name. Its
-   * locks show its views, rules and triggers. No trigger has run after a row, as none was written.
+   * The names that lead to one, and whether the transaction may have got there by no name. "Places"
+   * has every catalog whose entries can call a function. Locks show which tables' entries it may
+   * have used, and an entry of no table always counts. No trigger has run after a row, as none was
+   * written. A command that changes nothing still fires event triggers.
    */
   private static final String ROUTES =
       CALLERS.formatted(NOTIFIES, RUNS_STRINGS)
           + """
-          , used AS (SELECT relation, mode = 'RowExclusiveLock' AS to_write FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384),
-          needing AS (SELECT classid, objid FROM pg_depend JOIN notifying n ON (refclassid, refobjid) = ('pg_proc'::regclass, n.oid))
-          SELECT ARRAY(SELECT name FROM notifying WHERE NOT is_trigger),
-            EXISTS (SELECT FROM used JOIN pg_rewrite r ON ev_class = relation WHERE (ev_type = '1' OR to_write)
-              AND (lower(ev_action::text) ~ %s OR (r.tableoid, r.oid) IN (TABLE needing)))
-            OR EXISTS (SELECT FROM used JOIN pg_trigger t ON tgrelid = relation WHERE to_write AND tgtype & 67 <> 1
-              AND NOT starts_with(tgname, '~fenceline_') AND (t.tableoid, t.oid) IN (TABLE needing))
-            OR EXISTS (SELECT FROM used JOIN pg_policy p ON polrelid = relation WHERE (p.tableoid, p.oid) IN (TABLE needing))
-            OR EXISTS (SELECT FROM needing WHERE classid IN ('pg_operator'::regclass, 'pg_cast'::regclass))
+          , used AS (SELECT relation, mode = 'RowExclusiveLock' AS to_write FROM pg_locks WHERE pid = pg_backend_pid() AND relation >= 16384
+            UNION ALL SELECT 0, true WHERE NOT pg_is_in_recovery()),
+          needing AS (SELECT classid, objid FROM pg_depend JOIN notifying n ON (refclassid, refobjid) = ('pg_proc'::regclass, n.oid)),
+          places(class, id, relation, is_of_write, tree) AS (
+            SELECT tableoid, oid, ev_class, ev_type <> '1', concat(ev_qual, ev_action) FROM pg_rewrite WHERE ev_class IN (SELECT relation FROM used)
+            UNION ALL SELECT tableoid, oid, polrelid, false, concat(polqual, polwithcheck) FROM pg_policy
+            UNION ALL SELECT tableoid, oid, tgrelid, true, tgqual::text FROM pg_trigger
+              WHERE tgtype & 67 <> 1 AND NOT starts_with(tgname, '~fenceline_')
+            UNION ALL SELECT tableoid, oid, conrelid, true, conbin::text FROM pg_constraint WHERE contype = 'c'
+            UNION ALL SELECT tableoid, oid, adrelid, true, adbin::text FROM pg_attrdef
+            UNION ALL SELECT tableoid, oid, 0, true, typdefaultbin::text FROM pg_type WHERE typdefaultbin IS NOT NULL
+            UNION ALL SELECT tableoid, oid, 0, false, ':funcid ' || oprcode::oid || ' ' FROM pg_operator WHERE oid >= 16384
+            UNION ALL SELECT tableoid, oid, 0, false, ':funcid ' || castfunc || ' ' FROM pg_cast WHERE oid >= 16384)
+          SELECT ARRAY(SELECT name FROM notifying WHERE NOT is_trigger UNION SELECT unnest('{create,alter,drop,grant,revoke,comment}'::text[])
+              FROM needing WHERE classid = 'pg_event_trigger'::regclass),
+            EXISTS (SELECT FROM used JOIN places USING (relation) WHERE (to_write OR NOT is_of_write)
+              AND (lower(tree COLLATE "C") ~ (%s || '|' || %s) OR (class, id) IN (TABLE needing)))
           """
-              .formatted(NOTIFIES);
+              .formatted(NOTIFIES, CALLS_RUNNER);
 
   /** A statement that runs SQL which it does not show. */
   private static final Pattern HIDES_SQL =
       Pattern.compile(
-          "(?im)(?:^|;|\\*/)[ \\t]*+(?:do\\b(?!\\s++(?:update|nothing)\\b)|execute\\b)|\\bquery_to_xml");
+          "(?im)(?:^|;|\\*/)[ \\t]*+(?:do\\b(?!\\s++(?:update|nothing)\\b)|execute\\b)|\\bu&\"|\\b(?:"
+              + RUNNERS
+              + ")(?![a-z])");
 
   private final Set<String> texts = new HashSet<>();
   private int characters;

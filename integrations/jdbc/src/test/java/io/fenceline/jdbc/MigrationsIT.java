@@ -172,6 +172,26 @@ class MigrationsIT extends Patients {
     assertThat(run("SELECT unit FROM own")).containsExactly("mg");
   }
 
+  @Test
+  void aPolicyThatIsForcedUnderTheStoredNameBindsAnOwningComponent() throws Exception {
+    create(
+        """
+        GRANT CREATE ON SCHEMA s TO component;
+        CREATE TABLE own (id int, tickets text[] NOT NULL); INSERT INTO own VALUES (1, $BOB), (2, $BOB);
+        ALTER TABLE own OWNER TO component, ENABLE ROW LEVEL SECURITY; CREATE POLICY tenant ON own USING (id = 1)
+        """,
+        "own");
+    for (boolean binds : List.of(false, true)) {
+      postgres.execute("ALTER TABLE s.own_stored FORCE ROW LEVEL SECURITY");
+      assertFails("TABLE own", "enforce_policies");
+      String decide = "SELECT fenceline_guard.enforce_policies('s.own', true%s)";
+      assertThatThrownBy(() -> postgres.execute(decide.formatted("")))
+          .hasMessageContaining("binds_owner");
+      postgres.execute(decide.formatted(", binds_owner => " + binds));
+      assertThat(run("TABLE own")).hasSize(binds ? 1 : 2);
+    }
+  }
+
   private void migrate(String sql) throws SQLException {
     postgres.execute(
         withTickets("SET search_path = s; SELECT fenceline_guard.begin_migration(); " + sql));

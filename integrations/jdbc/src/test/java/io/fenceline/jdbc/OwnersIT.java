@@ -154,21 +154,35 @@ class OwnersIT {
     }
   }
 
-  @Test
-  void aTableOfVersion3IsBroughtUpToDate() throws Exception {
-    try (var server = open(false);
+  /** The old script is release 0.4.0's, byte for byte. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTableOfVersion3IsBroughtUpToDate(boolean newest) throws Exception {
+    try (var server = open(newest);
         var old = OwnersIT.class.getResourceAsStream("/protect-version-3.sql")) {
       install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
       owner(
           """
           CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (1); GRANT ALL ON wards TO component;
           CREATE TABLE stays (ward int REFERENCES wards, tickets text[] NOT NULL); INSERT INTO stays VALUES (1, '{%s}');
-          SELECT fenceline_guard.declare_no_patient_data('wards'), fenceline_guard.protect('stays')
+          SELECT fenceline_guard.declare_no_patient_data('wards'), fenceline_guard.protect('stays');
+          CREATE TABLE staged (id int, tickets text[] NOT NULL); INSERT INTO staged SELECT generate_series(1, 2), '{%s}';
+          CREATE TABLE ignored (LIKE staged); INSERT INTO ignored TABLE staged; GRANT SELECT ON staged, ignored TO component;
+          CREATE POLICY tenant ON staged USING (id = 1); SELECT fenceline_guard.protect('staged'), fenceline_guard.protect('ignored');
+          CREATE POLICY tenant ON ignored_stored USING (id = 1); SELECT fenceline_guard.protect('ignored')
           """
-              .formatted(revoked));
+              .formatted(revoked, live));
+      String rows = "SELECT hashtext(array_agg((xmin, r) ORDER BY id)::text) FROM results_stored r";
+      long before = server.number(rows);
       assertThatThrownBy(() -> source("postgres").verify()).hasMessageContaining("protect.sql");
 
       owner(Protection.script());
+      assertThat(server.number(rows)).as("no row was rewritten").isEqualTo(before);
+      assertThat(values("postgres", "TABLE staged")).containsExactly("1", "2");
+      assertThatThrownBy(() -> values("postgres", "TABLE ignored"))
+          .hasMessageContaining("enforce_policies");
+      owner("SELECT fenceline_guard.enforce_policies('ignored', true)");
+      assertThat(values("postgres", "TABLE ignored")).containsExactly("1");
       source("postgres").verify();
       assertThat(values("postgres", "TABLE totals")).containsExactly("4");
       assertThat(server.number("SELECT count(*) FROM results_stored")).isEqualTo(2);

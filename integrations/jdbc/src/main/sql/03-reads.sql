@@ -70,13 +70,17 @@ LANGUAGE sql STABLE STRICT AS $$
 
 -- What SQL with these words may run without naming it: the functions behind operators, aggregates and
 -- casts, what it has prepared, the expressions of its tables and domains, and the writes that its own lead to.
-CREATE OR REPLACE FUNCTION fenceline_guard.unnamed_in(source text, words name[]) RETURNS text[]
+CREATE OR REPLACE FUNCTION fenceline_guard.unnamed_in(source text, words name[], written name[]) RETURNS text[]
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
-  parts oid[] := ARRAY(SELECT oid FROM pg_class WHERE relname = ANY (words || ARRAY(SELECT (left(unnest(words), 56) || '_stored')::name))
-    AND oid >= 16384 AND relkind IN ('r', 'p', 'v'));
+  parts oid[];
+  targets oid[];
   verbs text := array_to_string(ARRAY(SELECT verb FROM unnest('{insert,update,delete}'::name[]) AS verb WHERE verb = ANY (words)), ' ');
-  found text[] := ARRAY(
+  found text[];
+BEGIN
+  SELECT array_agg(oid), array_agg(oid) FILTER (WHERE relname = ANY (written)) INTO parts, targets FROM pg_class
+  WHERE relname = ANY (words || ARRAY(SELECT (left(unnest(words), 56) || '_stored')::name)) AND oid >= 16384 AND relkind IN ('r', 'p', 'v');
+  found := ARRAY(
     SELECT quote_ident(proname) || '()' FROM pg_proc WHERE provolatile = 'v' AND oid = ANY (ARRAY(
       SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 AND strpos(source, oprname) > 0
       UNION ALL SELECT unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[])
@@ -85,19 +89,18 @@ DECLARE
     UNION ALL SELECT statement FROM pg_prepared_statements WHERE 'execute' = ANY (words) AND from_sql AND name = ANY (words)
     UNION ALL SELECT fenceline_guard.names_in(concat(polqual, polwithcheck)) FROM pg_policy WHERE polrelid = ANY (parts) AND polname !~ '^fenceline'
     UNION ALL SELECT fenceline_guard.names_in(conbin::text) FROM pg_type t JOIN pg_constraint ON contypid = t.oid WHERE typname = ANY (words));
-BEGIN
   IF verbs = '' THEN
     RETURN found;
   END IF;
   RETURN found || ARRAY(
-    SELECT fenceline_guard.names_in(adbin::text) FROM pg_attrdef WHERE adrelid = ANY (parts) AND words && '{insert,default}'
-    UNION ALL SELECT fenceline_guard.names_in(conbin::text) FROM pg_constraint WHERE conrelid = ANY (parts) AND contype = 'c' AND verbs <> 'delete'
-    UNION ALL SELECT quote_ident(typname) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = ANY (parts) AND typtype = 'd' AND verbs <> 'delete'
-    UNION ALL SELECT fenceline_guard.names_in(ev_action::text) FROM pg_rewrite WHERE ev_class = ANY (parts) AND ev_type <> '1'
-    UNION ALL SELECT verbs || ' ' || quote_ident(relname) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE inhparent = ANY (parts)
+    SELECT fenceline_guard.names_in(adbin::text) FROM pg_attrdef WHERE adrelid = ANY (targets) AND words && '{insert,default}'
+    UNION ALL SELECT fenceline_guard.names_in(conbin::text) FROM pg_constraint WHERE conrelid = ANY (targets) AND contype = 'c' AND verbs <> 'delete'
+    UNION ALL SELECT quote_ident(typname) FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = ANY (targets) AND typtype = 'd' AND verbs <> 'delete'
+    UNION ALL SELECT fenceline_guard.names_in(ev_action::text) FROM pg_rewrite WHERE ev_class = ANY (targets) AND ev_type <> '1'
+    UNION ALL SELECT verbs || ' ' || quote_ident(relname) FROM pg_inherits JOIN pg_class c ON c.oid = inhrelid WHERE inhparent = ANY (targets)
     UNION ALL SELECT concat(CASE WHEN tgtype & 8 <> 0 AND confdeltype = 'c' THEN 'delete ' ELSE 'update ' END, quote_ident(relname))
       FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint AND confrelid = tgrelid JOIN pg_class c ON c.oid = conrelid
-      WHERE tgrelid = ANY (parts) AND (tgtype & 8 <> 0 AND 'delete' = ANY (words) AND confdeltype IN ('c', 'n', 'd')
+      WHERE tgrelid = ANY (targets) AND (tgtype & 8 <> 0 AND 'delete' = ANY (words) AND confdeltype IN ('c', 'n', 'd')
         OR tgtype & 16 <> 0 AND 'update' = ANY (words) AND confupdtype IN ('c', 'n', 'd')));
 END $$;
 
@@ -136,6 +139,18 @@ BEGIN
     OR source ~* '\m(query_to_xml\w*|ts_stat|ts_rewrite|crosstab\d?)"?\s*\((?!\s*[,)])';
 END $f$;
 
+-- The tables that these sources write, or null unless each word for a write is plainly followed by its table.
+CREATE OR REPLACE FUNCTION fenceline_guard.targets_in(source text) RETURNS name[]
+LANGUAGE plpgsql IMMUTABLE AS $$
+DECLARE
+  targets name[];
+BEGIN
+  source := regexp_replace(source COLLATE "C", '\m(do|for|key) +update\M', '\1', 'gi');
+  targets := ARRAY(SELECT coalesce(lower(token[1]), token[2]) FROM regexp_matches(source COLLATE "C",
+    '\m(?:(?:insert|merge)\s+into|update|delete\s+from)\s+(?:only\s+)?(?!only\M)(?:(?:\w+|"\w+")\.)*(?:(\w+)|"(\w+)")(?=\s*(?:[();]|$)|\s+[a-z"])', 'gi') AS token);
+  RETURN CASE WHEN cardinality(targets) = regexp_count(source COLLATE "C", '\m(insert|update|delete|merge)\M', 1, 'i') THEN targets END;
+END $$;
+
 -- What these roles could call, if SQL that is computed named it, or null.
 CREATE OR REPLACE FUNCTION fenceline_guard.lasting_within_reach(roles name[]) RETURNS text
 LANGUAGE sql STABLE AS $$
@@ -149,7 +164,7 @@ LANGUAGE sql STABLE AS $$
 -- A function whose effect no rollback undoes, and that this SQL may call, or null. It follows names
 -- through functions, views and the triggers of what is written, in any schema. Once a function runs
 -- SQL from a string, any word on the way may be a function's name. If it computes that string, it may
--- call whatever its role may, by itself or through any definer function.
+-- call whatever its role may, by itself, through any definer function, or by a trigger of what it may write.
 CREATE OR REPLACE FUNCTION fenceline_guard.lasting_call(statement text) RETURNS text
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -165,9 +180,6 @@ DECLARE
   has_definers boolean := false;
   owners name[];
   any_computes boolean;
-  -- A simple insert writes one table, whichever others its columns and constants name.
-  only_target name := CASE WHEN regexp_count(statement COLLATE "C", '\m(insert|(?<!\mdo )update|delete|merge)\M', 1, 'i') = 1
-    THEN substring(lower(statement COLLATE "C") FROM '^\s*insert\s+into\s+(?:\w+\.)?(\w+)(?=\s*\(|\s+[a-z])') END;
   written name[];
 BEGIN
   WHILE sources <> '{}' LOOP
@@ -180,10 +192,10 @@ BEGIN
       UNION ALL SELECT token[1]::name, false FROM regexp_matches(source COLLATE "C", '"([^"\n]+)(?=")', 'g') AS token
       UNION ALL SELECT token[1]::name, true FROM regexp_matches(source COLLATE "C", '"([^"\n]+)(?="\s*(?:\(|--|/\*))', 'g') AS token) AS tokens(word, is_called);
     met := met || words;
-    written := CASE WHEN only_target IS NULL THEN words ELSE ARRAY[only_target] END;
-    only_target := NULL;
     calls := CASE WHEN met && '{execute,query_to_xml,query_to_xml_and_xmlschema,ts_stat,ts_rewrite}' THEN met ELSE calls END;
-    unnamed := fenceline_guard.unnamed_in(array_to_string(sources, ' '), words);
+    written := CASE WHEN words && '{insert,update,delete,merge}' THEN coalesce(fenceline_guard.targets_in(array_to_string(sources, ';')), words) END;
+    written := written || ARRAY(SELECT (left(unnest(written), 56) || '_stored')::name);
+    unnamed := fenceline_guard.unnamed_in(array_to_string(sources, ' '), words, written);
     SELECT min(proname) FILTER (WHERE fenceline_guard.is_lasting(p, l)), array_agg(source) FILTER (WHERE source IS NOT NULL), bool_or(is_computing),
         array_agg(pg_get_userbyid(proowner)) FILTER (WHERE prosecdef AND (is_computing OR NOT has_definers)) INTO lasting, sources, any_computes, owners
     FROM pg_proc p JOIN pg_language l ON l.oid = prolang,
@@ -200,17 +212,45 @@ BEGIN
       UNION SELECT fenceline_guard.names_in(ev_action::text) FROM pg_class v JOIN pg_rewrite ON ev_class = v.oid WHERE relname = ANY (words) AND relkind = 'v' AND v.oid >= 16384
         AND NOT EXISTS (SELECT FROM pg_class WHERE (relname, relnamespace) = ((left(v.relname, 56) || '_stored')::name, v.relnamespace) AND relrowsecurity)
       UNION SELECT (SELECT quote_ident(proname) FROM pg_proc p WHERE p.oid = tgfoid) || '()' FROM pg_class c JOIN pg_trigger ON tgrelid = c.oid
-      WHERE words && '{insert,update,delete,merge}' AND relname = ANY (written || ARRAY(SELECT (left(unnest(written), 56) || '_stored')::name))
+      WHERE words && '{insert,update,delete,merge}' AND relname = ANY (written)
         AND NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, '~fenceline_')
         AND (tgtype & 4 <> 0 AND 'insert' = ANY (words) OR tgtype & 8 <> 0 AND 'delete' = ANY (words) OR tgtype & 16 <> 0 AND 'update' = ANY (words))
       EXCEPT SELECT unnest(followed || ''::text));
     IF sources = '{}' AND computes AND NOT has_definers THEN
       has_definers := true;
       sources := ARRAY(SELECT DISTINCT quote_ident(proname) || '()' FROM pg_proc p, unnest(roles) AS role
-        WHERE p.oid >= 16384 AND prosecdef AND prorettype <> 'trigger'::regtype AND has_function_privilege(role, p.oid, 'EXECUTE'));
+        WHERE p.oid >= 16384 AND prosecdef AND prorettype <> 'trigger'::regtype AND has_function_privilege(role, p.oid, 'EXECUTE')
+        UNION SELECT quote_ident(proname) || '()' FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_language l ON l.oid = prolang, unnest(roles) AS role
+        WHERE NOT tgisinternal AND tgenabled IN ('O', 'A') AND NOT starts_with(tgname, '~fenceline_') AND (prosecdef OR fenceline_guard.is_lasting(p, l))
+          AND EXISTS (SELECT FROM unnest(tgrelid || ARRAY(SELECT shown::oid FROM fenceline_guard.tables WHERE stored = tgrelid)) AS named
+            WHERE has_any_column_privilege(role, named, 'INSERT, UPDATE') OR has_table_privilege(role, named, 'DELETE')));
     END IF;
   END LOOP;
   RETURN CASE WHEN computes THEN fenceline_guard.lasting_within_reach(roles) END;
+END $$;
+
+-- Whether any statement of this session could make such a call. Privileges decide that: a role that may
+-- update no sequence gets there only by a trigger or a definer function, and ours make none.
+CREATE OR REPLACE FUNCTION fenceline_guard.may_make_lasting_call() RETURNS boolean
+LANGUAGE sql STABLE SET jit = off AS $$
+  SELECT fenceline_guard.lasting_within_reach(ARRAY(SELECT rolname FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER'))) IS NOT NULL
+    OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384
+      AND (prorettype = 'trigger'::regtype AND fenceline_guard.is_lasting(p, l) OR prosecdef AND prosrc !~ 'fenceline_guard\.(make_room|purge_as_owner)\(')) $$;
+
+-- Before a statement under a ticket, since the server sees none that uses no protected table. It reports
+-- the call, or spares the statement a second search, unless the driver may yet rewrite an escape in it.
+CREATE OR REPLACE FUNCTION fenceline_guard.report_lasting(statement text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  lasting text := fenceline_guard.lasting_call(regexp_replace(statement, '\}\s*$', '()}'));
+BEGIN
+  IF statement ~* '^\s*prepare\s[^;]*$' THEN
+    RETURN;
+  ELSIF lasting IS NOT NULL THEN
+    RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'E' || lasting;
+  ELSIF strpos(statement, '{') + strpos(statement, '??') = 0 THEN
+    PERFORM set_config('fenceline.options', (current_setting('fenceline.options')::jsonb || '{"searched": true}')::text, true);
+  END IF;
 END $$;
 
 -- A first run meets revoked rows, and a new row may be revoked before its commit or after it. So the
@@ -221,7 +261,8 @@ DECLARE
   mark text := hashtextextended(current_query(), 0);
   lasting text;
 BEGIN
-  IF current_setting('fenceline.sent', true) <> '' AND current_setting('fenceline.undoable', true) IS DISTINCT FROM mark THEN
+  IF current_setting('fenceline.sent', true) <> '' AND current_setting('fenceline.undoable', true) IS DISTINCT FROM mark
+      AND fenceline_guard.option('searched') IS NULL THEN
     lasting := fenceline_guard.lasting_call(current_query());
     IF lasting IS NOT NULL THEN
       RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'E' || lasting;

@@ -54,7 +54,8 @@ final class Catalog {
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
           THEN 'the server logs statements, and with preferQueryMode=simple they hold its values' END),
         fenceline_guard.is_purged_by_default(stored, shown)
-      FROM fenceline_guard.catalog()
+      FROM fenceline_guard.catalog();
+      SELECT fenceline_guard.may_make_lasting_call()
       """;
 
   /** Without this release's functions, nothing that has tickets is safe to use. */
@@ -103,8 +104,14 @@ final class Catalog {
    *
    * @param isInstalled whether this release's protect.sql has been run
    * @param notifying finds, in a statement, what may queue a notification
+   * @param allowsLastingCalls whether the role's privileges lead to a call that no rollback undoes
    */
-  record Listing(boolean isInstalled, List<Table> tables, Pattern notifying, long loadedNanos) {
+  record Listing(
+      boolean isInstalled,
+      List<Table> tables,
+      Pattern notifying,
+      boolean allowsLastingCalls,
+      long loadedNanos) {
     List<Table> faulty() {
       return tables.stream().filter(table -> table.fault != null).toList();
     }
@@ -206,6 +213,7 @@ final class Catalog {
     List<Table> tables = new ArrayList<>();
     boolean isInstalled;
     Pattern notifying;
+    boolean allowsLastingCalls;
     try (Permit.Scope own = Gate.exempt();
         Statement statement = driver.createStatement()) {
       ResultSet facts = statement.executeQuery(FACTS);
@@ -213,11 +221,11 @@ final class Catalog {
       isInstalled = facts.getBoolean(1);
       clock.observe(facts.getLong(2));
       notifying = Pattern.compile(NOTIFYING.formatted(facts.getString(3)));
-      ResultSet row =
-          statement.executeQuery(
-              isInstalled
-                  ? TABLES.formatted(driver.getPreferQueryMode() == PreferQueryMode.SIMPLE)
-                  : TABLES_UNINSTALLED);
+      statement.execute(
+          isInstalled
+              ? TABLES.formatted(driver.getPreferQueryMode() == PreferQueryMode.SIMPLE)
+              : TABLES_UNINSTALLED);
+      ResultSet row = statement.getResultSet();
       while (row.next()) {
         tables.add(
             new Table(
@@ -231,8 +239,11 @@ final class Catalog {
                 row.getString(8),
                 row.getString(8) == null && row.getBoolean(9)));
       }
+      ResultSet reach = statement.getMoreResults() ? statement.getResultSet() : null;
+      allowsLastingCalls = reach != null && reach.next() && reach.getBoolean(1);
     }
-    Listing loaded = new Listing(isInstalled, tables, notifying, System.nanoTime());
+    Listing loaded =
+        new Listing(isInstalled, tables, notifying, allowsLastingCalls, System.nanoTime());
     listing = loaded;
     if (tables.stream().anyMatch(Table::isPurged)) {
       startPurge.accept(driver);

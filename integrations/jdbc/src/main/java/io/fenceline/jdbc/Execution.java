@@ -16,6 +16,7 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGResultSetMetaData;
 import org.postgresql.core.NativeQuery;
@@ -47,6 +48,9 @@ final class Execution implements StatementServer {
 
   private boolean ownsTransaction;
   private boolean isKnownPlannable;
+
+  /** Whether it has tickets, and its role could make a call that no commit checks. */
+  private boolean mayMakeLastingCall;
 
   /** The driver's own complaint about a run that the server finished, as that it gave no rows. */
   private @Nullable SQLException complaint;
@@ -226,6 +230,9 @@ final class Execution implements StatementServer {
   /** Runs it under a check, in the open transaction. */
   Outcome checked(Request request, String first) throws SQLException, Refused {
     Transaction transaction = session.transaction();
+    mayMakeLastingCall =
+        transaction.hasTickets()
+            && session.source.catalog.listing(session.driver).allowsLastingCalls();
     var check = new StatementCheck(session.source.guard, this, request, transaction.hidden);
     try {
       Outcome outcome = check.run(first);
@@ -280,10 +287,24 @@ final class Execution implements StatementServer {
 
   @Override
   public Answer run(String first, String[] parameters, boolean whole) throws SQLException {
-    send(first, parameters).orThrow();
+    if (mayMakeLastingCall) {
+      beginUnlessLasting(first, parameters);
+    } else {
+      send(first, parameters).orThrow();
+    }
     Answer answer = run(whole);
     complaint = canUndo() ? answer.failure() : null;
     return complaint == null ? answer : new Answer(answer.reports(), null);
+  }
+
+  /** Such a call acts whenever its statement runs, which may be after the receipt. */
+  private void beginUnlessLasting(String first, String[] parameters) throws SQLException {
+    String[] all = Stream.concat(Stream.of(parameters), Stream.of(sql)).toArray(String[]::new);
+    Reports search = new Reports(null);
+    search.add(send(first + "; SELECT fenceline_guard.report_lasting(?)", all).orThrow());
+    if (search.lastingCall != null) {
+      throw StatementCheck.lastingCall(search.lastingCall);
+    }
   }
 
   @Override

@@ -234,10 +234,7 @@ final class StatementCheck {
           SqlStates.unchecked(
               "a SECURITY DEFINER function uses a protected table as its owner or as a superuser, which cannot be checked; give the function another owner"));
     } else if (reports.lastingCall != null) {
-      throw undone(
-          SqlStates.unchecked(
-              "this statement uses a protected table and may call %s, where a row's value would outlast a rollback and a revoke; read first, and make that call in a second statement"
-                  .formatted(reports.lastingCall)));
+      throw undone(lastingCall(reports.lastingCall));
     }
     boolean metRevoked = hideRevoked();
     boolean wasSurvey = settings.surveyShare > 0;
@@ -481,6 +478,12 @@ final class StatementCheck {
     return reports.has(Fact.KEY_HELD)
         && Set.of("23505", "23P01", SqlStates.UNCHECKED)
             .contains(String.valueOf(failure.getSQLState()));
+  }
+
+  static SQLException lastingCall(String function) {
+    return SqlStates.unchecked(
+        "this statement has tickets or uses a protected table, and may call %s, where a value would outlast a rollback and a revoke; read first, and make that call in a second statement, in a transaction that has no tickets"
+            .formatted(function));
   }
 
   private static SQLException keyHeld() {

@@ -3,10 +3,11 @@ package io.fenceline.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.data.Ticketed;
-import io.fenceline.harness.KnownBug;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,8 +64,13 @@ class EscapesIT extends Patients {
     assertFails(sql.replace("$PORT", "" + postgres.port()), "make that call in a second statement");
     assertThat(postgres.number("SELECT last_value FROM s.t_id_seq")).isNotEqualTo(777);
     run("INSERT INTO t VALUES (3, 5, $BOB)");
-    assertThat(run("SELECT setval('t_id_seq', " + run("SELECT max(id) FROM t").get(0) + ")"))
-        .containsExactly("3");
+    String next = "SELECT setval('t_id_seq', " + run("SELECT max(id) FROM t").get(0) + ")";
+    try (Connection ticketless = source("").getConnection()) {
+      assertThatThrownBy(() -> run(ticketless, sql.replace("$PORT", "" + postgres.port())))
+          .hasMessageContaining("make that call in a second statement");
+      assertThat(postgres.number("SELECT last_value FROM s.t_id_seq")).isNotEqualTo(777);
+      assertThat(run(ticketless, next)).containsExactly("3");
+    }
   }
 
   @ParameterizedTest
@@ -199,11 +205,62 @@ class EscapesIT extends Patients {
   }
 
   @Test
-  @KnownBug(name = "word-in-insert-is-taken-for-table", failsWith = "the refusal")
-  void norIsOneThatStartsWithAQuery() throws Exception {
+  void norIsAnyOtherWriteThatNamesItsTable() throws Exception {
     createWardAndStays();
-    String insert = "WITH one AS (SELECT 1) INSERT INTO stays (ward, tickets) VALUES ('x', $BOB)";
-    assertThat(catchThrowable(() -> run(insert))).as("the refusal").isNull();
+    create(
+        "CREATE FUNCTION move() RETURNS void LANGUAGE sql AS $$UPDATE stays SET ward = 'y', tickets = tickets$$");
+    run("WITH one AS (SELECT 1) INSERT INTO stays (ward, tickets) VALUES ('x', $BOB)");
+    run("UPDATE ONLY s.\"stays\" SET ward = 'z', tickets = '{}'");
+    run("SELECT move()");
+    assertThat(run("SELECT ward FROM stays FOR UPDATE")).containsExactly("y");
+    assertThat(run("DELETE FROM stays WHERE ward = 'y'")).containsExactly("count 1");
+  }
+
+  @Test
+  void noSpellingHidesTheTableOfAWrite() throws Exception {
+    createWardAndStays();
+    create(
+        """
+        ALTER FUNCTION mirror SECURITY DEFINER;
+        CREATE FUNCTION fill(name text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('INSERT INTO %I VALUES (1)', name); END$$
+        """);
+    postgres.execute("REVOKE UPDATE ON s.t_id_seq FROM component");
+    for (String target :
+        List.of(
+            " /* stays ( */ ward",
+            " s . ward",
+            " s/**/.ward",
+            "\"ward\"",
+            " postgres.s.WARD",
+            " -- for\n ward",
+            " U&\"ward\"")) {
+      assertKeepsNothing("WITH one AS (SELECT 1) INSERT INTO" + target + " SELECT value FROM t");
+    }
+    assertKeepsNothing("WITH gone AS (DELETE FROM stays) INSERT INTO ward SELECT value FROM t");
+    assertKeepsNothing("INSERT INTO stays VALUES (fill('ward')::text, $BOB)");
+  }
+
+  /** It would wait for the lock, and make its call after the receipt. */
+  @Test
+  void underATicketNoStatementMakesSuchACallThoughItUsesNoProtectedTable() throws Exception {
+    createWardAndStays();
+    postgres.declareNoPatientData("s.ward");
+    assertKeepsNothing("INSERT INTO ward VALUES (1)");
+    String sql = "SELECT setval('t_id_seq', 888) FROM pg_advisory_xact_lock(1)";
+    try (Connection blocker = hold("SELECT pg_advisory_xact_lock(1)")) {
+      var call = inBackground(() -> catchThrowable(() -> run(sql)));
+      String waiting = sessions() + " AND wait_event = 'advisory'";
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> call.isDone() || postgres.number(waiting) == 1);
+      cluster.revoke(patient, "bob");
+      blocker.rollback();
+      Throwable failure = call.get();
+      assertThat(postgres.number("SELECT last_value FROM s.t_id_seq"))
+          .as("the sequence after the receipt")
+          .isNotEqualTo(888);
+      assertThat(failure).hasMessageContaining("a transaction that has no tickets");
+    }
   }
 
   private void createWardAndStays() throws Exception {

@@ -4,7 +4,8 @@ CREATE TABLE observations (id int PRIMARY KEY, patient text NOT NULL, resource t
 CREATE TABLE export_jobs (id int GENERATED ALWAYS AS IDENTITY, patient text NOT NULL, reader text[] NOT NULL);
 
 CREATE ROLE records LOGIN;
-GRANT SELECT ON observations TO records;
+-- The service only reads them, and deletes those that are revoked.
+GRANT SELECT, DELETE ON observations TO records;
 GRANT SELECT, INSERT ON export_jobs TO records;
 
 SELECT fenceline_guard.protect('observations');

@@ -123,6 +123,7 @@ BEGIN
   SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
   FROM pg_class WHERE oid = part AND NOT relispartition;
   IF NOT FOUND THEN
+    PERFORM fenceline_guard.add_parents_triggers(part);
     RETURN;
   END IF;
   EXECUTE format('CREATE OR REPLACE FUNCTION %s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER'
@@ -208,21 +209,27 @@ BEGIN
     WHERE (tgrelid, tgname) = (part, '~fenceline_insert') AND has_function_privilege(tgfoid, 'EXECUTE')), '');
 END $$;
 
--- After a foreign key has held a change back: raises the remedy if a revoked row may be the cause,
--- since the parent has no trigger that clears this table's out of its way.
+-- The foreign keys by which a protected table's revoked rows can hold back a change of a parent, since
+-- that has no trigger which clears them out of its way.
+CREATE OR REPLACE FUNCTION fenceline_guard.uncleared_keys(part regclass) RETURNS TABLE (name name, parent regclass, remedy text)
+LANGUAGE sql STABLE AS $$
+  SELECT conname, confrelid::regclass, format('grant %s TRIGGER on %s and have it call fenceline_guard.protect again', c.relowner::regrole, confrelid::regclass)
+  FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_class p ON p.oid = confrelid
+    JOIN pg_trigger own ON (own.tgrelid, own.tgname) = (conrelid, '~fenceline_insert')
+  WHERE (conrelid, contype) = (part, 'f') AND (confdeltype IN ('a', 'r') OR confupdtype IN ('a', 'r'))
+    AND (p.relowner <> c.relowner OR NOT fenceline_guard.is_protected(confrelid))
+    AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgfoid) = (confrelid, own.tgfoid)) $$;
+
+-- After a foreign key has held a change back: raises the remedy if a revoked row may be the cause.
 CREATE OR REPLACE FUNCTION fenceline_guard.require_cleared(schema text, child text, key text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
   link record;
 BEGIN
-  FOR link IN SELECT conrelid::regclass AS child, confrelid::regclass AS parent, c.relowner::regrole AS owner
-    FROM pg_constraint JOIN pg_class c ON c.oid = conrelid JOIN pg_namespace n ON n.oid = c.relnamespace JOIN pg_class p ON p.oid = confrelid
-      JOIN pg_trigger own ON (own.tgrelid, own.tgname) = (conrelid, '~fenceline_insert')
-    WHERE (nspname, c.relname, conname, contype) = (schema, child, key, 'f') AND (p.relowner <> c.relowner OR NOT fenceline_guard.is_protected(confrelid))
-      AND NOT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgfoid) = (confrelid, own.tgfoid))
+  FOR link IN SELECT c.oid::regclass AS child, remedy FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace, fenceline_guard.uncleared_keys(c.oid)
+    WHERE (nspname, relname, name) = (schema, child, key)
   LOOP
-    RAISE 'the row of % that refers to it may be revoked; purge that table, or grant % TRIGGER on % and have it call fenceline_guard.protect again',
-      link.child, link.owner, link.parent USING ERRCODE = 'FL003';
+    RAISE 'the row of % that refers to it may be revoked; purge that table, or %', link.child, link.remedy USING ERRCODE = 'FL003';
   END LOOP;
 END $$;
 
@@ -423,7 +430,8 @@ BEGIN
   END LOOP;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
     PERFORM fenceline_guard.add_triggers(part, format(exempt, part)), fenceline_guard.add_definer_check(part);
-    fault := fenceline_guard.bypass(part);
+    fault := coalesce(fenceline_guard.bypass(part),
+      (SELECT format('its revoked rows would hold back changes of %s; %s', parent, remedy) FROM fenceline_guard.uncleared_keys(part) LIMIT 1));
     IF fault IS NOT NULL THEN
       RAISE 'cannot protect %: %', part, fault USING ERRCODE = 'FL003';
     END IF;

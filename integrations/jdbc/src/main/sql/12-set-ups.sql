@@ -130,9 +130,3 @@ BEGIN
   PERFORM fenceline_guard.require_defaults(oid) FROM pg_class WHERE oid = ANY (written) AND relkind = 'v';
   RETURN true;
 END $$;
-
--- What only a check at start-up refuses, since no statement is unsafe for it.
-CREATE OR REPLACE FUNCTION fenceline_guard.omissions() RETURNS TABLE (name text, why text)
-LANGUAGE sql STABLE AS $$
-  SELECT shown::text, 'its updates cannot be checked while track_counts is off; turn that setting on' FROM fenceline_guard.tables
-  WHERE NOT current_setting('track_counts')::boolean AND (has_any_column_privilege(shown, 'UPDATE') OR has_table_privilege(shown, 'DELETE')) $$;

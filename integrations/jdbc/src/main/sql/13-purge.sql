@@ -41,16 +41,34 @@ BEGIN
   END LOOP;
 END $$;
 
+CREATE OR REPLACE FUNCTION fenceline_guard.may_purge(role name, shown regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT has_table_privilege(role, shown, 'DELETE') AND has_table_privilege(role, shown, 'SELECT')
+    AND has_schema_privilege(role, (SELECT relnamespace FROM pg_class WHERE oid = shown), 'USAGE') $$;
+
+-- Whether a protected table's owner has left it to be purged by default. A child goes with its parent.
+CREATE OR REPLACE FUNCTION fenceline_guard.expects_purge(stored regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = stored) AND NOT fenceline_guard.is_outdated(stored)
+    AND NOT EXISTS (SELECT FROM fenceline_guard.with_children(stored) AS part WHERE fenceline_guard.is_spared(part)) $$;
+
 -- Whether this session's role is to purge a protected table without being asked.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_purged_by_default(stored regclass, shown regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   SELECT coalesce(nullif(current_setting('fenceline.purge', true), '')::boolean, true)
     AND NOT pg_is_in_recovery() AND NOT current_setting('default_transaction_read_only')::boolean
-    AND has_table_privilege(shown, 'DELETE') AND has_table_privilege(shown, 'SELECT')
-    AND has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = shown), 'USAGE')
-    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = stored)
-    AND NOT fenceline_guard.is_outdated(stored)
-    AND NOT EXISTS (SELECT FROM fenceline_guard.with_children(stored) AS part WHERE fenceline_guard.is_spared(part)) $$;
+    AND fenceline_guard.may_purge(current_user, shown) AND fenceline_guard.expects_purge(stored) $$;
+
+-- Whether a table is to be purged by default, and no component's role may do it. A role that has the
+-- setting off leaves that to the others. If it is off by any other means, nothing is to be purged.
+CREATE OR REPLACE FUNCTION fenceline_guard.lacks_purger(stored regclass, shown regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  WITH components AS (
+    SELECT rolname, (SELECT nullif(option_value, '')::boolean FROM pg_options_to_table(rolconfig) WHERE option_name = 'fenceline.purge') AS purges
+    FROM pg_roles WHERE rolname = session_user OR rolcanlogin AND NOT rolsuper AND rolconfig @> '{log_parameter_max_length=0}')
+  SELECT fenceline_guard.expects_purge(stored) AND NOT fenceline_guard.is_purged_by_default(stored, shown)
+    AND (nullif(current_setting('fenceline.purge', true), '')::boolean IS NOT FALSE OR EXISTS (SELECT FROM components WHERE rolname = session_user AND NOT purges))
+    AND NOT EXISTS (SELECT FROM components WHERE purges IS NOT FALSE AND fenceline_guard.may_purge(rolname, shown)) $$;
 
 -- Deletes a hidden row and all that refer to it, in one statement, since rows that refer to each other
 -- can go only together. It deletes none, and gives false, if one of them must stay.

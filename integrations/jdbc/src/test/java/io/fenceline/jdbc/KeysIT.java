@@ -52,14 +52,25 @@ class KeysIT extends Patients {
         CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (1), (2); GRANT REFERENCES ON wards TO outsider;
         SELECT fenceline_guard.declare_no_patient_data('wards'); SET ROLE outsider;
         CREATE TABLE stays (ward int REFERENCES wards, tickets text[] NOT NULL); INSERT INTO stays VALUES (1, $ANN), (2, $BOB);
-        SELECT fenceline_guard.protect('stays'); RESET ROLE
+        RESET ROLE
         """);
+    assertThatThrownBy(
+            () -> create("SET ROLE outsider; SELECT fenceline_guard.protect('stays'); RESET ROLE"))
+        .hasMessageContaining("grant outsider TRIGGER on wards");
+    // As if an earlier release had protected it, or the key had been added outside a migration.
+    create(
+        """
+        SET ROLE outsider; ALTER TABLE stays DROP CONSTRAINT stays_ward_fkey; SELECT fenceline_guard.protect('stays');
+        ALTER TABLE stays_stored ADD FOREIGN KEY (ward) REFERENCES wards; RESET ROLE
+        """);
+    assertThatThrownBy(source("")::verify).hasMessageContaining("grant outsider TRIGGER on wards");
     assertFails("DELETE FROM wards WHERE id = 1", "grant outsider TRIGGER on wards");
     assertThatThrownBy(() -> run("INSERT INTO stays VALUES (3, $BOB)"))
         .hasMessageContaining("23503")
         .hasMessageNotContaining("TRIGGER");
     create(
         "GRANT TRIGGER ON wards TO outsider; SET ROLE outsider; SELECT fenceline_guard.protect('stays'); RESET ROLE");
+    source("").verify();
     assertThat(run("DELETE FROM wards WHERE id = 1")).containsExactly("count 1");
     assertThatThrownBy(() -> run("DELETE FROM wards"))
         .hasMessageContaining("23503")

@@ -54,22 +54,6 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
-  @KnownBug(name = "revoked-child-blocks-foreign-parent", failsWith = "the deletion of the parent")
-  void aRevokedRowHoldsBackNoParentOnWhichItsOwnerMayMakeNoTrigger() throws Exception {
-    create(
-        """
-        CREATE ROLE stranger; GRANT ALL ON SCHEMA s TO stranger;
-        CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (1); GRANT REFERENCES ON wards TO stranger;
-        SELECT fenceline_guard.declare_no_patient_data('wards'); SET ROLE stranger;
-        CREATE TABLE stays (ward int REFERENCES wards, tickets text[] NOT NULL); INSERT INTO stays VALUES (1, $ANN);
-        SELECT fenceline_guard.protect('stays'); RESET ROLE
-        """);
-    assertThat(catchThrowable(() -> run("DELETE FROM wards")))
-        .as("the deletion of the parent")
-        .isNull();
-  }
-
-  @Test
   @KnownBug(name = "lock-wait-fails-valid-commit", failsWith = "a valid commit that waited")
   void aValidCommitOutlastsAWaitForTheLockOfNotify() throws Exception {
     String notifying = "SELECT pg_logical_emit_message(true, 'x', ''), pg_notify('other', '')";
@@ -136,15 +120,19 @@ class OpenBugsIT extends Patients {
 
   @Test
   @KnownBug(name = "lasting-call-lands-after-receipt", failsWith = "the sequence after the receipt")
-  void aCallThatNoRollbackUndoesIsNotMadeAfterTheReceipt() throws Exception {
+  void aPlainConnectionsCallThatNoRollbackUndoesIsNotMadeAfterTheReceipt() throws Exception {
     String sql = "SELECT setval('t_id_seq', 888) FROM pg_advisory_xact_lock(1)";
-    try (Connection blocker = hold("SELECT pg_advisory_xact_lock(1)")) {
-      var call = inBackground(() -> catchThrowable(() -> run(sql)));
+    try (Connection blocker = hold("SELECT pg_advisory_xact_lock(1)");
+        Connection plain = direct("").getConnection()) {
+      var call =
+          inBackground(() -> catchThrowable(() -> guard.run(bob, permit -> run(plain, sql))));
       awaitWaiting("advisory");
+      plain.abort(Runnable::run);
+      call.get();
       cluster.revoke(patient, "bob");
       blocker.rollback();
-      call.get();
     }
+    await().until(() -> postgres.number(sessions() + " AND state <> 'idle'") == 0);
     assertThat(postgres.number("SELECT last_value FROM s.t_id_seq"))
         .as("the sequence after the receipt")
         .isNotEqualTo(888);
@@ -162,12 +150,10 @@ class OpenBugsIT extends Patients {
   @KnownBug(
       name = "revoked-rows-stay-unless-purged",
       failsWith = "the revoked rows that are stored")
-  void aRevokedRowLeavesATableThatNoComponentMayDeleteFrom() throws Exception {
-    postgres.execute("REVOKE DELETE ON s.t FROM component");
-    try (Connection reader = source("&options=-cfenceline.purge=on").getConnection()) {
-      assertThat(run(reader, "SELECT id FROM t")).containsExactly("2");
-      Thread.sleep(2_000);
-    }
+  void aPurgeFindsTheRevokedRowsThatAPolicyHidesFromItsRole() throws Exception {
+    create(
+        "SELECT fenceline_guard.begin_migration(); CREATE POLICY tenant ON t USING (id > 1); ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    new TablePurge(guard, source(""), "t").run();
     assertThat(count("t WHERE id = 1")).as("the revoked rows that are stored").isZero();
   }
 

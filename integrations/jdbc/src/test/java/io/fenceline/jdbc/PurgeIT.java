@@ -183,6 +183,27 @@ class PurgeIT extends Patients {
   }
 
   @Test
+  void aTableThatNothingCanPurgeIsRefusedAtStartUp() throws Exception {
+    create(ONE_REVOKED, "t");
+    postgres.execute(
+        "CREATE ROLE viewer LOGIN; GRANT USAGE ON SCHEMA s TO viewer; GRANT SELECT ON s.t TO viewer; SELECT fenceline_guard.hide_values('viewer')");
+    var viewer = source(BY_DEFAULT + "&user=viewer");
+    viewer.verify();
+    try {
+      postgres.execute("ALTER ROLE component SET fenceline.purge = off");
+      assertThatThrownBy(viewer::verify).hasMessageContaining("no component may purge");
+      assertThatThrownBy(source("")::verify).hasMessageContaining("no component may purge");
+    } finally {
+      postgres.execute("ALTER ROLE component RESET fenceline.purge");
+    }
+    postgres.execute("REVOKE DELETE ON s.t FROM component");
+    assertThatThrownBy(viewer::verify).hasMessageContainingAll("DELETE", "purge_by_default");
+    postgres.execute("SELECT fenceline_guard.purge_by_default('s.t', false)");
+    viewer.verify();
+    assertThat(count("t")).isOne();
+  }
+
+  @Test
   void moreRowsThanOneScanKeepsGoOverOneConnection() throws Exception {
     create(
         "CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO t SELECT generate_series(1, 101000), $ANN; INSERT INTO t VALUES (0, $BOB)",

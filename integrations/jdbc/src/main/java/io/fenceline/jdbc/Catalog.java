@@ -184,8 +184,8 @@ final class Catalog {
     try (Permit.Scope own = Gate.exempt();
         Statement statement = driver.createStatement()) {
       ResultSet omission = statement.executeQuery("SELECT * FROM fenceline_guard.omissions()");
-      if (omission.next()) {
-        throw Schema.refusal(omission.getString(1), omission.getString(2));
+      while (omission.next()) {
+        Observing.refuse(Schema.refusal(omission.getString(1), omission.getString(2)));
       }
     }
   }

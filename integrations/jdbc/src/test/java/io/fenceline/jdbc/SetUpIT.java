@@ -3,13 +3,22 @@ package io.fenceline.jdbc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.harness.Child;
+import io.fenceline.testkit.TestPostgres;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 
 /** An unsafe set-up is refused at start-up, and by the first statement that it would affect. */
 class SetUpIT extends Patients {
@@ -112,6 +121,38 @@ class SetUpIT extends Patients {
       assertThatThrownBy(source("")::verify).hasMessageContaining("track_counts");
     } finally {
       postgres.execute("ALTER ROLE component RESET track_counts");
+    }
+  }
+
+  @Test
+  void anObservingGuardReportsWhatTheLibraryWouldRefuse(@TempDir Path logs) throws Exception {
+    create("CREATE SEQUENCE numbers");
+    postgres.execute("REVOKE DELETE ON s.t FROM component");
+    Path host = testHost.directory();
+    try (Child service =
+        Child.java(logs.resolve("log"), Observed.class.getName(), host, postgres.port(), bob)) {
+      service.finish();
+      assertThat(service.output()).contains("no component may purge", "may call setval");
+    }
+    assertThat(postgres.number("SELECT last_value FROM s.numbers")).isEqualTo(7);
+  }
+
+  static final class Observed {
+    public static void main(String[] arguments) throws Exception {
+      var options = GuardOptions.of(Path.of(arguments[0]), "observed", "test", "tests");
+      var direct = new PGSimpleDataSource();
+      direct.setUrl(TestPostgres.url(Integer.parseInt(arguments[1]), "component"));
+      direct.setOptions("-cfenceline.purge=on");
+      try (Guard own = Guard.open(options.observing())) {
+        own.awaitLease(Duration.ofMinutes(1));
+        var source = new GuardedDataSource(own, direct);
+        source.verify();
+        try (Connection database = source.getConnection()) {
+          own.run(
+              Ticket.parse(arguments[2]),
+              permit -> database.createStatement().execute("SELECT setval('s.numbers', 7)"));
+        }
+      }
     }
   }
 

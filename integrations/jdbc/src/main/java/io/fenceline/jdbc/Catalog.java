@@ -47,22 +47,24 @@ final class Catalog {
       | \\b (?:pg_notify%s) "? \\s*+ (?: \\(|--|/\\* )
       """;
 
-  /** The parameter is whether the driver puts values into the text of its statements. */
+  /**
+   * It has a row even without a table. The parameter is whether the driver puts values into the
+   * text of its statements.
+   */
   private static final String TABLES =
       """
       SELECT stored, shown, schema, name, stored_name, format('%%I.%%I', schema, name), is_usable, coalesce(fault, CASE
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
           THEN 'the server logs statements, and with preferQueryMode=simple they hold its values' END),
-        fenceline_guard.is_purged_by_default(stored, shown)
-      FROM fenceline_guard.catalog();
-      SELECT fenceline_guard.may_make_lasting_call()
+        fenceline_guard.is_purged_by_default(stored, shown), allows_lasting
+      FROM fenceline_guard.may_make_lasting_call() AS allows_lasting LEFT JOIN fenceline_guard.catalog() ON true
       """;
 
   /** Without this release's functions, nothing that has tickets is safe to use. */
   private static final String TABLES_UNINSTALLED =
       """
       SELECT c.oid, c.oid, nspname, relname, relname, format('%I.%I', nspname, relname), true,
-        format('run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)', c.oid::regclass), false
+        format('run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)', c.oid::regclass), false, false
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
       WHERE attname = 'tickets' AND atttypid IN ('text[]'::regtype, 'varchar[]'::regtype) AND relkind IN ('r', 'p', 'v', 'm')
         AND has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE')
@@ -213,7 +215,7 @@ final class Catalog {
     List<Table> tables = new ArrayList<>();
     boolean isInstalled;
     Pattern notifying;
-    boolean allowsLastingCalls;
+    boolean allowsLastingCalls = false;
     try (Permit.Scope own = Gate.exempt();
         Statement statement = driver.createStatement()) {
       ResultSet facts = statement.executeQuery(FACTS);
@@ -221,12 +223,16 @@ final class Catalog {
       isInstalled = facts.getBoolean(1);
       clock.observe(facts.getLong(2));
       notifying = Pattern.compile(NOTIFYING.formatted(facts.getString(3)));
-      statement.execute(
-          isInstalled
-              ? TABLES.formatted(driver.getPreferQueryMode() == PreferQueryMode.SIMPLE)
-              : TABLES_UNINSTALLED);
-      ResultSet row = statement.getResultSet();
+      ResultSet row =
+          statement.executeQuery(
+              isInstalled
+                  ? TABLES.formatted(driver.getPreferQueryMode() == PreferQueryMode.SIMPLE)
+                  : TABLES_UNINSTALLED);
       while (row.next()) {
+        allowsLastingCalls = row.getBoolean(10);
+        if (row.getObject(1) == null) {
+          continue;
+        }
         tables.add(
             new Table(
                 row.getLong(1),
@@ -239,8 +245,6 @@ final class Catalog {
                 row.getString(8),
                 row.getString(8) == null && row.getBoolean(9)));
       }
-      ResultSet reach = statement.getMoreResults() ? statement.getResultSet() : null;
-      allowsLastingCalls = reach != null && reach.next() && reach.getBoolean(1);
     }
     Listing loaded =
         new Listing(isInstalled, tables, notifying, allowsLastingCalls, System.nanoTime());

@@ -62,6 +62,10 @@ dumps would need a search path on which its own `t` is no table. In `pg_dump`'s 
 relations that match, and a view's data is always skipped, even as an extension's table. Only an owned sequence is drawn
 in with it, and a whole dump has that too.
 
+A dump that failed with the remedy would be no loss, but all that the dump of one view asks of the server, a whole dump
+asks too. Only the second trial makes it whole, and that takes indexed queries from 5 ms to 1 s. So it can be tried again
+once a policy no longer has to report each row that it scans.
+
 ## The choice
 The table stays renamed, since each trial left a silent fault and broke working programs. The view
 has a comment that says where its rows are, which a dump with the schema includes. The bug stays open.

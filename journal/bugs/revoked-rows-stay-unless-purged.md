@@ -19,8 +19,12 @@ A guarded data source now purges each protected table that its role may delete f
 - An upgrade deletes nothing. Release 0.3.0 could give a valid row another patient's ticket, and the owner can bring
   such a row back only while it is stored. So older tables are marked, and the script says how to take the mark off.
 
+`verify` refuses a table that is to be purged if no component's role may do it. Our own consent example was such a
+set-up. It asks about all the roles that `hide_values` has set up, so a reader needs no `DELETE` beside a writer that has
+it. To let every reader purge would let it delete live rows, since the server must take its word for what is revoked.
+
 The rest stays open, and no purge can keep the deadline. A dump reads the snapshot in which it began, and a delayed
-replica keeps the row. Nothing can delete while no component runs, or where no role may. Python has no purge. A
+replica keeps the row. Nothing can delete while no such component runs. Python has no purge. A
 table without a primary key [is now purged too](table-without-key-is-not-purged.md). A tester, also a model, found that
 a purge misses the rows that a table's own policy hides from its role. That cannot be mended in that role. The server
 does not know which tickets are revoked, so a role that was shown those rows' tickets could have any of them deleted,
@@ -29,7 +33,8 @@ and the policy would no longer protect them.
 ## Test
 `PurgeIT.revokedRowsGoWithoutBeingAskedForUnlessTheOwnerSaysOtherwise`, `moreRowsThanOneScanKeepsGoOverOneConnection`
 and `aPurgerThatKeepsFailingEndsWithItsGuard` failed before. `OwnersIT.aTableOfVersion3IsBroughtUpToDate` covers the
-upgrade. `OpenBugsIT.aRevokedRowLeavesATableThatNoComponentMayDeleteFrom` is expected to fail.
+upgrade. `PurgeIT.aTableThatNothingCanPurgeIsRefusedAtStartUp` failed before too.
+`OpenBugsIT.aPurgeFindsTheRevokedRowsThatAPolicyHidesFromItsRole` is expected to fail.
 
 The tests' servers set `fenceline.purge` to off, since most tests need their revoked rows to stay, and a purge would
 hide a row that landed late.

@@ -24,11 +24,15 @@ switched off. `trace_notify` tells of each call only at a level that would also 
 message.
 
 A second reader, a model, found routes that the search misses: a domain's `CHECK`, and SQL that a view or a built-in
-function such as `ts_stat` computes. Only the first was reproduced. No fix was tried for them, for lack of time, and
-they are the known issue of this name.
+function such as `ts_stat` computes. Going through each catalog that can call a function found six more: a table's
+check, a column's default, an argument's default, a policy or an operator that calls `pg_notify` itself, and a function
+that is called as a column. The search now has one list of those catalogs and one rule for all. An entry that no lock
+can show, such as a domain's, counts for every transaction. To fail every read whose ticket is revoked before its commit
+would be exact, but one patient's revoke would then fail a finished read of many.
 
 ## Test
-`NotificationsIT.whenADomainsCheckNotifies` is the expected failure. The fix has
+`NotificationsIT` has eleven such routes. Each is shown to notify, and each ended quietly before. Event triggers have no
+case. The first fix has
 three other tests there, which failed before. `CopiesIT.oneThatNoTextShowsIsRolledBackAfterARevoke` now demands
 the error as well.
 

@@ -1,4 +1,4 @@
-# An insert was refused for another table's trigger, in part
+# An insert was refused for another table's trigger
 
 ## Who found it
 An independent tester, a model, who tried [the fix for inserts](insert-trigger-calls-another-server.md).
@@ -11,9 +11,13 @@ word.
 The search followed the triggers of every table whose name is a word of the statement.
 
 ## Fix
-For an insert that starts with its table's plain name and has no other word for a write, it follows only that table's.
-Any other statement is still refused for such a word, since to miss a table that it writes would be a leak.
+If each word for a write is plainly followed by its table's name, the search follows only those tables, in a statement
+and in each function. Otherwise it follows every word, since to miss a table would be a leak, and the manual says so.
+The first fix did this only for a simple insert. Locks would show the tables exactly, but not before the statement
+starts, and not for a function that has yet to run.
+
+A test of the spellings found an older leak. SQL that was computed could write a table whose definer trigger made the
+call. Such SQL now counts as firing those triggers on every table that its role may write.
 
 ## Test
-`EscapesIT.anInsertIsNotRefusedForTheTriggerOfATableThatItOnlyMentions`. Only the tester's script was run without the
-fix. `EscapesIT.norIsOneThatStartsWithAQuery` is the expected failure of the rest.
+`EscapesIT.norIsAnyOtherWriteThatNamesItsTable` and `noSpellingHidesTheTableOfAWrite` failed before.

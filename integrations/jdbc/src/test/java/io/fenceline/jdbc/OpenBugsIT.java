@@ -13,6 +13,7 @@ import io.fenceline.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,17 @@ class OpenBugsIT extends Patients {
           .as("the dump of the table by its own name")
           .contains(bob.toString());
     }
+  }
+
+  @Test
+  @KnownBug(
+      name = "enable-on-stored-name-leaves-no-trace",
+      failsWith = "what a role with no policy reads")
+  void rowSecurityWithNoPolicyIsEnforcedOrRefusedUnderTheStoredName() throws Exception {
+    create("ALTER TABLE t_stored ENABLE ROW LEVEL SECURITY");
+    List<String> read = new ArrayList<>();
+    var unused = catchThrowable(() -> read.addAll(run("TABLE t")));
+    assertThat(read).as("what a role with no policy reads").isEmpty();
   }
 
   @Test

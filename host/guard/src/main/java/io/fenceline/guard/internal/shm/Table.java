@@ -46,6 +46,9 @@ public final class Table {
   /** They never change, so they are read once. Two threads may both do that. */
   private @Nullable TicketTags tags;
 
+  /** An earlier reading of {@link #highestTurns}, which only rises. Threads may race to set it. */
+  private int turnsSeen;
+
   public Table(Memory memory) throws IOException {
     TableLayout.FORMAT.check(memory);
     this.memory = memory;
@@ -210,7 +213,11 @@ public final class Table {
   }
 
   private Verdict verdictOfMarked(int ofGrant, int ofApp, int highest, int stamp) {
-    int turns = highestTurns();
+    int turns = turnsSeen;
+    if (CellValues.turns(Math.max(ofGrant, ofApp)) > turns) {
+      turns = highestTurns();
+      turnsSeen = turns;
+    }
     if (!isPossible(ofGrant, highest, turns) || !isPossible(ofApp, highest, turns)) {
       return Verdict.DAMAGED;
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.base.CellValues;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
@@ -55,6 +56,18 @@ class TableTest {
   @Test
   void everyFlippedBitShowsEvenWithEpochsInTheMillions() throws IOException {
     host.writer.raise(0, 1 << 23);
+    for (int bit = 0; bit < 32; bit++) {
+      int mask = 1 << bit;
+      assertEveryCellShows(grant -> stored(grant) ^ mask);
+    }
+  }
+
+  @Test
+  void everyFlippedBitShowsAmongCellsThatAreOrWereHeld() throws IOException {
+    for (int grant = 0; grant < GRANTS; grant += 2) {
+      int held = CellValues.held(host.table.epoch(grant));
+      host.writer.raise(grant, grant % 4 == 0 ? held : CellValues.freed(held));
+    }
     for (int bit = 0; bit < 32; bit++) {
       int mask = 1 << bit;
       assertEveryCellShows(grant -> stored(grant) ^ mask);

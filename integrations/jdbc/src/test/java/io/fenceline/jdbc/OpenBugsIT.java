@@ -104,31 +104,6 @@ class OpenBugsIT extends Patients {
     assertThat(seen).as("the rows that no standby has").isZero();
   }
 
-  /** The server goes on waiting for a client that is gone, as it does for one that was killed. */
-  @Test
-  @KnownBug(
-      name = "plain-commit-appears-after-standby-wait",
-      failsWith = "the rows once it is back")
-  void aPlainCommitThatWaitsForAStandbyDoesNotAppearAfterTheReceipt() throws Exception {
-    create("CREATE TABLE plain (n int); SELECT fenceline_guard.declare_no_patient_data('plain')");
-    long atTheReceipt;
-    try (Connection plain = direct("").getConnection()) {
-      setStandby("absent");
-      var commit =
-          inBackground(() ->
-              catchThrowable(
-                  () -> guard.run(cy, permit -> run(plain, "INSERT INTO plain VALUES (1)"))));
-      awaitWaiting("SyncRep");
-      plain.abort(Runnable::run);
-      assertThat(commit.get()).isNotNull();
-      cluster.revoke(patient, "cy");
-      atTheReceipt = count("plain");
-    } finally {
-      setStandby("");
-    }
-    await().until(() -> postgres.number(sessions() + " AND state <> 'idle'") == 0);
-    assertThat(count("plain")).as("the rows once it is back").isEqualTo(atTheReceipt);
-  }
 
   @Test
   @KnownBug(name = "lasting-call-lands-after-receipt", failsWith = "the sequence after the receipt")

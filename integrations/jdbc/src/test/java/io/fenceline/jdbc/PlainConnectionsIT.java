@@ -165,6 +165,32 @@ class PlainConnectionsIT extends Patients {
     }
   }
 
+  /** The server would go on waiting for a client that is gone, as for one that was killed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"statement", "copy", "commit"})
+  void aCommitThatWouldWaitForAStandbyDoesNotAppearAfterTheReceipt(String form) throws Exception {
+    postgres.declareNoPatientData("s.plain");
+    Future<Throwable> write;
+    // The server's own port is a declared destination in tests, and a proxy's is not.
+    try (var proxy = new FaultProxy(postgres.port());
+        var remote = pool(proxy.port(), 1, "&currentSchema=s");
+        var own = Gate.exempt()) {
+      Connection plain = remote.getConnection();
+      write(plain, form);
+      setStandby("absent");
+      write = inBackground(() -> catchThrowable(() -> write(plain, form)));
+      String waiting = sessions() + " AND wait_event = 'SyncRep'";
+      await().until(() -> write.isDone() || postgres.number(waiting) == 1);
+      plain.abort(Runnable::run);
+      cluster.revoke(patient, "cy");
+    } finally {
+      setStandby("");
+    }
+    await().until(() -> postgres.number(sessions() + " AND state <> 'idle'") == 0);
+    assertThat(count("plain")).as("the rows once it is back").isOne();
+    assertThat(write.get()).hasMessageContainingAll("synchronous standby", "GuardedDataSource");
+  }
+
   private Future<Throwable> insertInBackground(String clause) {
     return inBackground(() -> {
       try (Connection plain = direct("").getConnection()) {

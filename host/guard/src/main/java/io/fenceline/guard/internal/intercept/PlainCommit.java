@@ -9,6 +9,10 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.Origin;
+import io.fenceline.guard.internal.gate.Destination;
+import io.fenceline.guard.internal.gate.Output;
+import io.fenceline.guard.internal.gate.WriteGate;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -18,6 +22,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Commits on the driver's own connection within a {@link CommitWindow}, so that a commit which the
@@ -36,15 +41,30 @@ final class PlainCommit {
         WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relkind = 'r' AND NOT pg_is_in_recovery())
       """;
 
-  /** Deferred triggers would run, and wait, inside the commit. */
+  private static final String WAITS_FOR_STANDBY =
+      "current_setting('synchronous_standby_names') <> '' AND current_setting('synchronous_commit') NOT IN ('off', 'local')";
+
+  private static final String NEEDS_GUARDED_SOURCE =
+      "this commit would wait for a synchronous standby, and its rows could then appear after a receipt."
+          + " Write through a GuardedDataSource, or in Gate.exempt() if the rows hold no patient data";
+
+  /**
+   * Deferred triggers would run, and wait, inside the commit. One that only notifies has nothing
+   * for a standby, and must not wait for one.
+   */
   private static final String OPEN_WINDOW =
-      "SET CONSTRAINTS ALL IMMEDIATE; SELECT %s, %s OR %s, %s%s"
+      """
+      SET CONSTRAINTS ALL IMMEDIATE;
+      SELECT %s, wrote, %s, %s, CASE WHEN NOT wrote THEN set_config('synchronous_commit', 'local', true) END%s
+      FROM (SELECT %s OR %s AS wrote OFFSET 0) AS facts
+      """
           .formatted(
               CommitWindow.NOW_MILLIS,
-              CommitWindow.HAS_WRITTEN,
-              HAS_TRIED_TO_WRITE,
               CommitWindow.IS_INSTALLED,
-              SHOW_WARNINGS);
+              WAITS_FOR_STANDBY,
+              SHOW_WARNINGS,
+              CommitWindow.HAS_WRITTEN,
+              HAS_TRIED_TO_WRITE);
 
   /**
    * A write that changed nothing may repeat one that was not confirmed as durable. The message
@@ -116,7 +136,7 @@ final class PlainCommit {
     }
   }
 
-  /** Gives the server's time, or refuses a write to a table that is not declared. */
+  /** Gives the server's time, or refuses a write that is not declared or could appear late. */
   private static long openWindow(Statement statement, boolean mayHoldData)
       throws SQLException, ReflectiveOperationException {
     statement.execute(OPEN_WINDOW);
@@ -124,10 +144,18 @@ final class PlainCommit {
     ResultSet facts = statement.getResultSet();
     facts.next();
     if (mayHoldData && facts.getBoolean(2)) {
+      Object executor = CommitHooks.executorOf(statement.getConnection());
+      if (facts.getBoolean(4) && !isDeclared(executor)) {
+        // The server goes on waiting when its client is gone, and nothing then holds the receipt.
+        Output server = server(executor);
+        WriteGate.refuseUse(
+            server == null ? new Destination.Unnamed() : server.destination(),
+            new SQLException(NEEDS_GUARDED_SOURCE, "FL003"));
+      }
       if (facts.getBoolean(3)) {
         facts = statement.executeQuery(CHECK_WRITES);
         facts.next();
-      } else if (!isDeclared(CommitHooks.executorOf(statement.getConnection()))) {
+      } else if (!isDeclared(executor)) {
         throw new SQLException(CommitWindow.NOT_INSTALLED, "FL003");
       }
     }
@@ -136,12 +164,20 @@ final class PlainCommit {
 
   /** Whether the server itself is declared to get no patient data. */
   static boolean isDeclared(Object executor) throws SQLException, ReflectiveOperationException {
+    Output server = server(executor);
+    return server != null && server.isFree();
+  }
+
+  /** Null if the connection is over a socket that the guard cannot follow. */
+  private static @Nullable Output server(Object executor)
+      throws SQLException, ReflectiveOperationException {
     Field field = executor.getClass().getSuperclass().getDeclaredField("pgStream");
     field.setAccessible(true);
     Object stream = field.get(executor);
     Socket socket = (Socket) stream.getClass().getMethod("getSocket").invoke(stream);
     try {
-      return Outputs.isFree(socket.getOutputStream());
+      FileDescriptor descriptor = Descriptors.beneath(socket.getOutputStream());
+      return descriptor == null ? null : Outputs.of(descriptor);
     } catch (IOException e) {
       throw new SQLException("the connection has been lost", "08006", e);
     }

@@ -13,6 +13,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Wait;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -22,12 +23,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -261,7 +264,7 @@ class DeferredOutputIT extends OnCluster {
     FileSystem file = zip("file.zip");
     List<WritableByteChannel> channels =
         guard.call(
-            List.of(othersTicket),
+            List.of(ticket),
             EffectOptions.DEFAULT,
             permit ->
                 List.of(
@@ -269,7 +272,7 @@ class DeferredOutputIT extends OnCluster {
                     FileChannel.open(file.getPath("r"), CREATE, WRITE)));
     for (WritableByteChannel channel : channels) {
       guard.run(ticket, permit -> channel.write(ByteBuffer.wrap(RECORD)));
-      guard.run(othersTicket, permit -> channel.close());
+      guard.run(ticket, permit -> channel.close());
     }
 
     revoke();
@@ -280,48 +283,78 @@ class DeferredOutputIT extends OnCluster {
   }
 
   @Test
-  void revokeLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
-    Path path = directory.resolve("shared.zip");
-    FileSystem zip = FileSystems.newFileSystem(path, Map.of("create", "true"));
-    guard.run(ticket, permit -> Files.writeString(zip.getPath("ann"), "secret"));
-    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
-    revoke();
-    var unused = catchThrowable(zip::close);
-    try (ZipFile file = new ZipFile(path.toFile())) {
-      assertThat(file.getEntry("ann")).isNull();
-      assertThat(file.getEntry("bob")).as("the other patient's entry").isNotNull();
-    }
-  }
-
-  @Test
-  void revokedBytesAreFollowedThroughAZipsCopiesMovesAndAppends() throws Exception {
+  void zipFileSystemRefusesASecondSetOfTicketsAndSoLosesNothingToItsRevoke() throws Exception {
     FileSystem zip = zip("shared.zip");
-    guard.run(
-        ticket,
-        permit -> {
-          Files.createDirectory(zip.getPath("day"));
-          Files.writeString(zip.getPath("draft"), "secret");
-          Files.move(zip.getPath("draft"), zip.getPath("day/ann"));
-          Files.writeString(zip.getPath("both"), "secret");
-          Files.writeString(zip.getPath("channel"), "secret");
-        });
+    Path bob = zip.getPath("bob");
+    Path ann = zip.getPath("ann");
+    List<WritableByteChannel> open = new ArrayList<>();
     guard.run(
         othersTicket,
         permit -> {
-          Files.writeString(zip.getPath("draft"), "valid");
-          Files.move(zip.getPath("draft"), zip.getPath("day/bob"));
-          Files.copy(zip.getPath("day/ann"), zip.getPath("copy"));
-          Files.move(zip.getPath("day/ann"), zip.getPath("moved"));
-          Files.writeString(zip.getPath("both"), "valid", APPEND);
-          try (FileChannel withItsBytes = FileChannel.open(zip.getPath("channel"), WRITE)) {
-            Files.delete(zip.getPath("channel"));
-          }
+          Files.writeString(bob, "valid");
+          open.add(Files.newByteChannel(zip.getPath("bytes"), CREATE, WRITE));
+          open.add(FileChannel.open(zip.getPath("file"), CREATE, WRITE));
+          open.add(Channels.newChannel(Files.newOutputStream(zip.getPath("stream"))));
+          open.add(
+              Channels.newChannel(
+                  new BufferedOutputStream(Files.newOutputStream(zip.getPath("buffer")))));
         });
+    List<Callable<?>> changes =
+        new ArrayList<>(
+            List.of(
+                () -> Files.writeString(ann, "secret"),
+                () -> Files.writeString(bob, "secret"),
+                () -> Files.writeString(bob, "secret", APPEND),
+                () -> Files.newByteChannel(bob, WRITE),
+                () -> FileChannel.open(bob, WRITE),
+                () -> Files.createDirectory(ann),
+                () -> Files.copy(bob, ann),
+                () -> Files.move(bob, ann),
+                () -> Files.deleteIfExists(bob)));
+    open.forEach(entry -> changes.add(() -> entry.write(UTF_8.encode("secret"))));
+    for (Callable<?> change : changes) {
+      assertThatThrownBy(() -> guard.<Exception>run(ticket, permit -> change.call()))
+          .isInstanceOf(UnsupportedOperationException.class)
+          .hasMessageContaining("ZipOutputStream");
+      try (Permit.Scope unit = enterUnit(List.of(othersTicket, ticket))) {
+        assertThatThrownBy(change::call).isInstanceOf(UnsupportedOperationException.class);
+      }
+    }
+    assertThatThrownBy(() -> guard.run(ticket, permit -> open.get(0).close()))
+        .isInstanceOf(UnsupportedOperationException.class);
 
     revoke();
 
-    assertThatThrownBy(zip::close).hasMessageContaining("saved, but without 5 of its new entries");
-    assertThat(contents("shared.zip")).isEqualTo(Map.of("day/bob", "valid"));
+    for (WritableByteChannel entry : open) {
+      guard.run(othersTicket, permit -> entry.write(UTF_8.encode("1")));
+      guard.run(othersTicket, permit -> entry.close());
+    }
+    zip.close();
+    assertThat(contents("shared.zip"))
+        .isEqualTo(Map.of("bob", "valid", "bytes", "1", "file", "1", "stream", "1", "buffer", "1"));
+  }
+
+  @Test
+  void zipOfOneRequestNeedsAllTheTicketsThatTheRequestGathers() throws Exception {
+    FileSystem valid = zip("valid.zip");
+    FileSystem stale = zip("stale.zip");
+    UnitOfWork request = new UnitOfWork(guard);
+    try (Permit.Scope current = request.makeCurrent()) {
+      for (Ticket row : List.of(othersTicket, ticket)) {
+        request.add(List.of(row));
+        Files.write(valid.getPath(row.toString()), RECORD);
+        Files.write(stale.getPath(row.toString()), RECORD);
+      }
+    }
+    inOutage(() -> assertThatThrownBy(valid::close));
+    assertThat(valid.isOpen()).as("can be closed once there is a lease").isTrue();
+    valid.close();
+
+    revoke();
+
+    assertThatThrownBy(stale::close).satisfies(OnCluster::assertRevoked);
+    assertThat(entries("valid.zip")).isEqualTo(2);
+    assertThat(entries("stale.zip")).isZero();
   }
 
   @Test
@@ -341,126 +374,81 @@ class DeferredOutputIT extends OnCluster {
         permit -> {
           Files.writeString(zip.getPath("appended"), "secret", APPEND);
           Files.move(zip.getPath("moved"), zip.getPath("ann"));
+          Files.delete(zip.getPath("deleted"));
         });
-    guard.run(othersTicket, permit -> Files.delete(zip.getPath("deleted")));
-    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("bob"), "valid"));
 
     revoke();
 
-    inOutage(() -> assertThatThrownBy(zip::close));
-    assertThat(zip.isOpen()).as("can be closed once there is a lease").isTrue();
     assertThatThrownBy(() -> guard.run(othersTicket, permit -> zip.close()))
         .satisfies(OnCluster::assertRepeatable);
     assertThat(contents("shared.zip"))
-        .isEqualTo(Map.of("appended", "stored", "moved", "stored", "bob", "valid"));
+        .isEqualTo(Map.of("appended", "stored", "moved", "stored", "deleted", "stored"));
   }
 
   @Test
-  void entryThatReplacesARevokedOneWholeIsSaved() throws Exception {
-    FileSystem zip = zip("shared.zip");
-    guard.run(
-        ticket,
-        permit -> {
-          for (String name : List.of("stream", "channel", "appended")) {
-            Files.writeString(zip.getPath(name), "secret");
-          }
-        });
-    guard.run(
-        othersTicket,
-        permit -> {
-          Files.writeString(zip.getPath("stream"), "valid");
-          try (var whole = Files.newByteChannel(zip.getPath("channel"), WRITE);
-              var appending = Files.newByteChannel(zip.getPath("appended"), WRITE, APPEND)) {
-            whole.write(UTF_8.encode("valid"));
-            appending.write(UTF_8.encode("valid"));
-          }
-        });
-
-    revoke();
-
-    assertThatThrownBy(zip::close).hasMessageContaining("without 1 of");
-    assertThat(contents("shared.zip")).isEqualTo(Map.of("stream", "valid", "channel", "valid"));
-  }
-
-  @Test
-  void newEntryAndTheStoredOneWhoseNameItTookAreBothSaved() throws Exception {
-    try (FileSystem earlier = zip("shared.zip")) {
-      guard.run(othersTicket, permit -> Files.writeString(earlier.getPath("log"), "stored"));
-      guard.run(othersTicket, permit -> Files.writeString(earlier.getPath("log.displaced"), "old"));
-    }
-    FileSystem zip = zip("shared.zip");
-    guard.run(ticket, permit -> Files.move(zip.getPath("log"), zip.getPath("ann")));
-    guard.run(othersTicket, permit -> Files.writeString(zip.getPath("log"), "new"));
-
-    revoke();
-
-    assertThatThrownBy(zip::close).hasMessageContainingAll("without 1 of", ".displaced");
-    assertThat(contents("shared.zip"))
-        .isEqualTo(
-            Map.of("log", "new", "log.displaced", "old", "log.displaced.displaced", "stored"));
-  }
-
-  @Test
-  void revokeDuringASlowCloseLeavesOtherPatientsEntriesInAZipFileSystem() throws Exception {
-    SlowZip slow = new SlowZip();
+  void revokeDuringASlowCloseLeavesTheZipFileAsItWas() throws Exception {
+    SlowZip slow = new SlowZip(ticket);
     Throwable failure = slow.revokeDuring(slow.zip::close);
-    assertThat(contents("shared.zip")).isEqualTo(SlowZip.VALID);
-    assertThat(failure).hasMessageContaining("without 1 of").satisfies(OnCluster::assertRevoked);
+    assertThat(contents("shared.zip")).isEqualTo(SlowZip.STORED);
+    assertThat(failure)
+        .hasMessageContaining("none of the new changes")
+        .satisfies(OnCluster::assertRevoked);
     assertThat(directory.toFile().list()).containsExactly("shared.zip");
   }
 
   @Test
   void zipsCloseTellsOfARevokeEvenIfASecondThreadFinishesIt() throws Exception {
-    SlowZip slow = new SlowZip();
+    SlowZip slow = new SlowZip(ticket);
     Callable<Throwable> second =
         () -> {
           Wait.until("the revoke", PATIENCE, () -> guard.isKnownRevoked(ticket));
           return catchThrowable(slow.zip::close);
         };
     Future<Throwable> other = inBackground(second);
-    assertThat(slow.revokeDuring(slow.zip::close)).hasMessageContaining("without 1 of");
+    assertThat(slow.revokeDuring(slow.zip::close)).hasMessageContaining("none of the new changes");
     var unused = other.get();
-    assertThat(contents("shared.zip")).isEqualTo(SlowZip.VALID);
+    assertThat(contents("shared.zip")).isEqualTo(SlowZip.STORED);
   }
 
   @Test
   void zipWhoseCloseWasStoppedWithItsOwnEffectCanBeClosedAgain() throws Exception {
-    SlowZip slow = new SlowZip();
+    SlowZip slow = new SlowZip(othersTicket);
     List<Ticket> both = List.of(ticket, othersTicket);
     assertRevoked(
         slow.revokeDuring(
             () -> guard.run(both, EffectOptions.DEFAULT, permit -> slow.zip.close())));
     assertThat(slow.zip.isOpen()).isTrue();
-    assertThatThrownBy(slow.zip::close).hasMessageContaining("without 1 of");
+    slow.zip.close();
     assertThat(contents("shared.zip")).isEqualTo(SlowZip.VALID);
   }
 
   /**
-   * A zip file system with every kind of entry before and after Ann's. Hers waits in a temporary
-   * file, and a pipe in its place holds the close up, as a slow disk would.
+   * A zip file system with every kind of entry before and after a slow one. That waits in a
+   * temporary file, and a pipe in its place holds the close up, as a slow disk would.
    */
   private final class SlowZip {
     static final Map<String, String> VALID =
-        Map.of("kept", "old", "copy", "old", "bytes", "1", "file", "2", "last", "3");
+        Map.of("kept", "old", "copy", "old", "bytes", "1", "file", "2", "last", "3", "slow", "");
+    static final Map<String, String> STORED = Map.of("kept", "old");
 
     final FileSystem zip;
     private final Path pipe;
 
-    SlowZip() throws Exception {
+    SlowZip(Ticket writer) throws Exception {
       try (FileSystem earlier = zip("shared.zip")) {
         guard.run(othersTicket, permit -> Files.writeString(earlier.getPath("kept"), "old"));
       }
       zip = zip("shared.zip");
       guard.run(
-          othersTicket,
+          writer,
           permit -> {
             Files.copy(zip.getPath("kept"), zip.getPath("copy"));
             Files.writeString(zip.getPath("bytes"), "1");
             writeByFile("file", "2");
           });
       List<Path> others = temporaries();
-      guard.run(ticket, permit -> writeByFile("ann", ""));
-      guard.run(othersTicket, permit -> Files.writeString(zip.getPath("last"), "3"));
+      guard.run(writer, permit -> writeByFile("slow", ""));
+      guard.run(writer, permit -> Files.writeString(zip.getPath("last"), "3"));
       pipe = temporaries().stream().filter(file -> !others.contains(file)).findAny().orElseThrow();
       Files.delete(pipe);
       try (Permit.Scope own = Permit.outside()) {
@@ -480,10 +468,13 @@ class DeferredOutputIT extends OnCluster {
       }
     }
 
-    /** Revokes Ann while the close waits at her entry, and returns what it threw. */
+    /** Revokes Ann while the close waits at that entry, and returns what it threw. */
     Throwable revokeDuring(ThrowingCallable closing) throws Exception {
       Future<Throwable> failure = inBackground(() -> catchThrowable(closing));
       try (OutputStream held = Files.newOutputStream(pipe)) {
+        // A later close finds a plain file again.
+        Files.delete(pipe);
+        Files.createFile(pipe);
         var unused = inBackground(DeferredOutputIT.this::revoke);
         Wait.until("the revoke", PATIENCE, () -> guard.isKnownRevoked(ticket));
         // Past the time for which an aborted effect may go on writing.
@@ -521,7 +512,16 @@ class DeferredOutputIT extends OnCluster {
         OutputStream out = new BufferedOutputStream(kept);
         Callable<Boolean> other =
             () -> {
-              guard.run(othersTicket, permit -> out.write('b'));
+              guard.run(
+                  othersTicket,
+                  permit -> {
+                    // A zip file system would refuse this job's own bytes.
+                    if (kept.equals(entry)) {
+                      out.flush();
+                    } else {
+                      out.write('b');
+                    }
+                  });
               return true;
             };
         guard.<Exception>run(

@@ -28,11 +28,13 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.logging.LoggingHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.BufferedOutputStream;
+import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.ObjectOutputStream;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
@@ -63,6 +65,9 @@ import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.core.ObjectWriteContext;
 
 /** Data that gets away from its effect, and what a refusal does to the output and the log. */
 @Tag("java17")
@@ -172,6 +177,66 @@ class GateIT extends OnCluster {
     revoke();
     assertThatIOException().isThrownBy(json::close);
     assertThat(path).isEmptyFile();
+  }
+
+  private interface Text {
+    void write(String text) throws IOException;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"bytes", "characters", "Jackson 3"})
+  void sharedGeneratorSendsEachJobsBytesOnlyUnderItsOwnTickets(String kind) throws Exception {
+    Path path = directory.resolve("json");
+    OutputStream file = new BufferedOutputStream(Files.newOutputStream(path));
+    Text json;
+    Closeable end;
+    if (kind.equals("Jackson 3")) {
+      var generator =
+          new tools.jackson.core.json.JsonFactory()
+              .createGenerator(ObjectWriteContext.empty(), file);
+      json = generator::writeString;
+      end = generator;
+    } else {
+      JsonGenerator generator =
+          kind.equals("bytes")
+              ? new JsonFactory().createGenerator(file)
+              : new JsonFactory().createGenerator(new OutputStreamWriter(file, UTF_8));
+      json = generator::writeString;
+      end = generator;
+    }
+    guard.run(ticket, permit -> json.write("early"));
+    try (Permit.Scope unit = enterUnit(List.of(othersTicket))) {
+      json.write("valid");
+    }
+    guard.run(ticket, permit -> json.write(SECRET));
+
+    revoke();
+
+    Throwable inUnit;
+    try (Permit.Scope unit = enterUnit(List.of(othersTicket))) {
+      inUnit = catchThrowable(() -> json.write("repeated"));
+    }
+    Throwable closing = catchThrowable(() -> guard.run(othersTicket, permit -> end.close()));
+    file.close();
+    assertThat(path).hasContent("\"early\" \"valid\"");
+    assertRepeatable(inUnit);
+    assertRepeatable(closing);
+  }
+
+  @Test
+  void generatorThatEachJobFlushesOutlivesARevoke() throws Exception {
+    Path path = directory.resolve("json");
+    try (JsonGenerator json = new JsonFactory().createGenerator(Files.newOutputStream(path))) {
+      guard.run(
+          ticket,
+          permit -> {
+            json.writeString("early");
+            json.flush();
+          });
+      revoke();
+      guard.run(othersTicket, permit -> json.writeString("valid"));
+    }
+    assertThat(path).hasContent("\"early\" \"valid\"");
   }
 
   @Test

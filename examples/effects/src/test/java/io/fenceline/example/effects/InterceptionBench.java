@@ -1,5 +1,7 @@
 package io.fenceline.example.effects;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -20,6 +22,7 @@ import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.logging.Logger;
 
 /** What instrumenting the JDK costs, in new JVMs that alternately do and do not. */
 final class InterceptionBench {
@@ -63,10 +66,15 @@ final class InterceptionBench {
       Writer declared = Files.newBufferedWriter(Path.of("declared"));
       UnitOfWork unit = new UnitOfWork(guard);
       unit.add(List.of(ticket));
+      Logger log = Logger.getAnonymousLogger();
+      log.setUseParentHandlers(false);
+      JsonGenerator inMemory = new JsonFactory().createGenerator(OutputStream.nullOutputStream());
+      JsonGenerator inFile =
+          new JsonFactory().createGenerator(Files.newOutputStream(Path.of("json")));
       Socket socket = peer.connect();
       Threads.start(() -> discard(peer));
       System.out.printf(
-          "intercepted %-5s open %.0f ms, %d MB; ns: a char outside an effect %.1f, to a declared file %.1f; a unit's buffered line %.0f; an effect: empty %.0f, buffered line %.0f, socket write %.0f%n",
+          "intercepted %-5s open %.0f ms, %d MB; ns: a char outside an effect %.1f, to a declared file %.1f; a unit's buffered line %.0f; an effect: empty %.0f, buffered line %.0f, socket write %.0f; in a unit: a char to a declared file %.0f, a logged line %.0f, a JSON number to memory %.1f and to a file %.1f%n",
           intercept,
           openMillis,
           kilobytes / 1024,
@@ -75,7 +83,11 @@ final class InterceptionBench {
           nanosIn(unit, () -> gated.write("a line\n")),
           nanos(100_000, () -> guard.run(ticket, permit -> {})),
           nanos(100_000, () -> guard.run(ticket, permit -> file.write("a line\n"))),
-          nanos(20_000, () -> guard.run(ticket, permit -> socket.getOutputStream().write(1))));
+          nanos(20_000, () -> guard.run(ticket, permit -> socket.getOutputStream().write(1))),
+          nanosIn(unit, () -> declared.write('x')),
+          nanosIn(unit, () -> log.info("a line")),
+          nanosIn(unit, () -> inMemory.writeNumber(1)),
+          nanosIn(unit, () -> inFile.writeNumber(1)));
     }
   }
 

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.MoreExecutors;
@@ -27,6 +25,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import okio.BufferedSink;
+import okio.Okio;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the README's known issues. */
@@ -36,11 +36,11 @@ class OpenBugsIT extends OnCluster {
   @Test
   @KnownBug(name = "refused-bytes-leave-with-next-patient", failsWith = "the shared file")
   void bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients() throws Exception {
-    Path path = directory.resolve("json");
-    JsonGenerator json = new JsonFactory().createGenerator(Files.newOutputStream(path));
-    guard.run(ticket, permit -> json.writeString(SECRET));
+    Path path = directory.resolve("records");
+    BufferedSink shared = Okio.buffer(Okio.sink(Files.newOutputStream(path)));
+    guard.run(ticket, permit -> shared.writeUtf8(SECRET));
     revoke();
-    var unused = catchThrowable(() -> guard.run(othersTicket, permit -> json.close()));
+    var unused = catchThrowable(() -> guard.run(othersTicket, permit -> shared.close()));
     assertThat(path).content().as("the shared file").doesNotContain(SECRET);
   }
 

@@ -151,7 +151,8 @@ public final class Callers {
                     || (orPrintStream && frame.getDeclaringClass() == PrintStream.class)));
   }
 
-  static boolean isFraming() {
+  /** Whether the write only flushes or frames what one of the JDK's streams took earlier. */
+  public static boolean isFraming() {
     return STACK.walk(all ->
         beneathHooks(all)
             .takeWhile(Callers::isJdk)

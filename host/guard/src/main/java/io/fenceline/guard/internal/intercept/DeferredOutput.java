@@ -174,7 +174,8 @@ final class DeferredOutput {
   static IOException failure(String what, Refused refused) {
     Writer writer = writer();
     Ticket revoked = refused.ticket();
-    boolean anothers = writer != null && revoked != null && !writer.tickets().contains(revoked);
+    List<Ticket> own = writer == null ? WriteGate.tickets() : writer.tickets();
+    boolean anothers = !own.isEmpty() && revoked != null && !own.contains(revoked);
     return Losses.recordIfPrinting(
         new IOException(what + ": " + refused.getMessage(), anothers ? null : refused));
   }

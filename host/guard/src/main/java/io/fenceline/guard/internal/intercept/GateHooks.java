@@ -47,7 +47,13 @@ final class GateHooks {
             : ZipHooks.entryBeneath(Descriptors.stack(stream));
     if (entry != null) {
       writingZip(entry);
-      ZipHooks.writing(entry);
+      try {
+        ZipHooks.writing(entry);
+      } catch (UnsupportedOperationException secondSet) {
+        // No exit hook follows an entry hook that throws.
+        HeldWrite.leave(null);
+        throw secondSet;
+      }
     } else if (passes || !(stream instanceof Flushable buffer) || !holdBranches(buffer)) {
       write(passes ? null : Descriptors.beneath(stream), stream);
     }

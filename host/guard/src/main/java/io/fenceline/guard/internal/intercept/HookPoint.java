@@ -150,26 +150,9 @@ record HookPoint(
               .onEnter(AsynchronousChannels::publishing),
           at(ZIP_ENTRIES, "write").onEnter(ZipHooks::writing),
           at(ZIP + "$1", "transferFrom").onEnter(ZipHooks::writing),
-          at(
-                  List.of(
-                      ZIP + "$EntryOutputStream",
-                      ZIP + "$DeflatingEntryOutputStream",
-                      ZIP + "$EntryOutputChannel"),
-                  "<init>")
-              .afterwards(ZipHooks::writing),
-          at(ZIP + "$1", "<init>").afterwards(ZipHooks::openedChannel),
-          at(ZIP, "update")
-              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::updating)
-              .onExit(DeferredOutput::sent),
-          at(ZIP, "updateDelete")
-              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::deleting)
-              .onExit(DeferredOutput::sent),
-          at(ZIP, "newOutputStream", "newByteChannel")
-              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::opening)
-              .onExit(ZipHooks::opened),
-          at(ZIP, "copyFile")
-              .onEnter(Operand.ALL_ARGUMENTS, ZipHooks::copying)
-              .onExit(ZipHooks::copied),
+          at(ZIP, "checkWritable").onEnter(ZipHooks::writing),
+          // It writes its entry only now, and would store it empty if that were refused.
+          at(ZIP + "$EntryOutputChannel", "close").onEnter(ZipHooks::writing),
           at(ZIP, "close").onEnter(Operand.INSTEAD, ZipHooks::closing),
           at(ZIP, "copyLOCEntry").onEnter(ZipClose::startingEntry),
           at(ZIP + "$Entry", "writeLOC").onEnter(ZipClose::startingEntry),
@@ -310,6 +293,7 @@ record HookPoint(
   static final List<HookPoint> ALL =
       Stream.of(
               LogHooks.points(),
+              JsonGenerators.points(),
               GatePoints.all(),
               BufferPoints.filling(),
               EFFECTS,

@@ -1,7 +1,6 @@
 package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.OpenEffect;
@@ -10,29 +9,25 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystem;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One call of a zip file system's {@code close}. It leaves out the entries with a revoked ticket,
- * and saves the rest in an effect under their tickets. If that effect is aborted, it is undone and
- * tried again. So a refusal either ends in a saved file, or leaves the file system open and whole.
+ * One call of a zip file system's {@code close}. It saves the changes in an effect under their
+ * tickets, or drops them if one is revoked. If that effect is aborted, it is undone and tried
+ * again. So any other refusal leaves the file system open and whole.
  */
 final class ZipClose {
   /** The file system whose own {@code close} this thread is running. */
   private static final ThreadLocal<@Nullable FileSystem> SAVING = new ThreadLocal<>();
 
   private final FileSystem zip;
-  private final Guard guard;
-  private final ZipEntries entries;
+  private final ZipTickets held;
 
-  ZipClose(FileSystem zip, Guard guard, ZipEntries entries) {
+  ZipClose(FileSystem zip, ZipTickets held) {
     this.zip = zip;
-    this.guard = guard;
-    this.entries = entries;
+    this.held = held;
   }
 
   static boolean isSaving(FileSystem zip) {
@@ -55,19 +50,19 @@ final class ZipClose {
     return null;
   }
 
-  /** Each round that fails has left out an entry, met a new ticket, or been aborted. */
+  /** Each round that fails has dropped the changes, met a new ticket, or been aborted. */
   void run() throws IOException {
     for (boolean begun = false; ; begun = true) {
       List<Ticket> tickets;
-      try (Permit.Scope locked = ZipEntries.lock(zip)) {
+      try (Permit.Scope locked = ZipInsides.lock(zip)) {
         if (!zip.isOpen()) {
           if (begun) {
-            // Another thread has closed it between two rounds.
+            // It was dropped, or another thread has closed it between two rounds.
             report();
           }
           return;
         }
-        tickets = entries.tickets(zip);
+        tickets = held.needed();
       }
       try {
         if (save(tickets)) {
@@ -75,7 +70,7 @@ final class ZipClose {
           return;
         }
       } catch (Refused refused) {
-        leaveOut(tickets, refused);
+        drop(tickets, refused);
       }
     }
   }
@@ -85,9 +80,11 @@ final class ZipClose {
     OpenEffect callers = OpenEffect.inProgress();
     boolean closedHere = false;
     try (Permit.Scope permit =
-            tickets.isEmpty() ? Exemptions.enter() : DeferredOutput.beginUnder(guard, tickets);
-        Permit.Scope locked = ZipEntries.lock(zip)) {
-      if (!zip.isOpen() || !Set.copyOf(tickets).containsAll(entries.tickets(zip))) {
+            tickets.isEmpty()
+                ? Exemptions.enter()
+                : DeferredOutput.beginUnder(held.guard, tickets);
+        Permit.Scope locked = ZipInsides.lock(zip)) {
+      if (!zip.isOpen() || !Set.copyOf(tickets).containsAll(held.needed())) {
         return false;
       }
       try {
@@ -123,33 +120,28 @@ final class ZipClose {
     }
   }
 
-  private void leaveOut(List<Ticket> tickets, Refused refused) throws IOException {
-    Ticket named = refused.ticket();
-    if (refused.reason() != Refused.Reason.REVOKED || named == null) {
+  private void drop(List<Ticket> tickets, Refused refused) throws IOException {
+    Ticket revoked = refused.ticket();
+    if (revoked == null || !tickets.contains(revoked)) {
       throw DeferredOutput.unsent(refused);
     }
-    Set<Ticket> revoked = new HashSet<>(List.of(named));
-    guard.findRevoked(tickets).stream().forEach(i -> revoked.add(tickets.get(i)));
-    if (Collections.disjoint(revoked, tickets)) {
-      throw DeferredOutput.unsent(refused);
-    }
-    // What this changes is in memory, and is none of the caller's data.
     try (Permit.Scope alone = Permit.outside();
-        Permit.Scope exempt = Exemptions.enter();
-        Permit.Scope locked = ZipEntries.lock(zip)) {
+        Permit.Scope locked = ZipInsides.lock(zip)) {
       if (zip.isOpen()) {
-        entries.leaveOut(zip, revoked, refused);
+        held.whyDropped = refused;
+        ZipInsides.write(zip, "hasUpdate", false);
+        closeOrUndo();
       }
     }
   }
 
   private void report() throws IOException {
-    if (!ZipEntries.isSaved(zip)) {
+    if (!ZipInsides.isFinished(zip)) {
       throw new IOException("another thread's close of this zip file system has failed");
     }
-    Refused why = entries.whyLeftOut();
+    Refused why = held.whyDropped;
     if (why != null) {
-      throw DeferredOutput.failure("the zip file is saved, but " + entries.changes(), why);
+      throw DeferredOutput.failure("the zip file is as it was, with none of the new changes", why);
     }
   }
 }

@@ -1,27 +1,20 @@
 package io.fenceline.guard.internal.intercept;
 
-import static java.util.Objects.requireNonNull;
-
-import io.fenceline.base.Ticket;
-import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.gate.Callers;
+import io.fenceline.guard.internal.gate.Destination;
+import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.DeferredOutput.Writer;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
-import java.nio.file.StandardOpenOption;
-import java.util.Arrays;
-import java.util.Collection;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A zip file system keeps its new entries until it is closed. These note whose they are, for {@link
- * ZipClose}.
+ * A zip file system keeps its new entries until it is closed. These keep them under one set of
+ * tickets, for {@link ZipClose}.
  */
 final class ZipHooks {
   private static final List<String> ENTRY_STREAMS =
@@ -29,14 +22,10 @@ final class ZipHooks {
           .map(HookPoint.ZIP::concat)
           .toList();
 
-  private static final WeakIdentityMap<ZipEntries> ENTRIES = new WeakIdentityMap<>();
-
   /** Only a file system that has been written under a ticket is here. */
-  private static final WeakIdentityMap<Guard> GUARDS = new WeakIdentityMap<>();
+  private static final WeakIdentityMap<ZipTickets> TICKETS = new WeakIdentityMap<>();
 
-  private static final ThreadLocal<ZipEntries.@Nullable Copy> COPYING = new ThreadLocal<>();
-
-  private static final ThreadLocal<Boolean> OPENING_EMPTY = ThreadLocal.withInitial(() -> false);
+  private static volatile boolean anyWritten;
 
   private ZipHooks() {}
 
@@ -49,17 +38,30 @@ final class ZipHooks {
     }
     return subject.getClass().getEnclosingClass() == null
         ? null
-        : ZipEntries.read(subject, "this$0");
+        : ZipInsides.read(subject, "this$0");
   }
 
-  /** An entry's stream or channel is being opened or written. The entry's name is data too. */
-  static void writing(@Nullable Object stream) {
-    Object zip = stream == null ? null : zipOf(stream);
-    if (stream != null && zip != null) {
-      if (OPENING_EMPTY.get()) {
-        entries(zip).startEmpty(entryOf(stream));
-      }
-      entries(zip).write(entryOf(stream), writersTickets(zip));
+  /** The file system is about to be changed, or an entry's stream or channel to be written. */
+  static void writing(@Nullable Object subject) {
+    Object zip = subject == null ? null : zipOf(subject);
+    if (!(zip instanceof FileSystem files) || ZipClose.isSaving(files)) {
+      return;
+    }
+    anyWritten = true;
+    Writer writer = DeferredOutput.writer();
+    if (writer == null) {
+      return;
+    }
+    Permit work = Permit.current();
+    ZipTickets held =
+        TICKETS.computeIfAbsent(zip, () -> new ZipTickets(writer.guard(), work, writer.tickets()));
+    if (!held.admit(work, writer.tickets()) && !Callers.isFraming()) {
+      WriteGate.refuseUse(
+          Destination.File.at(Path.of(zip.toString())),
+          new UnsupportedOperationException(
+              "this zip file system has changes under other tickets, whose revoke would drop this one too."
+                  + " Nothing was written. Close it first, or share a ZipOutputStream"));
+      held.release();
     }
   }
 
@@ -79,91 +81,16 @@ final class ZipHooks {
 
   /** Spares other programs the search for one beneath each stream. */
   static boolean anyExists() {
-    return !ENTRIES.isEmpty();
-  }
-
-  static void openedChannel(@Nullable Object channel) {
-    if (channel != null && Boolean.TRUE.equals(ZipEntries.read(channel, "val$forWrite"))) {
-      writing(channel);
-    }
-  }
-
-  private static Object entryOf(Object stream) {
-    return requireNonNull(ZipEntries.read(stream, stream instanceof FileChannel ? "val$u" : "e"));
-  }
-
-  static @Nullable Object updating(@Nullable Object zip, @Nullable Object arguments) {
-    return change(
-        zip,
-        arguments,
-        (own, entry) -> entries(own).update(own, entry, writersTickets(own), COPYING.get()));
-  }
-
-  static @Nullable Object deleting(@Nullable Object zip, @Nullable Object arguments) {
-    return change(zip, arguments, (own, entry) -> entries(own).delete(own, entry));
-  }
-
-  /** Notes a change, and keeps the file system locked until the call has made it. */
-  private static @Nullable Object change(
-      @Nullable Object zip, @Nullable Object arguments, BiConsumer<Object, Object> note) {
-    Permit.Scope locked = zip == null ? () -> {} : ZipEntries.lock(zip);
-    try {
-      if (zip != null && arguments instanceof Object[] given) {
-        note.accept(zip, given[0]);
-      }
-    } catch (RuntimeException | Error e) {
-      locked.close();
-      throw e;
-    }
-    DeferredOutput.enterCall(locked);
-    return null;
-  }
-
-  /** A stream or a byte channel starts empty unless it appends. A file channel never does. */
-  static @Nullable Object opening(@Nullable Object zip, @Nullable Object arguments) {
-    if (arguments instanceof Object[] given) {
-      Collection<?> options =
-          given[1] instanceof Object[] array ? Arrays.asList(array) : (Set<?>) given[1];
-      OPENING_EMPTY.set(!options.contains(StandardOpenOption.APPEND));
-    }
-    return null;
-  }
-
-  static void opened(@Nullable Object result) {
-    OPENING_EMPTY.remove();
-  }
-
-  static @Nullable Object copying(@Nullable Object zip, @Nullable Object arguments) {
-    if (arguments instanceof Object[] given) {
-      COPYING.set(new ZipEntries.Copy(ByteBuffer.wrap((byte[]) given[1]), (Boolean) given[0]));
-    }
-    return null;
-  }
-
-  static void copied(@Nullable Object result) {
-    COPYING.remove();
-  }
-
-  private static ZipEntries entries(Object zip) {
-    return ENTRIES.computeIfAbsent(zip, ZipEntries::new);
-  }
-
-  private static List<Ticket> writersTickets(Object zip) {
-    Writer writer = DeferredOutput.writer();
-    if (writer == null) {
-      return List.of();
-    }
-    var unused = GUARDS.computeIfAbsent(zip, writer::guard);
-    return writer.tickets();
+    return anyWritten;
   }
 
   static @Nullable Object closing(@Nullable Object zip, @Nullable Object unused)
       throws IOException {
-    Guard guard = zip == null ? null : GUARDS.get(zip);
-    if (guard == null || !(zip instanceof FileSystem files) || ZipClose.isSaving(files)) {
+    ZipTickets held = zip == null ? null : TICKETS.get(zip);
+    if (held == null || !(zip instanceof FileSystem files) || ZipClose.isSaving(files)) {
       return null;
     }
-    new ZipClose(files, guard, entries(zip)).run();
+    new ZipClose(files, held).run();
     return true;
   }
 }

@@ -47,7 +47,7 @@ final class ZipSnapshot {
   ZipSnapshot(Object zip) {
     this.zip = zip;
     temporaries = Set.copyOf(temporaries());
-    for (Object entry : ZipEntries.changed(zip)) {
+    for (Object entry : ZipInsides.changed(zip)) {
       List<@Nullable Object> values = new ArrayList<>();
       FIELDS.get(entry.getClass()).forEach(field -> values.add(Interception.read(field, entry)));
       entries.add(new Saved(entry, values));
@@ -84,11 +84,12 @@ final class ZipSnapshot {
         Interception.write(fields.get(i), saved.entry(), saved.values().get(i));
       }
     }
-    if (ZipEntries.read(zip, "ch") instanceof Channel stored && !stored.isOpen()) {
+    if (ZipInsides.read(zip, "ch") instanceof Channel stored && !stored.isOpen()) {
       // The abort's last interrupt has closed it.
-      set("ch", Files.newByteChannel((Path) requireNonNull(ZipEntries.read(zip, "zfpath"))));
+      ZipInsides.write(
+          zip, "ch", Files.newByteChannel((Path) requireNonNull(ZipInsides.read(zip, "zfpath"))));
     }
-    set("isOpen", true);
+    ZipInsides.write(zip, "isOpen", true);
     for (Path path : Set.copyOf(temporaries())) {
       if (!temporaries.contains(path)) {
         Files.deleteIfExists(path);
@@ -96,12 +97,8 @@ final class ZipSnapshot {
     }
   }
 
-  private void set(String field, Object value) {
-    Interception.write(Interception.field(zip.getClass(), field), zip, value);
-  }
-
   @SuppressWarnings("unchecked")
   private Set<Path> temporaries() {
-    return (Set<Path>) requireNonNull(ZipEntries.read(zip, "tmppaths"));
+    return (Set<Path>) requireNonNull(ZipInsides.read(zip, "tmppaths"));
   }
 }

@@ -22,13 +22,17 @@ name more kills only by calling more crashes kills.
 The two may be in different time namespaces, so the guard also shows when it made each request. The request that the
 agent saw soonest gives the difference between the clocks. That estimate errs late, and 50 ms are allowed for it.
 
-What remains is what nobody can see: a crash between the agent's last look and the deadline. An agent that has just
-started also places a frozen guard's deadline too late, by the age of its last request, and may then name no kill.
+An agent that had just started placed a frozen guard's deadline too late, by the age of its last request. The guard's
+origin is now a whole hour on its clock. Until it sees a second request, the agent takes the clocks for one if its
+estimate is within a lease after a whole hour. One time namespace in a thousand fits that by chance.
+
+What remains is what nobody can see: a crash between the agent's last look and the deadline. The manual defines
+`killed_by` in that way.
 
 ## Test
 `aKillIsNamedThoughTheGuardFrozeBeforeItTookItsLastLease` and `aCrashShortlyBeforeTheDeadlineIsNotCalledAKill` in
 `ReportsTest` were expected failures. `killsAreToldFromCrashesWithoutTheLogAndInAnyTimeNamespace` came with the fix.
-`norIsOneInTheLastMoments` is the expected failure of what remains.
+So did `agentThatStartsAfterAGuardFrozeNamesItsKill`. `aCrashAfterTheAgentsLastLookCountsAsAKill` asserts the limit.
 
 ## Cost
 The guard makes two more stores whenever it sets its timer, which is a system call anyway. The slot has revision 1.

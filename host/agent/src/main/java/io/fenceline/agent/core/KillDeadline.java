@@ -4,14 +4,18 @@ import static io.fenceline.agent.core.Times.MILLIS;
 import static io.fenceline.agent.core.Times.NEVER;
 
 import io.fenceline.agent.shm.AgentSlot;
+import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.SlotLayout;
 
 /**
  * When a guard's kill timer fires, on the agent's clock. The kernel tells the agent only that a
  * process has ended, so this is what tells a kill from a crash.
  *
  * <p>The two clocks have one rate, but their origins differ between time namespaces. The request
- * that the agent saw soonest after it was made gives the difference, a little too large.
+ * that the agent saw soonest after it was made gives the difference, a little too large. The first
+ * that it sees may be a lease old, so until the second it takes the clocks for one if the guard's
+ * origin fits that.
  */
 final class KillDeadline {
   /** Covers that error. */
@@ -21,6 +25,7 @@ final class KillDeadline {
   private static final long WATCH_NANOS = 300 * MILLIS;
 
   private long askedAtMillis;
+  private long firstAskedAtMillis;
   private long killAtMillis;
   private long originNanos = NEVER;
 
@@ -34,6 +39,7 @@ final class KillDeadline {
   /** The clock must have been read after {@link #read}. */
   void compareClocks(long nowNanos) {
     if (askedAtMillis > 0) {
+      firstAskedAtMillis = firstAskedAtMillis == 0 ? askedAtMillis : firstAskedAtMillis;
       originNanos = Math.min(originNanos, nowNanos - askedAtMillis * MILLIS);
     }
   }
@@ -45,6 +51,12 @@ final class KillDeadline {
   boolean hasCome(long nowNanos) {
     return killAtMillis > 0
         && originNanos != NEVER
-        && nowNanos - originNanos + SLACK_NANOS >= killAtMillis * MILLIS;
+        && nowNanos - likelyOriginNanos() + SLACK_NANOS >= killAtMillis * MILLIS;
+  }
+
+  private long likelyOriginNanos() {
+    long ageNanos = Math.floorMod(originNanos, SlotLayout.ORIGIN_STEP_NANOS);
+    boolean fits = ageNanos <= LeaseTerms.MAX_LEASE_MILLIS * MILLIS;
+    return askedAtMillis == firstAskedAtMillis && fits ? originNanos - ageNanos : originNanos;
   }
 }

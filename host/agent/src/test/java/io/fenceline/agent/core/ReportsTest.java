@@ -306,8 +306,20 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  @KnownBug(name = "kill-is-guessed-from-the-time", failsWith = "kills at a deadline")
-  void norIsOneInTheLastMoments() throws Exception {
+  void agentThatStartsAfterAGuardFrozeNamesItsKill() throws Exception {
+    Component component = enrolled();
+    component.begin(1);
+    component.paused = true;
+    run(1_500);
+    restartAgent();
+    run(4_000);
+
+    assertThat(component.exited).isTrue();
+    assertThat(log.lastRenew().getDeadlineKills()).as("kills at a deadline").isOne();
+  }
+
+  @Test
+  void aCrashAfterTheAgentsLastLookCountsAsAKill() throws Exception {
     Component component = enrolled();
     Permit permit = component.begin(1);
     log.setLeasing(false);
@@ -319,7 +331,7 @@ class ReportsTest extends OnMemoryHost {
     log.setLeasing(true);
     run(1_000);
 
-    assertThat(log.lastRenew().getDeadlineKills()).as("kills at a deadline").isZero();
+    assertThat(log.lastRenew().getDeadlineKills()).as("kills at a deadline").isOne();
   }
 
   @ParameterizedTest

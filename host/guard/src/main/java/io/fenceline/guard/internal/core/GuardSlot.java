@@ -98,7 +98,7 @@ public final class GuardSlot {
   /** Asks for a lease. Each serial may be used once, after reading the clock. */
   void ask(long serial, long nowNanos) {
     if (originNanos == NO_TIME) {
-      originNanos = nowNanos;
+      originNanos = nowNanos - Math.floorMod(nowNanos, SlotLayout.ORIGIN_STEP_NANOS);
     }
     write(SlotLayout.ASKED_AT, shownTime(nowNanos));
     write(SlotLayout.ASKED, serial);

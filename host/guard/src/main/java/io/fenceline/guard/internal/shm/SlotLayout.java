@@ -83,6 +83,9 @@ public final class SlotLayout {
   /** The guard's clock at its last request, in milliseconds from an origin of its own. */
   public static final long ASKED_AT = 976;
 
+  /** That origin is a multiple of this on the guard's clock. */
+  public static final long ORIGIN_STEP_NANOS = 3_600_000_000_000L;
+
   /** Zeroes mean revision 0. */
   public static final long REVISION = 984;
 

@@ -9,10 +9,10 @@ A machine whose clock was stopped with it finished a direct effect after the rec
 ## Cause
 The kill timer runs on that clock.
 
-## Why it is open
+## Why it is a limit
 No fix is possible in the guest. Pause it just before the write's system call: every check has been made, and nothing
 that it can read has changed when it goes on. Only a receiver outside can refuse the write
 ([hidden-pauses](../hidden-pauses.md)).
 
 ## Test
-The test of that name in `HiddenPauseIT` is an expected failure.
+It breaks the first assumption in the manual. `HiddenPauseIT.directEffectReliesOnTheMachinesOwnClock` shows it.

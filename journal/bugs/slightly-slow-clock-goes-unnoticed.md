@@ -19,7 +19,7 @@ shortened instead. A host whose clock is provably slower than the log's counts e
 the bound then holds if either clock is permitted. The proof needs two renewals, so a lease that is already running when
 the rate changes is not shortened.
 
-That rest is the known issue `newly-slow-clock-keeps-its-lease`, and no fix is possible. A host that is cut off as its
+That rest, `newly-slow-clock-keeps-its-lease`, is a limit in the manual, and no fix is possible. A host that is cut off as its
 clock slows has only that clock, and sees exactly what a host with a permitted clock sees. Whatever margin is chosen, a
 still slower clock exceeds it.
 
@@ -27,7 +27,7 @@ still slower clock exceeds it.
 
 `LeasesTest.leaseOnASlowerClockLastsNoLongerThanOnTheLogs`, which showed a lease of 4.21 s at a rate of 0.83 without the
 fix. It replaces an expected failure which asked for the lease to be cut, as no rule can do without also cutting
-permitted hosts. `LeasesTest.leaseThatIsRunningWhenTheClockSlowsEndsWithinTheBound` is the expected failure of the rest.
+permitted hosts. `LeasesTest.leaseThatIsRunningWhenTheClockSlowsOutlastsTheBoundOnlyByThatRate` asserts the limit.
 
 ## Cost
 

@@ -16,4 +16,4 @@ process that holds no descriptor can reset a connection only with `CAP_NET_ADMIN
 
 ## Test
 `SocketQueuesIT.socketOfAChildIsResetWhenTheChildIsKilled`. Without the fix, that failed. Its script then exited with 0.
-`OpenBugsIT.socketOfAChildThatHasExitedSendsNothingAfterTheReceipt` is the expected failure for the rest.
+An undeclared child [can no longer connect](exited-childs-socket-drains.md), so that test declares its program.

@@ -16,11 +16,11 @@ The crowd's test was moved to `CrowdIT`, which runs alone. In the next full run,
 component after it, so it is back in `OpenBugsIT`, where it can fail on a busy machine.
 
 The move may not have been the cause. Without it, on an idle machine, the case with 1,024 full sockets passed once, hung
-once, and was cut short once. Of three runs at once, one of the two on 76505274 lost its component in both cases. **That
-cause has not been found,** and the README lists it under `starved-crowd-is-killed`.
+once, and was cut short once. Of three runs at once, one of the two on 76505274 lost its component in both cases. The
+guard's own threads [waited behind the crowd](../crowds-and-locks.md).
 
 `StuckIT` waits for its component to
 have started the child, and then for the write.
 
 ## Test
-`OpenBugsIT.starvedComponentWhoseEffectsObeyTheirAbortsSurvives`, and the two tests of a component's child in `StuckIT`.
+`LimitsIT.componentThatGetsNoProcessorToEndItsEffectsIsKilled`, and the two tests of a component's child in `StuckIT`.

@@ -9,7 +9,7 @@ An effect's child wrote to a slow peer and exited. The kernel delivered the byte
 ## Cause
 The guard can reset only a socket of which it has a descriptor, and it copies those just before it kills a child.
 
-## Why it is open
+## Why the socket cannot be followed
 Once the child has gone, its socket belongs to no process, and resetting it needs `CAP_NET_ADMIN`. Copying while the
 child lives is a race that a short child always wins. Only stopping the child at each `connect` is exact.
 
@@ -25,5 +25,21 @@ children that work today, with nothing revoked:
 
 The copy would also go with the component, and needs the right to trace. So it was not built into the guard.
 
+## Fix
+A child under tickets starts with a seccomp filter that refuses internet stream sockets, and `io_uring`, with `EACCES`.
+Datagrams and Unix sockets stay, so name lookups and local services work. The guard prints the remedy the first time
+that such a program fails, and the observing mode names each program that would get the filter. A declared program
+keeps its network, and so does every child of an observing guard, which is why `ChildSockets` stays.
+
+| how to set it | |
+| --- | --- |
+| `setpriv --seccomp-filter` | The util-linux 2.38 of Debian 12 lacks it |
+| A network namespace | Containers usually may not make one, so every child would be refused there |
+| A filtered thread of the JVM that forks | The JDK's process reaper may be started from it, and would pass the filter on to the common pool |
+| **A few lines of Perl before the command** | Built. Debian and Ubuntu always have Perl, and its absence is refused by name |
+
+## Cost
+`curl` and `sudo` no longer work in such a child, and a 32-bit program is killed. The filter was run only on x86-64.
+
 ## Test
-`OpenBugsIT.socketOfAChildThatHasExitedSendsNothingAfterTheReceipt` is an expected failure.
+`SocketQueuesIT.childThatWouldExitWithBytesInASocketCannotConnect` replaces the expected failure.

@@ -10,12 +10,11 @@ effect only computed after a revoke, which is deaf-effect-ends-process.
 ## Cause
 The kernel's timer is all that holds the deadline, and it can only end the whole process.
 
-## Why it is open
+## Why it is a limit
 A stopped process cannot know that nothing was revoked, and may write with its first instruction.
 [paused-workers](../paused-workers.md) measured the ways of letting another process move the timer, and each can be
 late. A deaf effect may also be between a hook's check and its system call, or in native code, and the JVM has no safe
 way to stop one thread. To spare either would trade a crash for a leak.
 
 ## Test
-`OpenBugsIT.componentSurvivesAPauseInWhichNothingIsRevoked` and `effectThatOnlyComputesDoesNotEndOtherPatientsWork` are
-expected failures.
+The manual states both kills, and `LimitsIT` asserts them.

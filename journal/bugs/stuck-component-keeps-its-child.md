@@ -25,5 +25,6 @@ A helper process made with `CLONE_VM` would have kept the memory, but not have c
 
 ## Cost
 One more thread in a component that starts children, and in a sidecar. Each call on such a pipe is handed to it. Before
-Linux 5.9, `close_range` fails, the thread shares the JVM's table, and the bug remains
-(`old-kernel-keeps-stuck-components-child`). No such kernel was at hand to test.
+Linux 5.9, `close_range` fails, and the thread shares the JVM's table (`old-kernel-keeps-stuck-components-child`). A
+child, or a permit for a worker's `pid`, is then refused by name. No such kernel was at hand, so `LimitsIT` runs a
+component under a seccomp filter that answers that call with `ENOSYS`. The sidecar's refusal has no test.

@@ -17,5 +17,14 @@ Only a running process that has the socket can reset it, and each further holder
 without a kill timer, such as the agent, would keep the socket open whenever it froze
 ([export-sockets](../export-sockets.md)). The watchdog now raises its own priority, which it only inherited before.
 
+These were thought through, and not built.
+
+| option | what it leaves |
+| --- | --- |
+| The sender drops incoming packets with a socket filter while it has no watchdog | A sender that is stuck first, which is the usual order |
+| `TCP_USER_TIMEOUT` | A reader that reads at all |
+| The next watchdog takes the sockets with `pidfd_getfd` | Components in another container or of another user, and it needs their deadlines |
+| The agent resets them with `SOCK_DESTROY` | Agents without `CAP_NET_ADMIN` in the component's network namespace. It is the best one to try next |
+
 ## Test
 `StuckExporterIT.norIfTheWatchdogDiesMeanwhile` is an expected failure.

@@ -9,7 +9,7 @@ An effect wrote to a Unix socket, and its peer read the bytes after the receipt.
 ## Cause
 A write puts them straight into the peer's receive queue.
 
-## Why it is open
+## Why it is a limit
 A sender cannot take them back. On Linux 7.3, the peer still read them after `close`, after `close` with a linger of 0,
 and after `shutdown`. A `connect` to `AF_UNSPEC`, with which the guard resets TCP, fails with `EINVAL`. Bytes that a TCP
 peer had acknowledged were also read after a reset, so the two cases are alike.
@@ -23,5 +23,14 @@ nothing.
 Holding the receipt until the peer reads would end in a kill that removes nothing. Refusing such writes would stop every
 program that reaches PostgreSQL or a local proxy in that way.
 
+## What was narrowed
+`UnreadBytes` keeps a permit that arms no timer for as long as `SIOCOUTQ`, or a pipe's `FIONREAD`, is above zero. After a
+revoke it runs out within about 2 s. A reader that is only a little behind is thus done before the receipt. The manual
+states the rest. Draining a pipe on an abort was not built, since it would take other patients' valid bytes too.
+
+The guard needs a copy of the descriptor, as most writers close at once. The first version kept that until the effect
+ended, and `WaysOutIT` hung: its effect closes a socket and then reads the peer to its end. The copy now goes as soon as
+the original is closed and the queue is empty.
+
 ## Test
-`OpenBugsIT.unixSocketGivesNothingAfterTheReceipt` is an expected failure.
+The two tests of a reader in `LimitsIT`.

@@ -30,6 +30,10 @@ final class Worker {
    * @param tied whether the process will have its marker deliver the signal
    */
   Worker(long pid, Caller caller, @Nullable Marker marker, boolean tied) {
+    if (!DeathSignal.isSure()) {
+      throw new IllegalArgumentException(
+          "a permit with a 'pid' is refused, as " + DeathSignal.NEEDS);
+    }
     proc = Path.of("/proc", Long.toString(pid));
     try {
       startTime = stat()[START_TIME];

@@ -1,6 +1,7 @@
 package io.fenceline.example.effects;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
@@ -26,6 +27,7 @@ final class SlowToSearch extends Process {
    */
   public static void main(String[] args) throws Exception {
     Guard guard = Guard.open(GuardOptions.of(Path.of(args[0]), "crowded", "test", "tests"));
+    Gate.declare("program:" + args[2]);
     guard.awaitLease(OnCluster.PATIENCE);
     guard.<Exception>run(
         Ticket.parse(args[1]),

@@ -27,18 +27,24 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -377,9 +383,50 @@ class SocketQueuesIT extends OnCluster {
   }
 
   @Test
+  void childThatWouldExitWithBytesInASocketCannotConnect() throws Exception {
+    try (var server = ServerSocketChannel.open();
+        var datagrams = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      server
+          .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+          .configureBlocking(false);
+      String send =
+          "echo lookup >/dev/udp/127.0.0.1/$1; bash -c \"echo secret >/dev/tcp/127.0.0.1/$0\"";
+      var builder =
+          new ProcessBuilder(
+              "env",
+              "LC_ALL=C",
+              "bash",
+              "-c",
+              send,
+              "" + server.socket().getLocalPort(),
+              "" + datagrams.getLocalPort());
+      Process child = guard.call(List.of(ticket), EffectOptions.DEFAULT, permit -> builder.start());
+
+      assertThat(child.waitFor()).isOne();
+      assertThat(child.getErrorStream()).asString(UTF_8).contains("Permission denied");
+      assertThat(server.accept()).as("a connection").isNull();
+      DatagramPacket lookup = new DatagramPacket(new byte[100], 100);
+      datagrams.receive(lookup);
+      assertThat(lookup.getLength()).isEqualTo("lookup\n".length());
+    }
+  }
+
+  @Test
+  void childGetsItsArgumentsAndEnvironmentWhateverTheyMeanToPerl() throws Exception {
+    var builder =
+        new ProcessBuilder("sh", "-c", "echo \"$0|$1|$LANG|$PERL5OPT|$PERL_BADLANG\"", "-e $x", "");
+    builder.environment().remove("LC_ALL");
+    builder.environment().putAll(Map.of("LANG", "xx_YY", "PERL5OPT", "-MMissing"));
+    builder.redirectErrorStream(true);
+    Process child = guard.call(List.of(ticket), EffectOptions.DEFAULT, permit -> builder.start());
+    assertThat(child.getInputStream()).hasContent("-e $x||xx_YY|-MMissing|\n");
+  }
+
+  @Test
   void socketOfAChildIsResetWhenTheChildIsKilled() throws Exception {
     Path sent = directory.resolve("sent");
     try (Peer peer = new Peer()) {
+      Gate.declare("program:bash");
       guard.run(ticket, permit -> peer.sender(sent, "sleep 30").start());
       Wait.until("the bytes", PATIENCE, () -> Files.exists(sent));
       revoke();

@@ -5,8 +5,12 @@ import static java.util.Objects.requireNonNullElse;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.gate.Destination;
+import io.fenceline.guard.internal.gate.Output;
+import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.ChildInputs;
 import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.internal.linux.DeathSignal;
 import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.EarlyPipeEnd;
 import io.fenceline.guard.internal.linux.SystemCalls;
@@ -20,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -96,6 +102,9 @@ public final class GuardedProcess {
    */
   private static final long FIRST_MARK = 1L << 40;
 
+  private static final int MAX_SAID = 100;
+  private static final Set<String> SAID = ConcurrentHashMap.newKeySet();
+
   private final Permit permit;
   private final long mark;
   private final int readEnd;
@@ -107,6 +116,9 @@ public final class GuardedProcess {
 
   /** Set by whoever closes the pipe and the permit. */
   private final AtomicBoolean ended = new AtomicBoolean();
+
+  /** The program's name, if it may open no connection. */
+  private volatile @Nullable String offline;
 
   private GuardedProcess(Permit outer) throws Refused, IOException {
     // The pipe may close only after a killed process's memory is freed, as its sockets do.
@@ -144,7 +156,10 @@ public final class GuardedProcess {
     }
   }
 
-  /** Starts the builder's command. It needs {@code setsid} and a shell. */
+  /**
+   * Starts the builder's command. It needs {@code setsid}, a shell and Perl. Unless the program is
+   * declared, it can open no TCP connection.
+   */
   public static Process start(ProcessBuilder builder) throws Refused, IOException {
     List<String> command = builder.command();
     requireProgram(command.get(0), builder.directory());
@@ -189,7 +204,51 @@ public final class GuardedProcess {
     if (onPath("setsid") == null) {
       throw new IOException("a child process of an effect needs setsid; install util-linux");
     }
+    if (onPath("perl") == null) {
+      refuse("a child process of an effect needs perl; install perl-base or perl-interpreter");
+    }
+    if (!DeathSignal.isSure()) {
+      refuse("a child process of an effect is refused, as " + DeathSignal.NEEDS);
+    }
     return new GuardedProcess(Sinks.currentPermit("a guarded process"));
+  }
+
+  private static void refuse(String why) throws IOException {
+    if (!isObserving()) {
+      throw new IOException(why);
+    }
+    sayOnce("once the gate enforces, " + why);
+  }
+
+  private static boolean isObserving() {
+    return WriteGate.isOn() && !WriteGate.isEnforcing();
+  }
+
+  private static void sayOnce(String text) {
+    if (SAID.size() < MAX_SAID && SAID.add(text)) {
+      try (Permit.Scope own = Permit.outside()) {
+        System.err.println("fenceline: " + text);
+      }
+    }
+  }
+
+  private List<String> launcherOf(String program) {
+    if (new Output(new Destination.Program(program)).isFree()) {
+      return List.of();
+    }
+    if (isObserving()) {
+      sayOnce("started %s. Once the gate enforces, %s.".formatted(program, ChildNetwork.RULE));
+      return List.of();
+    }
+    offline = program;
+    return ChildNetwork.launcher("/usr/bin/env", requireNonNullElse(onPath("perl"), "perl"));
+  }
+
+  /** The child itself hears only "permission denied". */
+  private void explainFailure(Process process) {
+    if (offline != null && permit.abortedBy() == null && process.exitValue() != 0) {
+      sayOnce("%s has failed. Note that %s.".formatted(offline, ChildNetwork.RULE));
+    }
   }
 
   /** The command that runs the given one in a watched session. */
@@ -198,6 +257,7 @@ public final class GuardedProcess {
     List<String> all =
         new ArrayList<>(List.of("setsid", SHELL, "-c", SCRIPT, WATCHDOG, lifeline, "" + mark));
     all.addAll(List.of(requireNonNullElse(onPath("setsid"), "setsid"), SHELL, WATCH));
+    all.addAll(launcherOf(command.get(0)));
     // Java looks a program up on its own path, and the shell would use the child's.
     String found = command.get(0).contains("/") ? null : onPath(command.get(0));
     all.add(found == null ? command.get(0) : found);
@@ -251,6 +311,7 @@ public final class GuardedProcess {
       }
       sockets.reset();
       release();
+      explainFailure(process);
     } catch (InterruptedException | IOException e) {
       // The permit stays open, so an abort still hands the session over.
       throw new IllegalStateException("lost track of a child process", e);

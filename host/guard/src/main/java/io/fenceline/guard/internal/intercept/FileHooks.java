@@ -95,6 +95,7 @@ final class FileHooks {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
       stopIfIgnoring(effect, stream, effect.graceNanos());
+      UnreadBytes.expectBeneath(stream, effect);
     }
   }
 
@@ -102,6 +103,7 @@ final class FileHooks {
     OpenEffect effect = OpenEffect.inProgress();
     if (effect != null) {
       stopIfIgnoring(effect, channel, CHANNEL_GRACE_NANOS);
+      UnreadBytes.expectBeneath(channel, effect);
     }
   }
 

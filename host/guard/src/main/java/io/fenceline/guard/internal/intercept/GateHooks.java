@@ -190,7 +190,9 @@ final class GateHooks {
             if (stream != null) {
               ChildInputs.check(stream, () -> tickets);
             }
-            return WriteGate.briefly(guard, tickets);
+            Permit brief = WriteGate.beginBriefly(guard, tickets);
+            UnreadBytes.expect(owner, descriptor, brief);
+            return brief::close;
           });
     } catch (WriteGate.NoPermitException e) {
       Outputs.poison(descriptor, owner, output);

@@ -139,6 +139,9 @@ public final class SocketHooks {
       Object socket, @Nullable EffectIo io, List<Buffers> passengers) throws IOException {
     HeldSocket held = HeldSocket.enter(socket);
     if (held == null) {
+      if (io != null) {
+        UnreadBytes.expectBeneath(socket, io.effect);
+      }
       return null;
     }
     List<Permit.Scope> writings = new ArrayList<>(1);

@@ -13,6 +13,10 @@ import java.util.List;
  * the one that stays open while this process dies.
  */
 public final class DeathSignal {
+  public static final String NEEDS =
+      "this kernel cannot end another process if this one is killed while stuck in the kernel."
+          + " Use Linux 5.9 or later, and allow close_range in any seccomp profile";
+
   private static final int F_SETFL = 4;
   private static final int F_SETOWN = 8;
   private static final int F_SETSIG = 10;
@@ -21,6 +25,11 @@ public final class DeathSignal {
 
   private final List<Descriptor> ends = new ArrayList<>();
   private final List<EarlyPipeEnd> earlyEnds = new ArrayList<>();
+
+  /** Whether it works even while this process cannot die. If not, say what it {@link #NEEDS}. */
+  public static boolean isSure() {
+    return SecondTable.isSeparate();
+  }
 
   /** Throws unless this process may kill that one. */
   public DeathSignal(long pid) throws IOException {

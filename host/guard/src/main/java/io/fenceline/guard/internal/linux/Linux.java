@@ -28,6 +28,7 @@ public enum Linux {
   GETPGID(121, 155),
   GETSID(124, 156),
   SETPRIORITY(141, 140),
+  PRCTL(157, 167),
   GETTID(186, 178),
   FUTEX(202, 98),
   TIMER_CREATE(222, 107),
@@ -63,6 +64,15 @@ public enum Linux {
           throw new IllegalStateException(
               "Fenceline needs Linux on x86-64 or AArch64, not " + system);
     };
+  }
+
+  /** What a seccomp filter is told of this machine's calls. */
+  public static long architecture() {
+    return isArm() ? 0xc000_00b7L : 0xc000_003eL;
+  }
+
+  public long number() {
+    return number;
   }
 
   /** Returns -1 on failure. */

@@ -24,18 +24,30 @@ final class SecondTable {
   private static boolean asked;
   private static long result;
   private static boolean started;
+  private static boolean separate;
 
   private SecondTable() {}
 
   /** Makes a system call that does not block, on these descriptors. */
   static long call(Linux call, long a, long b, long c, long d) {
     synchronized (TURN) {
-      if (!started) {
-        Daemons.named("fenceline-pipes").newThread(SecondTable::serve).start();
-        started = true;
-        ask(Linux.CLOSE_RANGE, 0, LAST_DESCRIPTOR, CLOSE_RANGE_UNSHARE, 0);
-      }
+      start();
       return ask(call, a, b, c, d);
+    }
+  }
+
+  static boolean isSeparate() {
+    synchronized (TURN) {
+      start();
+      return separate;
+    }
+  }
+
+  private static void start() {
+    if (!started) {
+      Daemons.named("fenceline-pipes").newThread(SecondTable::serve).start();
+      started = true;
+      separate = ask(Linux.CLOSE_RANGE, 0, LAST_DESCRIPTOR, CLOSE_RANGE_UNSHARE, 0) == 0;
     }
   }
 

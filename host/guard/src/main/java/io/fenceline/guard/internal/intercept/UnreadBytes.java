@@ -1,0 +1,163 @@
+package io.fenceline.guard.internal.intercept;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.core.HookPool;
+import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.gate.Destination;
+import io.fenceline.guard.internal.gate.Exemptions;
+import io.fenceline.guard.internal.gate.Output;
+import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.internal.linux.LocalQueue;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes receipts wait for the reader of one pipe or Unix socket. The bytes are already the reader's
+ * and cannot be taken back, so the wait has a limit, kills nothing, and never refuses a write.
+ */
+final class UnreadBytes {
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
+  private static final Duration SHORTEST_WAIT = Duration.ofMillis(1_500);
+  private static final EffectOptions WAITING =
+      EffectOptions.receiverEnforced(LONGEST_WAIT).withReceiverClock().withAbort(() -> {});
+
+  /** A write that has not reached the queue by then is not waited for. */
+  private static final long WRITE_NANOS = 1_000_000_000;
+
+  private static final long FIRST_POLL_NANOS = 1_000_000;
+  private static final long LAST_POLL_NANOS = 20_000_000;
+
+  /** In tickets. Readers that have stalled must leave most of a guard to other work. */
+  private static final Semaphore ROOM = new Semaphore(1_024);
+
+  /** A look may begin a permit, for which the timer's thread must not wait. */
+  private static final Executor LOOKS = new HookPool();
+
+  private static final UnreadBytes NEVER_ANY = new UnreadBytes();
+  private static final WeakIdentityMap<UnreadBytes> KNOWN = new WeakIdentityMap<>();
+
+  private record Owner(Guard guard, List<Ticket> tickets) {}
+
+  private final Map<Owner, Permit> waits = new HashMap<>();
+
+  /** The permits whose bytes may be yet to arrive, and when the last write of each began. */
+  private final Map<Permit, Long> writers = new HashMap<>();
+
+  private @Nullable LocalQueue queue;
+
+  private UnreadBytes() {}
+
+  /** Call it before the effect writes to that stream or channel. */
+  static void expectBeneath(@Nullable Object stream, OpenEffect effect) {
+    FileDescriptor descriptor = effect.isDirect() ? Descriptors.beneath(stream) : null;
+    if (descriptor != null && !Exemptions.isExempt()) {
+      expect(stream, descriptor, effect);
+    }
+  }
+
+  /** Call it before a write under that permit. */
+  static void expect(@Nullable Object stream, FileDescriptor descriptor, Permit writer) {
+    UnreadBytes known = KNOWN.get(descriptor);
+    if (known == null) {
+      boolean matters = LocalQueue.isOne(Descriptors.number(descriptor)) && matters(descriptor);
+      known = KNOWN.computeIfAbsent(descriptor, () -> matters ? new UnreadBytes() : NEVER_ANY);
+    }
+    if (!known.equals(NEVER_ANY)) {
+      try (Permit.Scope own = Permit.outside()) {
+        known.add(stream, descriptor, writer);
+      }
+    }
+  }
+
+  /** A revoke kills a child, and so ends its reading. */
+  private static boolean matters(FileDescriptor descriptor) {
+    try {
+      Output output = Outputs.peek(descriptor);
+      return !output.isFree() && !(output.destination() instanceof Destination.Program);
+    } catch (IOException closedMeanwhile) {
+      return false;
+    }
+  }
+
+  private synchronized void add(@Nullable Object stream, FileDescriptor descriptor, Permit writer) {
+    if (queue == null) {
+      LocalQueue copy = LocalQueue.copyOf(Descriptors.number(descriptor));
+      if (copy == null) {
+        return;
+      }
+      queue = copy;
+      lookAfter(stream, copy, FIRST_POLL_NANOS);
+    }
+    Owner owner = new Owner(writer.guard(), writer.tickets());
+    writers.put(writer, System.nanoTime());
+    if (!waits.containsKey(owner) && ROOM.tryAcquire(owner.tickets.size())) {
+      Permit wait = begin(owner);
+      if (wait == null) {
+        ROOM.release(owner.tickets.size());
+      } else {
+        waits.put(owner, wait);
+      }
+    }
+  }
+
+  private static @Nullable Permit begin(Owner owner) {
+    try {
+      return owner.guard.begin(owner.tickets, WAITING);
+    } catch (Refused | IllegalStateException | IllegalArgumentException noPermit) {
+      return null;
+    }
+  }
+
+  private void lookAfter(@Nullable Object stream, LocalQueue copy, long nanos) {
+    Daemons.schedule(() -> LOOKS.execute(() -> look(stream, copy, nanos)), nanos);
+  }
+
+  private synchronized void look(@Nullable Object stream, LocalQueue copy, long pauseNanos) {
+    // The reader sees the end only once the copy is closed too.
+    boolean isClosed = Descriptors.beneath(stream) == null;
+    writers.keySet().removeIf(writer -> isClosed || writer.remaining().isZero());
+    writers.values().removeIf(beganNanos -> System.nanoTime() - beganNanos > WRITE_NANOS);
+    boolean isRead = copy.isEmpty();
+    Set<Owner> writing = new HashSet<>();
+    writers.keySet().forEach(writer -> writing.add(new Owner(writer.guard(), writer.tickets())));
+    for (var each = waits.entrySet().iterator(); each.hasNext(); ) {
+      var wait = each.next();
+      if ((isRead && !writing.contains(wait.getKey())) || !renew(wait)) {
+        wait.getValue().close();
+        ROOM.release(wait.getKey().tickets.size());
+        each.remove();
+      }
+    }
+    if (waits.isEmpty() && writers.isEmpty()) {
+      copy.close();
+      queue = null;
+    } else {
+      lookAfter(stream, copy, Math.min(2 * pauseNanos, LAST_POLL_NANOS));
+    }
+  }
+
+  /** Returns whether the wait goes on. */
+  private static boolean renew(Map.Entry<Owner, Permit> wait) {
+    Permit last = wait.getValue();
+    boolean due = last.abortedBy() == null && last.remaining().compareTo(SHORTEST_WAIT) < 0;
+    Permit next = due ? begin(wait.getKey()) : null;
+    if (next != null) {
+      wait.setValue(next);
+      last.close();
+    }
+    return !wait.getValue().remaining().isZero();
+  }
+}

@@ -1,4 +1,4 @@
-# Open: a download that is not NDJSON leaves a patient out without saying so
+# A download that is not NDJSON left a patient out without saying so
 
 ## Who found it
 A reader of the manual of release 0.3.0, a model, who found that two pages disagree.
@@ -23,10 +23,13 @@ calls of `writeAll`, with one revoked record in the third. Java's client, curl a
 the other 299 patients' data from those readers for as long as the source kept it. That is worse than the missing count,
 and was dropped.
 
-Nothing else is left. Such a reader sees the headers, the body and whether the download succeeded. The headers have gone
-before a revoke that comes during the download, and the body may hold only the valid records. So either the download
-fails, or it looks like one from which nothing was left out. That half stays a known issue.
+I had concluded that nothing else was left, because the body may hold only records. That was wrong: the handler knows its format, and can say how such a body ends. `writeAll` is now
+refused with 406, before its first byte, unless the count has a place: NDJSON's last line, a trailer that the reader asked for, or the handler's `closingLine`. A service behind the
+sidecar sends a header for that. Compressed NDJSON was silent too, and is refused in the same way. The header with a part of the count is gone.
+
+Refusing only once a record is really left out would have spared handlers the upgrade, but they would then first fail during a breach. The refusal did break our own pipeline example,
+which needed one line.
 
 ## Test
-`BulkExportIT.aReaderThatTakesNoTrailersIsToldThatAPatientWasLeftOut` was an expected failure, and passes.
-`aReaderThatTakesNoTrailersIsToldOfAPatientWhoIsLeftOutLater` is an expected failure.
+`BulkExportIT.aReaderThatTakesNoTrailersIsToldOfAPatientWhoIsLeftOutLater` was an expected failure, and now finds the count in the closing line.
+`aDownloadThatCouldNotSayWhatItLeftOutIsRefusedBeforeItsFirstByte` is new.

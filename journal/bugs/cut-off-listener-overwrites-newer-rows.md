@@ -60,3 +60,7 @@ each stored the old row without `GroupContact`.
 
 Each consumer has one more thread. After an outage it goes on two round trips later, and not while the group's
 coordinator cannot be reached.
+
+`SpringStormIT` failed three times on four cores after `GroupContact` came, with almost no rows committed, and the new check
+was suspected. That was wrong. The services took 47 s or more to start there, while the revokes are over in 60 s, and
+release 0.4.0 failed in the same way on those cores. The test is scheduled on twelve.

@@ -21,3 +21,7 @@ The job waits for room, and large responses can no longer take all of it ([S8](p
 `JobsIT.aFullGuardMakesAJobWait`. It failed on 0.3.0 under both versions of Boot, and passes now. The tester's script
 waits for a fourth download to begin, which now gets 503, so it cannot run as it is written, and exits with 2. A copy
 that accepts the 503 exits with 0.
+
+## The finder's script
+It stopped running after the fix, because it waits for a fourth download to begin, and that reader now gets 503. With
+that answer accepted in its set-up and its check unchanged, all 3 jobs ran.

@@ -28,12 +28,31 @@ guard's thread and of the timer's thread found more such lines.
 A close can now return just before its entry is cleared and the timer is moved. A receipt or a kill then sees what it
 would have seen a moment earlier.
 
+## The second cause: code that runs for the first time
+I took the locks for the whole cause, and the test still lost its component on 32 cores, in the outage with 1,024 platform
+threads on full sockets. The process used three cores, and its threads were in futex waits. `-Xlog:class+load` showed
+why. The writers were woken together, and ran their path of failure for the first time. They filed through the lock of
+each class that it loads, at 70 to 180 ms a class, and dozens linked each lambda anew. A second outage in one JVM left 791
+ms, where the first had left 630. Quicker resets had made this worse.
+
+In a crowd of over 128 sockets, one blocked writer now gets a `HeadStart` of 80 ms. Three classes that had taken 400 ms
+then loaded in 8. Loading them beforehand would cover neither the program's own code nor the next change to a hook.
+
 ## Measured
 A copy of `KernelTimer` noted the least time that was left to the kill in each step of the unchanged test. The outage
 with full sockets leaves least: its lead is 1.12 s for platform threads and 1.24 s for virtual ones, of which a quarter is
 the peers' grace. Other work loaded the machine in all runs.
 
-On four shared cores it was 0.47 and 0.63 s before, and 0.67 and 0.59 s after.
+| ms left with full sockets, in each run | before | new locks | and the head start |
+| --- | --- | --- | --- |
+| Platform threads, 32 cores | killed; 747 | 54; killed | 674; 686 |
+| Platform threads, 10 cores | 745 | 452; 448; 464 | 685 |
+| Virtual threads, 32 cores | 800; 788 | 905; 874 | 798; 788 |
+| Virtual threads, 10 cores | 811 | 885; 849; 807 | 789 |
+
+The locks count when cores are short. Four copies, each sized for 32 cores, got the idle time of four busy ones. In two
+such rounds, 7 of the old guard's 8 cases failed, and 4 of 8 with the new locks. A build shared the second round's cores.
+In the first, the counts were 3 of 4 and 1 of 4.
 
 ## What failed
 - **A short grace for stalled peers in a crowd** gained about 0.2 s, and failed the test in its first run. A socket's

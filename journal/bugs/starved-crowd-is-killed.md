@@ -19,7 +19,8 @@ The manual states this.
 
 ## Fix
 A crowd was also killed with processors to spare, because renewals, aborts and resets waited in line behind its
-workers. [They no longer do](../crowds-and-locks.md).
+workers, and because writers that failed together loaded the same classes one by one.
+[Both are mended](../crowds-and-locks.md).
 
 ## Test
 Three tests in `ContentionTest`, and `WatchdogLinkTest`, hold a lock while the guard's work must go on. All four failed

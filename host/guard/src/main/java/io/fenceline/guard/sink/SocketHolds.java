@@ -15,6 +15,7 @@ import java.util.function.Predicate;
  * The permits that cover the bytes in one socket's queue, and where those bytes end. It knows
  * nothing of the socket. Callers hold its sink's monitor, except for {@link #leftNanos}.
  */
+@SuppressWarnings("NonAtomicVolatileUpdate") // Only the monitor's holder writes.
 final class SocketHolds {
   /** With this many tickets open, the socket is drained before more are taken on. */
   private static final int MAX_OPEN_TICKETS = 256;
@@ -24,7 +25,7 @@ final class SocketHolds {
     final Permit permit;
     final Runnable release;
     private final List<Ticket> tickets;
-    private int writers;
+    private volatile int writers;
     private long endOffset;
     private volatile boolean released;
 
@@ -33,6 +34,10 @@ final class SocketHolds {
       this.permit = permit;
       this.tickets = tickets;
       this.release = release;
+    }
+
+    boolean hasWriter() {
+      return writers > 0 && !released;
     }
 
     boolean isReleased() {

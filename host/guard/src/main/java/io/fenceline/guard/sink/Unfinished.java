@@ -55,6 +55,10 @@ final class Unfinished {
     }
   }
 
+  static int count() {
+    return SINKS.size();
+  }
+
   static void remove(SocketSink sink) {
     SINKS.remove(sink);
   }

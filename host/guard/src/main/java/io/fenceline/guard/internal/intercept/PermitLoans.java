@@ -36,6 +36,9 @@ final class PermitLoans {
     synchronized (this) {
       over = true;
     }
-    borrowers.forEach(sink -> sink.drain(permit));
+    // No lambda, which each of a crowd that ends here for the first time would link anew.
+    for (SocketSink sink : borrowers) {
+      sink.drain(permit);
+    }
   }
 }

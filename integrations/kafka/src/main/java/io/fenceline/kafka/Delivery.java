@@ -1,8 +1,6 @@
 package io.fenceline.kafka;
 
-import static org.apache.kafka.clients.CommonClientConfigs.DEFAULT_API_TIMEOUT_MS_CONFIG;
 import static org.apache.kafka.clients.producer.ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG;
-import static org.apache.kafka.clients.producer.ProducerConfig.REQUEST_TIMEOUT_MS_CONFIG;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.ReceiverClock;
@@ -55,9 +53,6 @@ final class Delivery implements AutoCloseable {
   /** Kafka reports several late records as it does invalid ones, so only time tells them apart. */
   private static final long MAYBE_LATE_NANOS = TopicRules.WINDOW.minus(MARGIN).toNanos();
 
-  /** After this long an attempt ends, and the next asks another broker. */
-  private static final int ADMIN_REQUEST_MILLIS = 2_000;
-
   private static final long MAX_PAUSE_MILLIS = 200;
 
   /** How often a partition that is missing is looked up again. */
@@ -81,11 +76,7 @@ final class Delivery implements AutoCloseable {
     long timeoutMillis = millis(DELIVERY_TIMEOUT_MS_CONFIG);
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     current = new PinnedProducer(settings);
-    Map<String, Object> adminSettings = new HashMap<>(settings);
-    adminSettings.put(REQUEST_TIMEOUT_MS_CONFIG, ADMIN_REQUEST_MILLIS);
-    // An idle admin client wakes only for a call's deadline, and not for a request's.
-    adminSettings.put(DEFAULT_API_TIMEOUT_MS_CONFIG, ADMIN_REQUEST_MILLIS);
-    admin = Admin.create(adminSettings);
+    admin = Admins.beside(settings);
     rules = new TopicRules(admin);
   }
 

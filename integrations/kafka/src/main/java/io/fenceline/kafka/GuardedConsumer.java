@@ -72,6 +72,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   private final Map<TopicPartition, Long> rewinds = new HashMap<>();
   private final Map<TopicPartition, SetAside> setAside = new HashMap<>();
+  private final Places places;
   private final Refetches refetches = new Refetches();
 
   /** Whether the rest of the poll in progress is to be fetched again. */
@@ -111,6 +112,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     startsAtEarliest = "earliest".equals(settings.get(AUTO_OFFSET_RESET_CONFIG));
     this.guard = guard;
     this.skipped = skipped;
+    places = new Places(settings);
     consumer = new KafkaConsumer<>(settings, keys, values);
     consumer.subscribe(topics, new Reassignment());
   }
@@ -145,7 +147,8 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   /** Commits the offsets of what has run, and leaves the group. */
   @Override
   public void close() {
-    try (consumer) {
+    try (places;
+        consumer) {
       consumer.commitSync(offsets());
     } catch (CommitFailedException | RebalanceInProgressException moved) {
       LOG.log(
@@ -191,9 +194,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     }
 
     private void takeOverSetAside(TopicPartition partition, OffsetAndMetadata committed) {
-      SetAside aside = SetAside.of(committed);
-      if (aside != null) {
-        setAside.put(partition, aside);
+      if (SetAside.isNotedIn(committed)) {
+        long end = consumer.endOffsets(Set.of(partition)).getOrDefault(partition, 0L);
+        setAside.put(partition, SetAside.of(committed, places.of(partition), end));
         // Retention may have removed the record, and Kafka would then reset the position.
         long earliest = consumer.beginningOffsets(Set.of(partition)).getOrDefault(partition, 0L);
         consumer.seek(partition, Math.max(earliest, committed.offset()));
@@ -228,7 +231,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     polled.forEach(records::add);
     try {
       resumeIfLeased();
-      dropFinished();
+      dropFinished(polled);
       while (finished < records.size() && !refetching && firstSetAside == null) {
         advance.run();
       }
@@ -243,8 +246,19 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     return finished;
   }
 
-  private void dropFinished() throws InterruptedException {
+  /** Call it after the fetch, since the topic may be made again with no new assignment. */
+  private void confirmPlace(ConsumerRecord<K, V> first) {
+    SetAside aside = setAside.get(partitionOf(first));
+    if (aside != null && aside.vouchesFor(first.offset())) {
+      aside.foundAt(places.of(partitionOf(first)));
+    }
+  }
+
+  private void dropFinished(ConsumerRecords<K, V> polled) throws InterruptedException {
     if (!setAside.isEmpty()) {
+      for (TopicPartition partition : polled.partitions()) {
+        polled.records(partition).stream().findFirst().ifPresent(this::confirmPlace);
+      }
       List<ConsumerRecord<K, V>> left = new ArrayList<>();
       for (ConsumerRecord<K, V> record : records) {
         if (!isFinished(record)) {
@@ -274,6 +288,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
         new ConsumerRecord<K, V>(
             partition.topic(), partition.partition(), garbled.offset(), null, null);
     garbled.headers().forEach(record.headers()::add);
+    confirmPlace(record);
     if (Jobs.isDeletion(record) || !isFinished(record)) {
       reportGarbled(record);
     }
@@ -510,10 +525,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       skipped.unreadable(record, cause);
     } catch (SetAside.Unhandled unhandled) {
       LOG.log(System.Logger.Level.ERROR, unhandled.getMessage() + "; it is set aside");
-      if (!setAside.containsKey(partitionOf(record))) {
+      SetAside aside = setAside.get(partitionOf(record));
+      if (aside == null) {
+        aside = new SetAside(places.of(partitionOf(record)));
+        setAside.put(partitionOf(record), aside);
         firstSetAside = unhandled;
       }
-      setAside.computeIfAbsent(partitionOf(record), unused -> new SetAside()).add(record.offset());
+      aside.add(record.offset());
     }
   }
 

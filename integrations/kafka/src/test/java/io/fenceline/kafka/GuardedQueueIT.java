@@ -558,6 +558,53 @@ class GuardedQueueIT {
     assertThat(events).containsExactly("b", "deleted end", "c");
   }
 
+  /** MirrorMaker 2 and tools that restore or reset a group copy an offset's metadata unchanged. */
+  @ParameterizedTest
+  @ValueSource(strings = {"mirror", "recreated", "reset", "release 0.4.0"})
+  void metadataThatBelongsElsewhereSkipsNoJob(String how) throws Exception {
+    Ticket ticket = cluster.grant("moved", topic);
+    producer.send(job(ticket, "a"));
+    plain.send(new ProducerRecord<>(topic, "bare")).get();
+    producer.sendAll(List.of(job(ticket, "b"), job(ticket, "c")));
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+          .hasMessageStartingWith("cannot run offset 1 of");
+      pollUntil(consumer, guard, false, () -> events.contains("c"));
+    }
+    var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    String metadata =
+        how.equals("release 0.4.0")
+            ? "fenceline-set-aside 1 4 " + (int) ticket.cluster()
+            : offsets.get(new TopicPartition(topic, 0)).metadata();
+    String next = how.equals("mirror") ? "east." + topic : topic;
+    if (how.equals("recreated")) {
+      admin.deleteTopics(List.of(topic)).all().get();
+      await().until(() -> !admin.listTopics().names().get().contains(topic));
+    }
+    boolean isNew = how.equals("mirror") || how.equals("recreated");
+    if (isNew) {
+      admin.createTopics(List.of(new NewTopic(next, 1, (short) 1))).all().get();
+    }
+    var config = Map.<String, Object>of("bootstrap.servers", kafka.address(), "group.id", topic);
+    try (var sender = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      for (String value : isNew ? List.of("a", "b", "c", "d") : List.of("d")) {
+        var record = new ProducerRecord<String, String>(next, value);
+        record.headers().add(Tickets.HEADER, ticket.toString().getBytes(US_ASCII));
+        sender.send(record).get();
+      }
+    }
+    var moved = new OffsetAndMetadata(how.equals("reset") ? 0 : 1, metadata);
+    admin.alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(next, 0), moved)).all().get();
+
+    events.clear();
+    var text = new StringDeserializer();
+    try (var consumer =
+        new GuardedConsumer<>(guard, config, text, text, List.of(next), new Log())) {
+      pollUntil(consumer, guard, false, () -> events.contains("d"));
+    }
+    assertThat(events).endsWith("b", "c", "d");
+  }
+
   /** A guard to which every ticket is another cluster's. */
   private static Guard misled() {
     return (Guard)

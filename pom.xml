@@ -28,6 +28,7 @@
     <module>clients/java/shaded</module>
     <module>clients/cli</module>
     <module>integrations/data</module>
+    <module>integrations/encryption</module>
     <module>integrations/cache</module>
     <module>integrations/jdbc</module>
     <module>integrations/kafka</module>

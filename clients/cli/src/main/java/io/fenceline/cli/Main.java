@@ -27,6 +27,7 @@ import io.fenceline.cli.local.DownCommand;
 import io.fenceline.cli.local.UpCommand;
 import io.fenceline.cli.security.CredentialCommands;
 import io.fenceline.cli.security.KeyCommands;
+import io.fenceline.cli.security.KeyRingCommands;
 import io.fenceline.cli.security.TokenCommands;
 import io.fenceline.cli.service.AgentCommand;
 import io.fenceline.cli.service.FeederCommand;
@@ -81,6 +82,7 @@ public final class Main {
           CredentialCommands.class,
           TokenCommands.class,
           KeyCommands.class,
+          KeyRingCommands.class,
           NodeCommands.class,
           BackupCommand.class,
           RestoreCommand.class,

@@ -10,6 +10,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -76,6 +77,27 @@ class MainTest {
     assertThat(run("down --delete --dir DIR/c")).isEqualTo(2);
     assertThat(run("up --dir DIR")).isEqualTo(2);
     assertThat(directory.resolve("c/receipt.pub")).hasContent(key);
+  }
+
+  @Test
+  void aKeyRingIsPrivateAndOnlyGrows() throws IOException {
+    Path ring = directory.resolve("ring");
+    assertThat(run("keyring add DIR/ring")).isEqualTo(2);
+    assertThat(run("keyring create DIR/ring")).isZero();
+    String first = Files.readString(ring);
+    assertThat(run("keyring create DIR/ring")).isEqualTo(2);
+    assertThat(run("keyring add DIR/ring --json")).isZero();
+    assertThat(Files.readString(ring)).startsWith(first).hasLineCount(3);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(ring)))
+        .isEqualTo("rw-------");
+    assertThat(out.toString()).doesNotContainPattern("[0-9a-f]{64}");
+
+    String torn = first + "0123";
+    Files.writeString(ring, torn);
+    assertThat(run("keyring add DIR/ring")).isEqualTo(2);
+    assertThat(err.toString()).contains("line 3 of the key ring is damaged");
+    assertThat(ring).hasContent(torn);
+    assertThat(directory.resolve("ring.new")).doesNotExist();
   }
 
   private int run(String words) {

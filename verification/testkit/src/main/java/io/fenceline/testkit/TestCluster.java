@@ -6,17 +6,21 @@ import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.EmbeddedLog;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
+import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Address;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.protocol.Credential;
 import io.fenceline.receipt.Receipt;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -61,6 +65,7 @@ public final class TestCluster implements AutoCloseable {
             : null;
     client = FencelineClient.open(profile());
     if (java == null) {
+      makeKeyRing();
       startServers();
     }
     GateLifetime.opened(this);
@@ -94,9 +99,27 @@ public final class TestCluster implements AutoCloseable {
     List<Integer> agentPorts =
         nodes().stream().map(node -> Address.parse(node.agentListen()).port()).toList();
     TestHost host =
-        new TestHost(home, clock, new EmbeddedAgent(home, credential, agentPorts, feeders, clock));
+        new TestHost(
+            home,
+            keyRing(),
+            clock,
+            new EmbeddedAgent(home, credential, agentPorts, feeders, clock));
     hosts.add(host);
     return host;
+  }
+
+  /** The key ring that every host's components use by default. */
+  public Path keyRing() {
+    return directory.resolve(KeyRingFile.NAME);
+  }
+
+  private void makeKeyRing() throws IOException {
+    if (!Files.exists(keyRing())) {
+      try (Permit.Scope own = Gate.exempt()) {
+        Files.createDirectories(directory);
+        KeyRingFile.create(keyRing());
+      }
+    }
   }
 
   public Credential issueHost(String name) throws IOException {

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.agent.AgentStatus;
 import io.fenceline.base.Clock;
+import io.fenceline.base.KeyRingFile;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,13 +22,16 @@ public final class TestHost {
 
   private final List<Guard> guards = new ArrayList<>();
   private final Path directory;
+  private final @Nullable Path keyRing;
   private final Clock clock;
   private final @Nullable EmbeddedAgent agent;
   private final Runnable cutOff;
   private final Runnable heal;
 
-  TestHost(Path directory, Clock clock, EmbeddedAgent agent) {
+  TestHost(Path directory, Path keyRing, Clock clock, EmbeddedAgent agent) throws IOException {
+    link(directory, keyRing);
     this.directory = directory;
+    this.keyRing = keyRing;
     this.clock = clock;
     this.agent = agent;
     cutOff = agent::cutOff;
@@ -36,6 +42,7 @@ public final class TestHost {
     this.directory = directory;
     clock = Clock.system();
     agent = null;
+    keyRing = null;
     cutOff = () -> cluster.tell("cut", name);
     heal = () -> cluster.tell("heal", name);
     cluster.tell("add", name);
@@ -81,6 +88,7 @@ public final class TestHost {
 
   void boot() throws IOException, InterruptedException {
     embedded().boot();
+    link(directory, requireNonNull(keyRing));
   }
 
   void powerOff() throws IOException {
@@ -92,6 +100,12 @@ public final class TestHost {
     closeGuards();
     if (agent != null) {
       agent.close();
+    }
+  }
+
+  private static void link(Path directory, Path keyRing) throws IOException {
+    try (Permit.Scope own = Gate.exempt()) {
+      KeyRingFile.link(directory, keyRing);
     }
   }
 

@@ -3,6 +3,7 @@ package io.fenceline.cli.local;
 import com.google.common.io.MoreFiles;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.ServerConfig;
+import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
@@ -91,6 +92,15 @@ public final class LocalCluster {
       started.values().forEach(Process::destroyForcibly);
       throw e;
     }
+  }
+
+  /** Gives a started host's components the trial's key ring, which is made the first time. */
+  void linkKeyRing(String host) throws IOException {
+    Path ring = files.directory().resolve(KeyRingFile.NAME);
+    if (!Files.exists(ring)) {
+      KeyRingFile.create(ring);
+    }
+    KeyRingFile.link(sharedDirectory(host), ring);
   }
 
   private Status awaitServing(Map<Daemon, Process> started)

@@ -42,6 +42,7 @@ public final class UpCommand extends BaseCommand {
       cluster.addHost(HOST);
     }
     Status status = cluster.start();
+    cluster.linkKeyRing(HOST);
     Started started =
         new Started(
             status.cluster(),

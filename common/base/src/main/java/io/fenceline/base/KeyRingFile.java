@@ -1,0 +1,145 @@
+package io.fenceline.base;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The file that holds the keys of encrypted values, as docs/encrypted-values.md describes it. A
+ * lost key loses its values, so nothing here replaces a ring or removes a key.
+ */
+public final class KeyRingFile {
+  /** The name under which components find a ring in their host directory. */
+  public static final String NAME = "keyring";
+
+  private static final String FIRST_LINE = "fenceline-keyring 1";
+  private static final Pattern KEY_LINE = Pattern.compile("([0-9a-f]{16}) ([0-9a-f]{64})");
+  private static final int KEY_BYTES = 32;
+  private static final HexFormat HEX = HexFormat.of();
+
+  private KeyRingFile() {}
+
+  /** A secret key. Its id is a digest of it, so a damaged key cannot pass for the real one. */
+  public static final class Key {
+    private final byte[] secret;
+
+    private Key(byte[] secret) {
+      this.secret = secret;
+    }
+
+    public long id() {
+      try {
+        return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(secret)).getLong();
+      } catch (NoSuchAlgorithmException e) {
+        throw new AssertionError("every JDK has SHA-256", e);
+      }
+    }
+
+    public byte[] secret() {
+      return secret.clone();
+    }
+
+    /** The id, which is no secret. */
+    @Override
+    public String toString() {
+      return HEX.toHexDigits(id());
+    }
+  }
+
+  /**
+   * The keys in a ring's text, oldest first.
+   *
+   * @throws IllegalArgumentException if it has none, or any line is damaged
+   */
+  public static List<Key> parse(String text) {
+    List<String> lines = text.strip().lines().toList();
+    if (lines.size() < 2 || !lines.get(0).equals(FIRST_LINE)) {
+      throw new IllegalArgumentException(
+          "not a key ring: expected the line '" + FIRST_LINE + "' and at least one key");
+    }
+    List<Key> keys = new ArrayList<>();
+    for (int i = 1; i < lines.size(); i++) {
+      Matcher fields = KEY_LINE.matcher(lines.get(i));
+      Key key = fields.matches() ? new Key(HEX.parseHex(fields.group(2))) : null;
+      if (key == null || !key.toString().equals(fields.group(1))) {
+        throw new IllegalArgumentException("line " + (i + 1) + " of the key ring is damaged");
+      }
+      keys.add(key);
+    }
+    return keys;
+  }
+
+  /** A ring's text, for {@link #parse}. */
+  public static String read(Path ring) throws IOException {
+    return Files.readString(ring, ISO_8859_1);
+  }
+
+  /** Makes a ring of one key, which only its owner can read. The file must not exist. */
+  public static void create(Path ring) throws IOException {
+    Files.createFile(
+        ring, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    writeWithNewKey(ring, FIRST_LINE);
+    syncDirectoryOf(ring);
+  }
+
+  /** Adds a key in one step. The file keeps its owner and permissions. */
+  public static void addKey(Path file) throws IOException {
+    Path ring = file.toRealPath();
+    Path next = ring.resolveSibling(ring.getFileName() + ".new");
+    try {
+      Files.copy(ring, next, COPY_ATTRIBUTES);
+    } catch (FileAlreadyExistsException taken) {
+      throw new IOException(next + " exists. Delete it, unless a key is being added now.", taken);
+    }
+    try {
+      // The copy is the lock, so the ring may have changed just before it was made.
+      String text = read(ring);
+      var unused = parse(text);
+      writeWithNewKey(next, text.strip());
+      Files.move(next, ring, ATOMIC_MOVE);
+    } catch (IOException | RuntimeException failure) {
+      Files.delete(next);
+      throw failure;
+    }
+    syncDirectoryOf(ring);
+  }
+
+  /** Makes the ring the one that a host's components use unless they are told of another. */
+  public static void link(Path hostDirectory, Path ring) throws IOException {
+    Path next = hostDirectory.resolve(NAME + ".link");
+    Files.deleteIfExists(next);
+    Files.createSymbolicLink(next, ring.toAbsolutePath());
+    Files.move(next, hostDirectory.resolve(NAME), ATOMIC_MOVE);
+  }
+
+  private static void writeWithNewKey(Path file, String lines) throws IOException {
+    byte[] secret = new byte[KEY_BYTES];
+    new SecureRandom().nextBytes(secret);
+    String text = lines + "\n" + new Key(secret) + " " + HEX.formatHex(secret) + "\n";
+    Files.writeString(file, text, TRUNCATE_EXISTING, SYNC);
+  }
+
+  private static void syncDirectoryOf(Path file) throws IOException {
+    try (FileChannel directory = FileChannel.open(file.toAbsolutePath().resolveSibling("."))) {
+      directory.force(true);
+    }
+  }
+}

@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.fenceline</groupId>
-      <artifactId>fenceline-data</artifactId>
+      <artifactId>fenceline-encryption</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -7,15 +7,26 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Lease;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 
 /** Permits everything, to show the same code without Fenceline. */
 final class NoGuard implements Guard, Permit {
+  /** Where the key ring is. */
+  private Path hostDirectory;
+
   /** Runs a pipeline worker with {@link Pipeline#main}'s arguments. */
   public static void main(String[] args) throws Exception {
-    new Pipeline(new NoGuard(), args[3], args[4]).run(args[0], Integer.parseInt(args[5]));
+    var guard = new NoGuard();
+    guard.hostDirectory = Path.of(args[2]);
+    new Pipeline(guard, args[3], args[4]).run(args[0], Integer.parseInt(args[5]));
+  }
+
+  @Override
+  public Path hostDirectory() {
+    return hostDirectory;
   }
 
   @Override

@@ -63,6 +63,8 @@ final class Delivery implements AutoCloseable {
   private final Map<String, Object> settings;
   private final Admin admin;
   private final TopicRules rules;
+  private final EncryptedTopics encryptedTopics;
+  private final EncryptedRecords encryption;
   private final Map<Integer, BrokerClock> clocks = new ConcurrentHashMap<>();
   private final long timeoutNanos;
   private PinnedProducer current;
@@ -75,9 +77,11 @@ final class Delivery implements AutoCloseable {
     settings.keySet().removeAll(Encoder.SETTINGS);
     long timeoutMillis = millis(DELIVERY_TIMEOUT_MS_CONFIG);
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    encryption = new EncryptedRecords(guard, settings);
     current = new PinnedProducer(settings);
     admin = Admins.beside(settings);
     rules = new TopicRules(admin);
+    encryptedTopics = new EncryptedTopics(admin, settings);
   }
 
   private long millis(String name) {
@@ -108,6 +112,10 @@ final class Delivery implements AutoCloseable {
     }
   }
 
+  Set<String> unprotectedTopics() {
+    return encryptedTopics.unprotected();
+  }
+
   /** The producer to use now. */
   synchronized PinnedProducer producer() {
     if (closed) {
@@ -126,8 +134,8 @@ final class Delivery implements AutoCloseable {
     admin.close(Duration.ZERO);
   }
 
-  /** Where a record goes. */
-  private record Route(TopicPartition partition, BrokerClock clock) {}
+  /** Where a record goes, and in what form. */
+  private record Route(TopicPartition partition, BrokerClock clock, Encoded record) {}
 
   /** One call's records, over all attempts. */
   private final class Call {
@@ -173,7 +181,7 @@ final class Delivery implements AutoCloseable {
       for (int i = 0; i < routes.size(); i++) {
         Route route = routes.get(i);
         long timestamp = timestamp(route.clock());
-        stamped.add(records.get(unstored.get(i)).stamped(route.partition().partition(), timestamp));
+        stamped.add(route.record().stamped(route.partition().partition(), timestamp));
       }
       long stampedNanos = System.nanoTime();
       List<Outcome> outcomes = send(producer, pin(version, routes), stamped);
@@ -189,9 +197,9 @@ final class Delivery implements AutoCloseable {
     }
 
     private List<Route> route(PinnedProducer producer, long version)
-        throws ExecutionException, InterruptedException {
+        throws Refused, ExecutionException, InterruptedException {
       Map<String, List<PartitionInfo>> topics = new HashMap<>();
-      Map<TopicPartition, Route> known = new HashMap<>();
+      Map<TopicPartition, BrokerClock> known = new HashMap<>();
       List<Route> routes = new ArrayList<>(unstored.size());
       for (int index : unstored) {
         Encoded record = records.get(index);
@@ -204,14 +212,23 @@ final class Delivery implements AutoCloseable {
         }
         var chosen =
             new TopicPartition(record.topic(), encoder.partition(record, partitions, turn));
-        Route route = known.get(chosen);
-        if (route == null) {
-          route = new Route(chosen, leadersClock(producer, chosen, partitions));
-          known.put(chosen, route);
+        BrokerClock clock = known.get(chosen);
+        if (clock == null) {
+          clock = leadersClock(producer, chosen, partitions);
+          known.put(chosen, clock);
         }
-        routes.add(route);
+        routes.add(new Route(chosen, clock, asStored(record, version)));
       }
       return routes;
+    }
+
+    /** This comes before the clocks are read, so it takes none of the time that a send has. */
+    private Encoded asStored(Encoded record, long version)
+        throws Refused, ExecutionException, InterruptedException {
+      boolean encrypts =
+          record.isPlainJob()
+              && (encryptedTopics.include(record.topic(), version) || record.asksForEncryption());
+      return encrypts ? record.encrypted(encryption) : record;
     }
 
     private BrokerClock leadersClock(

@@ -9,6 +9,8 @@ import static org.apache.kafka.clients.producer.ProducerConfig.VALUE_SERIALIZER_
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.guard.Refused;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.serialization.Serializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
@@ -49,16 +52,52 @@ final class Encoder<K, V> implements AutoCloseable {
     final byte @Nullable [] key;
     final byte @Nullable [] value;
     final List<Header> headers;
+    private final List<Ticket> tickets;
+
+    /** Those of the headers that the key's serializer added, and that its deserializer needs. */
+    private final List<Header> ofKey;
 
     private Encoded(
         ProducerRecord<?, ?> source,
         byte @Nullable [] key,
         byte @Nullable [] value,
-        List<Header> headers) {
+        List<Header> headers,
+        List<Ticket> tickets,
+        List<Header> ofKey) {
       this.source = source;
       this.key = key;
       this.value = value;
       this.headers = headers;
+      this.tickets = tickets;
+      this.ofKey = ofKey;
+    }
+
+    /** False for a deletion marker, and for a job that is encrypted already. */
+    boolean isPlainJob() {
+      return !tickets.isEmpty();
+    }
+
+    boolean asksForEncryption() {
+      return source.headers().lastHeader(EncryptedRecords.HEADER) != null;
+    }
+
+    /** It shows no tickets, so a consumer that cannot decrypt runs no job on its bytes. */
+    Encoded encrypted(EncryptedRecords records) throws Refused {
+      List<Header> hidden = new ArrayList<>(headers);
+      List<Header> shown = new ArrayList<>();
+      for (Header header : ofKey) {
+        if (hidden.remove(header)) {
+          shown.add(header);
+        }
+      }
+      byte[] stored = records.encrypt(tickets, key, value, hidden);
+      // Compaction must still take it for a deletion, though no consumer may.
+      boolean staysNull = key != null && value == null;
+      shown.add(new RecordHeader(EncryptedRecords.HEADER, staysNull ? stored : new byte[0]));
+      if (staysNull) {
+        shown.add(new RecordHeader(Tickets.HEADER, null));
+      }
+      return new Encoded(source, key, staysNull ? null : stored, shown, List.of(), List.of());
     }
 
     String topic() {
@@ -116,11 +155,16 @@ final class Encoder<K, V> implements AutoCloseable {
       }
     }
     Headers headers = record.headers();
+    Header[] before = headers.toArray();
     byte[] key = keys.serialize(record.topic(), headers, record.key());
+    List<Header> ofKey = added(before, headers);
     byte[] value = values.serialize(record.topic(), headers, record.value());
     // What is left of a job that has no key and no value still says whose it was.
     if (!tickets.isEmpty() || key != null) {
       headers.remove(Tickets.HEADER).remove(Jobs.READERS);
+    }
+    if (tickets.isEmpty()) {
+      headers.remove(EncryptedRecords.HEADER);
     }
     if (!readers.isEmpty()) {
       headers.add(Jobs.READERS, Tickets.format(readers).getBytes(US_ASCII));
@@ -128,7 +172,17 @@ final class Encoder<K, V> implements AutoCloseable {
     if (!tickets.isEmpty()) {
       headers.add(Tickets.HEADER, Tickets.format(tickets).getBytes(US_ASCII));
     }
-    return new Encoded(record, key, value, Arrays.asList(headers.toArray()));
+    return new Encoded(record, key, value, Arrays.asList(headers.toArray()), tickets, ofKey);
+  }
+
+  /** By identity, since a serializer may replace a copied header with an equal one. */
+  @SuppressWarnings("ReferenceEquality")
+  private static List<Header> added(Header[] before, Headers now) {
+    List<Header> added = new ArrayList<>(Arrays.asList(now.toArray()));
+    for (Header old : before) {
+      added.removeIf(header -> header == old);
+    }
+    return added;
   }
 
   private ProducerRecord<K, V> copy(ProducerRecord<K, V> record) {

@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * another ticket it runs again, and fails if that ticket refuses it twice. When the lease expires,
  * the consumer rewinds to the first job that has not run and pauses. It goes on polling, so it
  * stays in its group, and resumes with the next lease. If a handler throws, it rewinds likewise and
- * passes the exception on.
+ * passes the exception on. A partition also waits at an encrypted job whose key is not in the ring.
  *
  * @param <K> the key's type
  * @param <V> the value's type
@@ -72,6 +72,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   private final Map<TopicPartition, Long> rewinds = new HashMap<>();
   private final Map<TopicPartition, SetAside> setAside = new HashMap<>();
+  private final ClosedRecords closed = new ClosedRecords(/* waitsAtDamage= */ false);
   private final Places places;
   private final Refetches refetches = new Refetches();
 
@@ -113,7 +114,11 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     this.guard = guard;
     this.skipped = skipped;
     places = new Places(settings);
-    consumer = new KafkaConsumer<>(settings, keys, values);
+    consumer =
+        new KafkaConsumer<>(
+            settings,
+            new Decrypting<>(guard, settings, keys, true, Set.of()).complete(settings),
+            new Decrypting<>(guard, settings, values, false, Set.of()).complete(settings));
     consumer.subscribe(topics, new Reassignment());
   }
 
@@ -139,9 +144,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     return this.<X>step(timeout, () -> this.<X>runNextBatch(handler));
   }
 
-  /** Whether it is waiting for a lease. */
+  /** Whether it is waiting for a lease, or for a key. */
   public boolean isPaused() {
-    return paused;
+    return paused || closed.areWaiting();
   }
 
   /** Commits the offsets of what has run, and leaves the group. */
@@ -289,7 +294,10 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
             partition.topic(), partition.partition(), garbled.offset(), null, null);
     garbled.headers().forEach(record.headers()::add);
     confirmPlace(record);
-    if (Jobs.isDeletion(record) || !isFinished(record)) {
+    if (garbled.getCause() instanceof Decrypting.Closed damaged) {
+      reportNoTicket(
+          record, new IllegalArgumentException(damaged.getMessage(), damaged.getCause()));
+    } else if (Jobs.isDeletion(record) || !isFinished(record)) {
       reportGarbled(record);
     }
     rewinds.put(partition, record.offset() + 1);
@@ -326,11 +334,11 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     rewinds.forEach(consumer::seek);
     rewinds.clear();
     if (!paused) {
-      return consumer.poll(timeout);
+      return closed.poll(consumer, timeout);
     }
     consumer.pause(consumer.assignment());
     // A partition that is assigned during this poll is not paused yet, and may yield records.
-    return consumer.poll(PAUSE);
+    return closed.poll(consumer, PAUSE);
   }
 
   private void resumeIfLeased() throws InterruptedException {

@@ -25,7 +25,7 @@ import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queues jobs with their tickets in a header, so that the partition's leader holds the deadline.
+ * Queues jobs, encrypted under their tickets, so that the partition's leader holds the deadline.
  * Any number of threads may share one. A send inside {@code guard.run} needs that permit's tickets
  * as well as the job's.
  *
@@ -38,6 +38,15 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedProducer<K, V> implements AutoCloseable {
   /** The settings that a topic must have to be sent to, as {@code NewTopic.configs} takes them. */
   public static final Map<String, String> TOPIC_CONFIG = TopicRules.SETTINGS;
+
+  /**
+   * The setting that lists topics which this producer leaves unencrypted even if they are new.
+   *
+   * <p>Their records can then be compressed, and read by consumers that cannot decrypt. It is empty
+   * by default, because those can also read revoked records. List a topic only for such a consumer.
+   * See journal/encrypted-values.md.
+   */
+  public static final String PLAIN_TOPICS_CONFIG = "fenceline.plain.topics";
 
   private final Guard guard;
   private final Encoder<K, V> encoder;
@@ -159,6 +168,11 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
    */
   public Producer<K, V> asProducerOfMarkers() {
     return new ProducerView<K, V>(this::sendMarker, delivery).asProducer();
+  }
+
+  /** The topics that this producer has sent jobs to, and that are not marked for encryption. */
+  public Set<String> unprotectedTopics() {
+    return delivery.unprotectedTopics();
   }
 
   @Override

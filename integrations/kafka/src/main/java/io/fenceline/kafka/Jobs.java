@@ -36,6 +36,9 @@ public final class Jobs {
 
   /** The tickets in a record's headers, or the exception that {@link #of} throws. */
   public static List<Ticket> ticketsIn(Guard guard, Headers headers) {
+    if (headers.lastHeader(EncryptedRecords.HEADER) != null) {
+      throw new IllegalArgumentException("it is encrypted, and has not been opened");
+    }
     Header header = headers.lastHeader(Tickets.HEADER);
     if (header == null || header.value() == null) {
       throw new IllegalArgumentException("it has no " + Tickets.HEADER + " header");

@@ -60,7 +60,7 @@ class FrozenBrokerIT {
         broker.dispose();
         sending.get();
       }
-      assertThat(Topics.values(kafka, TOPIC))
+      assertThat(Topics.values(kafka, cluster, TOPIC))
           .contains("in time")
           .as("what was written after the receipt")
           .doesNotContain("late");

@@ -1,23 +1,27 @@
 package io.fenceline.kafka;
 
+import static io.fenceline.kafka.EncryptedRecords.KEY_RING_CONFIG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Maps;
+import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.PausableClock;
@@ -28,9 +32,11 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +63,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.Serializer;
@@ -78,6 +86,7 @@ class GuardedQueueIT {
 
   private static TestCluster cluster;
   private static TestKafka kafka;
+  private static Path segments;
   private static Guard guard;
   private static Admin admin;
   private static KafkaProducer<String, String> plain;
@@ -90,6 +99,7 @@ class GuardedQueueIT {
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
     kafka = new TestKafka(directory.resolve("kafka"));
+    segments = directory.resolve("kafka/data");
     cluster = new TestCluster(directory, 1);
     guard = cluster.addHost("host").guard("queue");
     Map<String, Object> config = Map.of("bootstrap.servers", kafka.address());
@@ -323,7 +333,7 @@ class GuardedQueueIT {
                   > 0);
     }
     assertThat(isShort).isFalse();
-    assertThat(Topics.values(kafka, topic)).containsExactly("job", "result");
+    assertThat(Topics.values(kafka, cluster, topic)).containsExactly("job", "result");
   }
 
   @Test
@@ -349,7 +359,7 @@ class GuardedQueueIT {
     try (var consumer = consumer(guard)) {
       Wait.until("the batch", Duration.ofMinutes(1), () -> consumer.pollBatch(TICK, forward) > 0);
     }
-    assertThat(Topics.values(kafka, topic)).containsExactly("a", "b", "a done");
+    assertThat(Topics.values(kafka, cluster, topic)).containsExactly("a", "b", "a done");
     assertThat(events).containsExactly("1 REVOKED");
   }
 
@@ -638,7 +648,6 @@ class GuardedQueueIT {
   }
 
   @Test
-  @KnownBug(name = "kafka-keeps-revoked-records", failsWith = "what a plain consumer reads")
   void aRevokedRecordCannotBeReadFromItsTopic() throws Exception {
     producer.send(job(cluster.grant("kept", topic), "secret"));
     cluster.revoke("kept", topic);
@@ -651,6 +660,196 @@ class GuardedQueueIT {
           .as("what a plain consumer reads")
           .noneMatch(record -> "secret".equals(record.value()));
     }
+  }
+
+  @Test
+  void onlyAGuardedConsumerSeesValuesAndHeadersAndOnlyUntilTheirReceipt() throws Exception {
+    for (String patient : List.of("dead", "live")) {
+      Ticket ticket = cluster.grant(patient, topic);
+      for (String key : Arrays.asList("key", null)) {
+        for (String value : Arrays.asList("secret-" + patient, null)) {
+          var record = new ProducerRecord<>(topic, key, value);
+          record.headers().add("secret-name", ("secret-of-" + patient).getBytes(US_ASCII));
+          producer.send(Ticketed.of(ticket, record));
+        }
+      }
+    }
+    assertThat(segments.resolve(topic + "-0/00000000000000000000.log"))
+        .content(ISO_8859_1)
+        .contains(EncryptedRecords.HEADER)
+        .doesNotContain("secret");
+    var raw = Topics.raw(kafka, topic);
+    assertThat(raw).hasSize(8).noneMatch(Jobs::isDeletion).asString().doesNotContain("secret");
+    assertThat(raw.get(1).value()).as("what compaction takes for a deletion").isNull();
+
+    cluster.revoke("dead", topic);
+    List<String> deserialized = new ArrayList<>();
+    Deserializer<String> watched =
+        (unused, bytes) -> {
+          deserialized.add(new String(bytes, US_ASCII));
+          return new String(bytes, US_ASCII);
+        };
+    var config = Map.of("bootstrap.servers", kafka.address(), "group.id", topic);
+    try (var consumer =
+        new GuardedConsumer<>(guard, config, watched, watched, List.of(topic), new Log())) {
+      Guard.HandOver<ConsumerRecord<String, String>, RuntimeException> note =
+          job -> {
+            byte[] header = job.headers().lastHeader("secret-name").value();
+            events.add(job.key() + " " + job.value() + " " + new String(header, US_ASCII));
+          };
+      Wait.until(
+          "the jobs",
+          Duration.ofMinutes(1),
+          () -> consumer.poll(TICK, note) >= 0 && events.size() >= 8);
+    }
+    assertThat(deserialized).doesNotContain("secret-dead");
+    assertThat(events)
+        .containsExactly(
+            "0 REVOKED",
+            "1 REVOKED",
+            "2 REVOKED",
+            "3 REVOKED",
+            "key secret-live secret-of-live",
+            "key null secret-of-live",
+            "null secret-live secret-of-live",
+            "null null secret-of-live");
+  }
+
+  @Test
+  void keysThatAreAddedUnderLoadAndReachTheConsumerLateLoseNoJob(@TempDir Path directory)
+      throws Exception {
+    Path writers = directory.resolve("writers");
+    Path readers = directory.resolve("readers");
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(writers);
+      Files.copy(writers, readers);
+    }
+    Ticket ticket = cluster.grant("rotates", topic);
+    var goesOn = new AtomicBoolean(true);
+    var config = Map.of("bootstrap.servers", kafka.address(), KEY_RING_CONFIG, writers);
+    var text = new StringSerializer();
+    List<String> sent = new ArrayList<>();
+    try (var sender = new GuardedProducer<>(guard, config, text, text)) {
+      Future<?> load =
+          Threads.submit(() -> {
+            while (goesOn.get()) {
+              var next =
+                  IntStream.range(sent.size(), sent.size() + 20).mapToObj(i -> "" + i).toList();
+              sender.sendAll(next.stream().map(value -> job(ticket, value)).toList());
+              sent.addAll(next);
+              Thread.sleep(TICK.toMillis());
+            }
+            return true;
+          });
+      try (var consumer = consumer(guard, Map.of(KEY_RING_CONFIG, readers))) {
+        pollUntil(consumer, guard, true, () -> !events.isEmpty());
+        for (int key = 0; key < 2; key++) {
+          try (var operator = Gate.exempt()) {
+            Files.copy(writers, readers, REPLACE_EXISTING);
+          }
+          pollUntil(consumer, guard, true, () -> !consumer.isPaused());
+          try (var operator = Gate.exempt()) {
+            KeyRingFile.addKey(writers);
+          }
+          pollUntil(consumer, guard, true, consumer::isPaused);
+        }
+      } finally {
+        goesOn.set(false);
+      }
+      load.get();
+    }
+    assertThat(committed()).isEqualTo(events.size()).isLessThan(sent.size());
+    try (var consumer = consumer(guard, Map.of(KEY_RING_CONFIG, writers))) {
+      pollUntil(consumer, guard, true, () -> events.contains(sent.get(sent.size() - 1)));
+    }
+    assertThat(events.stream().distinct().toList()).isEqualTo(sent);
+  }
+
+  @Test
+  void aPartitionThatWaitsForAKeyHoldsUpNoOther(@TempDir Path directory) throws Exception {
+    String wide = topic + "-wide";
+    var two = new NewTopic(wide, 2, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+    admin.createTopics(List.of(two)).all().get();
+    Path other = directory.resolve("other");
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(other);
+    }
+    Ticket ticket = cluster.grant("waits", topic);
+    var text = new StringSerializer();
+    var config = Map.of("bootstrap.servers", kafka.address(), KEY_RING_CONFIG, other);
+    try (var stranger = new GuardedProducer<>(guard, config, text, text)) {
+      stranger.send(Ticketed.of(ticket, new ProducerRecord<>(wide, 0, "key", "locked")));
+    }
+    passOver = true;
+    var words = new StringDeserializer();
+    var member = Map.of("bootstrap.servers", kafka.address(), "group.id", topic);
+    try (var consumer =
+        new GuardedConsumer<>(guard, member, words, words, List.of(wide), new Log())) {
+      pollUntil(consumer, guard, false, consumer::isPaused);
+      producer.send(Ticketed.of(ticket, new ProducerRecord<>(wide, 0, "key", "behind")));
+      producer.send(Ticketed.of(ticket, new ProducerRecord<>(wide, 1, "key", "beside")));
+      pollUntil(consumer, guard, false, () -> !events.isEmpty());
+    }
+    assertThat(events).containsExactly("beside");
+  }
+
+  @Test
+  void aTopicWithOlderRecordsIsEncryptedOnItsOperatorsWord() throws Exception {
+    Ticket ticket = cluster.grant("older", topic);
+    var older = new ProducerRecord<String, String>(topic, "older");
+    older.headers().add(Tickets.HEADER, ticket.toString().getBytes(US_ASCII));
+    plain.send(older).get();
+    producer.send(job(ticket, "before"));
+    assertThat(producer.unprotectedTopics()).contains(topic);
+
+    var mark = new NewTopic("fenceline-encrypted-" + topic, 1, (short) 1);
+    admin.createTopics(List.of(mark)).all().get();
+    Wait.until(
+        "the producer to see the mark",
+        Duration.ofMinutes(1),
+        () -> {
+          producer.send(job(ticket, "meanwhile"));
+          return !producer.unprotectedTopics().contains(topic);
+        });
+    producer.send(job(ticket, "secret"));
+    assertThat(Topics.raw(kafka, topic).toString())
+        .contains("older", "before")
+        .doesNotContain("secret");
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("secret"));
+    }
+    assertThat(events.stream().distinct())
+        .containsExactly("older", "before", "meanwhile", "secret");
+  }
+
+  @Test
+  void aMirrorsCopyOpensAndAnAlteredOneIsSetAside() throws Exception {
+    String source = topic + "-source";
+    var created = new NewTopic(source, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+    admin.createTopics(List.of(created)).all().get();
+    Ticket dead = cluster.grant("dead", topic);
+    cluster.revoke("dead", topic);
+    producer.send(
+        Ticketed.of(cluster.grant("ann", topic), new ProducerRecord<>(source, "ann", "a")));
+    var config = Map.<String, Object>of("bootstrap.servers", kafka.address());
+    try (var from =
+            new KafkaConsumer<>(config, new StringDeserializer(), new ByteArrayDeserializer());
+        var to = new KafkaProducer<>(config, new StringSerializer(), new ByteArraySerializer())) {
+      from.assign(List.of(new TopicPartition(source, 0)));
+      from.seekToBeginning(from.assignment());
+      var stored = from.poll(Duration.ofMinutes(1)).iterator().next();
+      stored.headers().add(Tickets.HEADER, dead.toString().getBytes(US_ASCII));
+      for (String key : List.of("bob", "ann")) {
+        to.send(new ProducerRecord<>(topic, null, key, stored.value(), stored.headers())).get();
+      }
+    }
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+          .hasMessageContainingAll("cannot run offset 0", "is damaged, or belongs elsewhere");
+      pollUntil(consumer, guard, false, () -> !events.isEmpty());
+    }
+    assertThat(events).containsExactly("a");
+    assertThat(committed()).isZero();
   }
 
   @Test
@@ -804,7 +1003,7 @@ class GuardedQueueIT {
       }
       assertThat(leftOut.get().stream()).containsExactly(0);
     }
-    assertThat(Topics.values(kafka, topic)).containsOnly("b");
+    assertThat(Topics.values(kafka, cluster, topic)).containsOnly("b");
   }
 
   @Test
@@ -855,7 +1054,7 @@ class GuardedQueueIT {
           .ignoreExceptions()
           .untilAsserted(() -> own.send(valid));
     }
-    assertThat(Topics.values(kafka, topic)).containsOnly("valid");
+    assertThat(Topics.values(kafka, cluster, topic)).containsOnly("valid");
   }
 
   @Test
@@ -878,7 +1077,7 @@ class GuardedQueueIT {
       assertThatThrownBy(view.send(new ProducerRecord<>(topic, "f"))::get)
           .hasCauseInstanceOf(Refused.class);
     }
-    assertThat(Topics.records(kafka, topic))
+    assertThat(Topics.records(kafka, cluster, topic))
         .map(record -> record.value() + Jobs.of(guard, record).tickets())
         .containsExactly("a" + List.of(reader), "b" + List.of(reader), "c" + List.of(own));
   }
@@ -894,7 +1093,7 @@ class GuardedQueueIT {
     var dated = new ProducerRecord<>(topic, null, Long.MAX_VALUE, "key", "a");
     assertThatThrownBy(() -> producer.send(Ticketed.of(ticket, dated)))
         .hasMessageContaining("timestamp holds its deadline");
-    assertThat(Topics.values(kafka, topic)).isEmpty();
+    assertThat(Topics.values(kafka, cluster, topic)).isEmpty();
   }
 
   @Test

@@ -110,7 +110,7 @@ class ThreeBrokersIT {
         assertThat(stamp).isBetween(before - 1_000, System.currentTimeMillis());
       }
     }
-    assertThat(Topics.values(kafka, topic)).contains("0", "1", "2");
+    assertThat(Topics.values(kafka, cluster, topic)).contains("0", "1", "2");
   }
 
   @Test
@@ -138,7 +138,7 @@ class ThreeBrokersIT {
       whileFrozen(leader, () -> cluster.revoke("late", topic));
       assertThat(leftOut.get().stream()).containsExactly(0);
     }
-    assertThat(Topics.values(kafka, topic)).containsOnly("valid");
+    assertThat(Topics.values(kafka, cluster, topic)).containsOnly("valid");
   }
 
   @Test
@@ -151,7 +151,7 @@ class ThreeBrokersIT {
       resume.complete(true);
       assertThat(leftOut.get().stream()).containsExactly(0);
     }
-    assertThat(Topics.values(kafka, topic)).containsOnly("valid");
+    assertThat(Topics.values(kafka, cluster, topic)).containsOnly("valid");
   }
 
   @Test
@@ -164,7 +164,7 @@ class ThreeBrokersIT {
       resume.complete(true);
       assertThat(catchThrowable(leftOut::get)).hasMessageContaining("before.max.ms=1000");
     }
-    assertThat(Topics.values(kafka, topic)).isEmpty();
+    assertThat(Topics.values(kafka, cluster, topic)).isEmpty();
   }
 
   @Test
@@ -176,7 +176,7 @@ class ThreeBrokersIT {
       assertThatThrownBy(() -> producer.send(job("second")))
           .hasMessageContaining("before.max.ms=1000");
     }
-    assertThat(Topics.values(kafka, topic)).isEmpty();
+    assertThat(Topics.values(kafka, cluster, topic)).isEmpty();
   }
 
   @Test
@@ -200,7 +200,7 @@ class ThreeBrokersIT {
       resume.complete(true);
       assertThat(leftOut.get().stream()).containsExactly(0);
     }
-    assertThat(Topics.records(kafka, topic))
+    assertThat(Topics.records(kafka, cluster, topic))
         .isNotEmpty()
         .allSatisfy(record -> {
           assertThat(record.value()).isEqualTo("VALID");
@@ -244,7 +244,7 @@ class ThreeBrokersIT {
         sender.get();
       }
     }
-    List<String> stored = Topics.values(kafka, topic);
+    List<String> stored = Topics.values(kafka, cluster, topic);
     System.out.printf("%d acknowledged, %d stored%n", acknowledged.size(), stored.size());
     assertThat(Set.copyOf(stored)).isEqualTo(acknowledged);
   }
@@ -303,7 +303,7 @@ class ThreeBrokersIT {
     try (var producer = producer(Map.of())) {
       producer.asProducerOfMarkers().send(letter).get();
     }
-    assertThat(Topics.records(kafka, topic))
+    assertThat(Topics.records(kafka, cluster, topic))
         .singleElement()
         .matches(stored -> !Jobs.isDeletion(stored));
   }
@@ -336,7 +336,9 @@ class ThreeBrokersIT {
           });
       sending.get();
     }
-    assertThat(Topics.values(kafka, topic)).as("the copies of one send").containsOnlyOnce("once");
+    assertThat(Topics.values(kafka, cluster, topic))
+        .as("the copies of one send")
+        .containsOnlyOnce("once");
   }
 
   private long bytesOnLeader() throws Exception {

@@ -20,7 +20,6 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.jspecify.annotations.Nullable;
-import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.core.ConsumerFactory;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
@@ -69,16 +68,11 @@ final class HeldOffsets implements MethodInterceptor {
             return made;
           }
           var contact = new GroupContact(consumer, name -> settingOf(container, name));
-          return around(Consumer.class, consumer, new HeldOffsets(guard, consumer, contact));
+          return Proxies.as(Consumer.class, consumer, new HeldOffsets(guard, consumer, contact));
         };
     new DirectFieldAccessor(container)
-        .setPropertyValue(CONSUMERS, around(ConsumerFactory.class, consumersOf(container), wrap));
-  }
-
-  private static Object around(Class<?> type, Object target, MethodInterceptor advice) {
-    var proxy = new ProxyFactory(type, advice);
-    proxy.setTarget(target);
-    return proxy.getProxy(type.getClassLoader());
+        .setPropertyValue(
+            CONSUMERS, Proxies.as(ConsumerFactory.class, consumersOf(container), wrap));
   }
 
   /** That of the consumer which polls on this thread. A test may call a listener without one. */

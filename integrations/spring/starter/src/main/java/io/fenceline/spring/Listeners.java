@@ -74,6 +74,7 @@ final class Listeners implements BeanPostProcessor {
       if (chain.stream().noneMatch(ListenerAdvice.class::isInstance)) {
         if (!isUnguarded(container, properties.get())) {
           requireGuardable(container);
+          Decryption.install(guard.get(), unguarded, container);
         }
         chain.add(0, new ListenerAdvice(guard.get(), unguarded, container));
         settings.setAdviceChain(chain.toArray(Advice[]::new));

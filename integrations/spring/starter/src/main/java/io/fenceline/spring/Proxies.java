@@ -17,6 +17,13 @@ final class Proxies {
     return proxy.getProxy(target.getClass().getClassLoader());
   }
 
+  /** The proxy has only that interface. */
+  static Object as(Class<?> type, Object target, MethodInterceptor advice) {
+    var proxy = new ProxyFactory(type, advice);
+    proxy.setTarget(target);
+    return proxy.getProxy(type.getClassLoader());
+  }
+
   static boolean has(Object object, Class<? extends MethodInterceptor> advice) {
     return object instanceof Advised proxy
         && Arrays.stream(proxy.getAdvisors()).anyMatch(each -> advice.isInstance(each.getAdvice()));

@@ -1,11 +1,13 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.encryption.Unopened;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Jobs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
@@ -21,7 +23,7 @@ record Receives(
     implements MethodInterceptor {
   @Override
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
-    Object found = call.proceed();
+    Object found = call.getMethod().getName().equals("receive") ? receive(call) : call.proceed();
     if (found instanceof ConsumerRecord<?, ?> record) {
       return mayBeRead(record) ? record : null;
     } else if (found instanceof ConsumerRecords<?, ?> several) {
@@ -31,6 +33,24 @@ record Receives(
       return ListenerCall.asPoll(records);
     }
     return found;
+  }
+
+  private @Nullable Object receive(MethodInvocation call) throws Throwable {
+    Decryption.install(
+        guard.get(), properties.get().kafka().unguarded(), Objects.requireNonNull(call.getThis()));
+    try {
+      return call.proceed();
+    } catch (RuntimeException failure) {
+      Unopened closed = Recovery.find(failure, Unopened.class);
+      if (closed == null || !(closed.getCause() instanceof Refused refused)) {
+        throw failure;
+      }
+      Work work = Work.orNull();
+      if (work != null) {
+        work.refused(refused);
+      }
+      throw refused.unchecked();
+    }
   }
 
   private boolean mayBeRead(ConsumerRecord<?, ?> record) {

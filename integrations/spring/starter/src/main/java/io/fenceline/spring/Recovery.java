@@ -7,6 +7,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Attempts;
+import io.fenceline.kafka.EncryptedRecords;
 import io.fenceline.spring.Principal.Kind;
 import java.util.HashMap;
 import java.util.List;
@@ -61,7 +62,7 @@ final class Recovery implements MethodInterceptor {
   private final Set<String> unguardedTopics;
 
   /** The source is the unguarded topic that the failed jobs came from, or null. */
-  private record UnderWay(Work work, @Nullable String source) {}
+  private record UnderWay(Work work, @Nullable String source, boolean ofEncrypted) {}
 
   /**
    * What is to be fetched again.
@@ -216,7 +217,9 @@ final class Recovery implements MethodInterceptor {
             .map(record -> unguardedSource(record, unguardedTopics))
             .toList();
     boolean holdNoData = !sources.isEmpty() && sources.stream().allMatch(Objects::nonNull);
-    UNDER_WAY.set(new UnderWay(work, holdNoData ? sources.get(0) : null));
+    boolean ofEncrypted =
+        records.stream().anyMatch(record -> EncryptedRecords.wasEncrypted(record.headers()));
+    UNDER_WAY.set(new UnderWay(work, holdNoData ? sources.get(0) : null, ofEncrypted));
     try (Permit.Scope scope = work.enterUntilEnd()) {
       Object handled = call.proceed();
       // For one record, Spring catches the recoverer's failure and returns false.
@@ -292,6 +295,17 @@ final class Recovery implements MethodInterceptor {
     }
     var marked = Sends.copy(letter, List.of(letter.headers().toArray()));
     marked.headers().remove(UNGUARDED).add(UNGUARDED, source.getBytes(UTF_8));
+    return marked;
+  }
+
+  /** A letter about an encrypted job is encrypted too, even in a topic that is not. */
+  static <K, V> ProducerRecord<K, V> keptEncrypted(ProducerRecord<K, V> record) {
+    UnderWay recovery = UNDER_WAY.get();
+    if (recovery == null || !recovery.ofEncrypted() || !isUnderWay()) {
+      return record;
+    }
+    var marked = Sends.copy(record, List.of(record.headers().toArray()));
+    marked.headers().add(EncryptedRecords.HEADER, new byte[0]);
     return marked;
   }
 

@@ -84,7 +84,7 @@ final class Sends<K, V> implements MethodInterceptor {
     if (holdsData(record)) {
       String never = Recovery.isUnderWay() ? whyNeverPermitted(record) : null;
       if (never == null) {
-        return sendData(call, withTickets(record));
+        return sendData(call, Recovery.keptEncrypted(withTickets(record)));
       }
       arguments[0] = Recovery.withoutData(record, never);
     }

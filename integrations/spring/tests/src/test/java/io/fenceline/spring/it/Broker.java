@@ -2,16 +2,27 @@ package io.fenceline.spring.it;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.base.KeyRingFile;
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
+import io.fenceline.encryption.EncryptedValues;
+import io.fenceline.encryption.KeyRing;
+import io.fenceline.guard.Refused;
+import io.fenceline.kafka.Decrypting;
+import io.fenceline.kafka.EncryptedRecords;
 import io.fenceline.kafka.GuardedProducer;
+import io.fenceline.testkit.BlindGuard;
 import io.fenceline.testkit.TestKafka;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -23,6 +34,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -30,14 +43,19 @@ import org.apache.kafka.common.serialization.StringSerializer;
 final class Broker implements AutoCloseable {
   private final TestKafka kafka;
   private final Map<String, Object> config;
+  private final Map<String, Object> ring;
   private final Admin admin;
   private final KafkaProducer<String, String> producer;
+  private final KafkaProducer<String, byte[]> binary;
 
+  /** The directory is the test cluster's, which holds its key ring. */
   Broker(Path directory) throws Exception {
     kafka = new TestKafka(directory.resolve("kafka"));
     config = Map.of("bootstrap.servers", kafka.address());
+    ring = Map.of(EncryptedRecords.KEY_RING_CONFIG, directory.resolve(KeyRingFile.NAME));
     admin = Admin.create(config);
     producer = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer());
+    binary = new KafkaProducer<>(config, new StringSerializer(), new ByteArraySerializer());
   }
 
   /** The argument that leads an application to it. */
@@ -71,6 +89,24 @@ final class Broker implements AutoCloseable {
     var unused = producer.send(record);
   }
 
+  /** Sends a record with no key, in the form that docs/encrypted-values.md gives. */
+  void sendEncrypted(String topic, String value, Ticket ticket, KeyRing keys) throws Refused {
+    byte[] text = value.getBytes(UTF_8);
+    byte[] plain = ByteBuffer.allocate(4 + text.length).putInt(text.length).put(text).array();
+    byte[] context = ByteBuffer.allocate(9).put("kafka".getBytes(UTF_8)).putInt(-1).array();
+    var stored =
+        new EncryptedValues(BlindGuard.create(), keys).encrypt(Ticketed.of(ticket, plain), context);
+    var record = new ProducerRecord<String, byte[]>(topic, stored.uncheckedValue());
+    record.headers().add(EncryptedRecords.HEADER, new byte[0]);
+    var unused = binary.send(record);
+  }
+
+  /** Makes the topic one that is not new. The record's timestamp is too far ahead to be late. */
+  void sendOlder(String topic) throws Exception {
+    long soon = System.currentTimeMillis() + 60_000;
+    producer.send(new ProducerRecord<>(topic, 0, soon, "key", "older")).get();
+  }
+
   /** Sends a record as a retry topic has it, due so far in the future. */
   void sendDue(String topic, String value, String tickets, Duration delay) {
     var record = new ProducerRecord<>(topic, "key", value);
@@ -87,6 +123,7 @@ final class Broker implements AutoCloseable {
   /** Waits until all that was sent is stored. */
   void flush() {
     producer.flush();
+    binary.flush();
   }
 
   /** The offset of the group that has the topic's name, or 0. */
@@ -129,11 +166,25 @@ final class Broker implements AutoCloseable {
     kafka.signal(name);
   }
 
+  /** All that the topic holds, decrypted whether or not it is revoked. */
   List<ConsumerRecord<String, String>> read(String topic) {
+    var text = new StringDeserializer();
+    return read(
+        topic,
+        new Decrypting<>(BlindGuard.create(), ring, text, true, Set.of()),
+        new Decrypting<>(BlindGuard.create(), ring, text, false, Set.of()));
+  }
+
+  /** What a consumer without keys finds. */
+  List<ConsumerRecord<String, String>> readRaw(String topic) {
+    return read(topic, new StringDeserializer(), new StringDeserializer());
+  }
+
+  private List<ConsumerRecord<String, String>> read(
+      String topic, Deserializer<String> keys, Deserializer<String> values) {
     List<ConsumerRecord<String, String>> records = new ArrayList<>();
     var partitions = List.of(new TopicPartition(topic, 0));
-    try (var consumer =
-        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+    try (var consumer = new KafkaConsumer<>(config, keys, values)) {
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       long end = consumer.endOffsets(partitions).get(partitions.get(0));
@@ -153,6 +204,7 @@ final class Broker implements AutoCloseable {
   @Override
   public void close() throws IOException {
     producer.close();
+    binary.close();
     admin.close();
     kafka.close();
   }

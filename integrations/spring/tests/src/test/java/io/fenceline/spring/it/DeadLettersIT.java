@@ -2,14 +2,18 @@ package io.fenceline.spring.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.KeyRingFile;
 import io.fenceline.data.Tickets;
+import io.fenceline.encryption.KeyRing;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.Wait;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.letters.DeadLetters;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -106,6 +110,46 @@ class DeadLettersIT {
       site.revoke(revoked);
       broker.send(topic + "-retry", "key", "behind", valid);
       app.awaitOutput("ran " + topic + "-retry behind");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEncryptedJobWaitsForItsKeyAndItsLetterIsEncryptedInAnyTopic(Boot boot) throws Exception {
+    String name = boot.id() + "-locked";
+    Path newer = site.directory.resolve(name + "-ring");
+    Files.copy(site.cluster.keyRing(), newer);
+    KeyRingFile.addKey(newer);
+    KeyRing keys = KeyRing.of(Files.readString(newer));
+    Patient valid = site.patient();
+    Patient revoked = site.patient();
+    site.revoke(revoked);
+    List<String> topics = WAYS.stream().map(way -> name + "-" + way).toList();
+    for (String topic : topics) {
+      broker.create(topic);
+      broker.createGuarded(topic + "-dlt");
+      broker.sendOlder(topic + "-dlt");
+      broker.sendEncrypted(topic, "failing", valid.ticket(), keys);
+      broker.sendEncrypted(topic, "secret", revoked.ticket(), keys);
+      broker.sendEncrypted(topic, "good", valid.ticket(), keys);
+    }
+
+    try (Child app = start(boot, name, site.cluster.addHost(name))) {
+      for (String topic : topics) {
+        app.awaitOutput("paused at " + topic + "-0@0: its key");
+        assertThat(broker.committed(topic, 0)).isZero();
+      }
+      Files.move(newer, site.cluster.keyRing(), StandardCopyOption.ATOMIC_MOVE);
+      for (String topic : topics) {
+        app.awaitOutput("ran " + topic + " good");
+        Wait.until(topic, Duration.ofSeconds(30), () -> broker.read(topic + "-dlt").size() > 1);
+        assertThat(broker.read(topic + "-dlt"))
+            .extracting(ConsumerRecord::value)
+            .containsOnly("older", "failing");
+        assertThat(broker.readRaw(topic + "-dlt").toString())
+            .doesNotContain("failing", "exception");
+      }
+      assertThat(app.output()).doesNotContainPattern("ran \\S+ secret").contains("is unprotected");
     }
   }
 

@@ -1176,6 +1176,21 @@ class JobsIT extends ClinicWithBroker {
 
   @ParameterizedTest
   @EnumSource
+  void anEncryptedRecordThatAHandlerLooksUpOpensUntilItsReceipt(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = topic(boot, "locked");
+    broker.createGuarded(topic);
+    Patient patient = site.patientWithChart();
+    Ticket viewer = site.reader(patient, "viewer");
+    app.post("/announce?to=" + topic + "&id=" + patient.id(), viewer);
+    assertThat(broker.readRaw(topic)).hasSize(1).asString().doesNotContain("of-" + patient.id());
+    assertThat(app.get("/receive?from=" + topic, viewer).body()).isEqualTo("of-" + patient.id());
+    site.revoke(patient);
+    assertThat(app.get("/receive?from=" + topic, viewer).body()).isEqualTo("gone");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aListenerFeedsOnlyAStreamThatNamesItsReader(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient named = site.patient();

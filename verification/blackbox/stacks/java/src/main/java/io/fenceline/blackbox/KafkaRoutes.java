@@ -34,7 +34,8 @@ final class KafkaRoutes {
   KafkaRoutes(Guard guard, String broker) {
     this.guard = guard;
     this.broker = broker;
-    config = Map.of("bootstrap.servers", broker);
+    // The recorder reads the broker's segments to see when each record lands.
+    config = Map.of("bootstrap.servers", broker, GuardedProducer.PLAIN_TOPICS_CONFIG, "imports");
   }
 
   Map<String, Route> all() throws ExecutionException, InterruptedException {

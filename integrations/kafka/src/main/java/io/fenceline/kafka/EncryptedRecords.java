@@ -1,0 +1,145 @@
+package io.fenceline.kafka;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.fenceline.base.KeyRingFile;
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
+import io.fenceline.encryption.EncryptedValues;
+import io.fenceline.encryption.KeyRing;
+import io.fenceline.encryption.Unopened;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a record's value and headers into one encrypted value, and takes them out again. It is bound
+ * to the record's key, and not to its topic, which a mirror renames.
+ */
+public final class EncryptedRecords {
+  /**
+   * The setting of a producer or consumer that gives its key ring, as a path or a {@link KeyRing}.
+   * The default is the file {@code keyring} in the guard's host directory.
+   */
+  public static final String KEY_RING_CONFIG = "fenceline.keyring";
+
+  /** Marks an encrypted record. One that is sent with this header is encrypted in any topic. */
+  public static final String HEADER = "fenceline-encrypted";
+
+  private static final byte[] CONTEXT = "kafka".getBytes(US_ASCII);
+  private static final int NULL = -1;
+
+  /** The tickets of a record that was encrypted. No header from the wire has this class. */
+  private static final class Authentic extends RecordHeader {
+    Authentic(List<Ticket> tickets) {
+      super(Tickets.HEADER, Tickets.format(tickets).getBytes(US_ASCII));
+    }
+  }
+
+  private final EncryptedValues values;
+
+  EncryptedRecords(Guard guard, Map<String, ?> settings) {
+    values = new EncryptedValues(guard, ringOf(guard, settings.get(KEY_RING_CONFIG)));
+  }
+
+  /** Whether these are the headers of a consumed record that is encrypted in its topic. */
+  public static boolean wasEncrypted(Headers headers) {
+    return headers.lastHeader(Tickets.HEADER) instanceof Authentic;
+  }
+
+  private static KeyRing ringOf(Guard guard, @Nullable Object setting) {
+    if (setting instanceof KeyRing ring) {
+      return ring;
+    }
+    return KeyRing.following(
+        setting != null
+            ? Path.of(setting.toString())
+            : requireNonNullElse(guard.hostDirectory(), Path.of("")).resolve(KeyRingFile.NAME));
+  }
+
+  byte[] encrypt(
+      List<Ticket> tickets, byte @Nullable [] key, byte @Nullable [] value, List<Header> headers)
+      throws Refused {
+    List<byte @Nullable []> fields = new ArrayList<>();
+    fields.add(value);
+    for (Header header : headers) {
+      if (!header.key().equals(Tickets.HEADER) && !header.key().equals(HEADER)) {
+        fields.add(header.key().getBytes(UTF_8));
+        fields.add(header.value());
+      }
+    }
+    var plain = ByteBuffer.allocate(fields.stream().mapToInt(EncryptedRecords::sizeOf).sum());
+    fields.forEach(field -> put(plain, field));
+    return values.encrypt(Ticketed.of(tickets, plain.array()), contextOf(key)).uncheckedValue();
+  }
+
+  /**
+   * Gives the record its headers and tickets back, and returns its value. One that is revoked or
+   * another cluster's gets only its tickets, for which no job runs. A failure changes nothing.
+   */
+  byte @Nullable [] open(byte @Nullable [] key, byte[] stored, Headers headers) throws Unopened {
+    Ticketed<byte[]> opened;
+    try {
+      opened = values.open(stored, contextOf(key));
+    } catch (Unopened why) {
+      if (why.reason() != Unopened.Reason.REVOKED && why.reason() != Unopened.Reason.FOREIGN) {
+        throw why;
+      }
+      withoutOurs(headers).add(new Authentic(why.tickets()));
+      return null;
+    }
+    ByteBuffer plain = ByteBuffer.wrap(opened.uncheckedValue());
+    byte[] value = next(plain);
+    Headers restored = withoutOurs(headers);
+    while (plain.hasRemaining()) {
+      restored.add(new String(requireNonNull(next(plain)), UTF_8), next(plain));
+    }
+    restored.add(new Authentic(opened.tickets()));
+    return value;
+  }
+
+  /** Anyone who can write to the topic could have put these beside the encrypted value. */
+  static Headers withoutOurs(Headers headers) {
+    return headers.remove(HEADER).remove(Tickets.HEADER).remove(Jobs.READERS);
+  }
+
+  private static byte[] contextOf(byte @Nullable [] key) {
+    var context = ByteBuffer.allocate(CONTEXT.length + sizeOf(key)).put(CONTEXT);
+    put(context, key);
+    return context.array();
+  }
+
+  private static int sizeOf(byte @Nullable [] field) {
+    return Integer.BYTES + (field == null ? 0 : field.length);
+  }
+
+  private static void put(ByteBuffer to, byte @Nullable [] field) {
+    if (field == null) {
+      to.putInt(NULL);
+    } else {
+      to.putInt(field.length).put(field);
+    }
+  }
+
+  private static byte @Nullable [] next(ByteBuffer from) {
+    int length = from.getInt();
+    if (length == NULL) {
+      return null;
+    }
+    byte[] field = new byte[length];
+    from.get(field);
+    return field;
+  }
+}

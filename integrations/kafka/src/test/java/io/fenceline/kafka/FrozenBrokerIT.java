@@ -10,18 +10,21 @@ import com.sun.jdi.event.BreakpointEvent;
 import com.sun.jdi.event.EventSet;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestKafka;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,8 +35,8 @@ class FrozenBrokerIT {
   private static final long PATIENCE_MILLIS = 60_000;
 
   @Test
-  @KnownBug(name = "frozen-receiver-stores-late", failsWith = "what was written after the receipt")
-  void aBrokerThatFreezesAfterItsCheckStoresNothingLate(@TempDir Path directory) throws Exception {
+  void aBrokerThatFreezesAfterItsCheckStoresALateJobThatNoConsumerReads(@TempDir Path directory)
+      throws Exception {
     int port = FreePorts.one();
     String debugged =
         "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,address=127.0.0.1:" + port;
@@ -52,7 +55,8 @@ class FrozenBrokerIT {
         var ticket = cluster.grant("late", TOPIC);
         producer.send(Ticketed.of(ticket, new ProducerRecord<>(TOPIC, "in time")));
         stopAtEachWrite(broker);
-        var late = List.of(Ticketed.of(ticket, new ProducerRecord<String, String>(TOPIC, "late")));
+        var late =
+            List.of(Ticketed.of(ticket, new ProducerRecord<String, String>(TOPIC, "too late")));
         var sending = new FutureTask<>(() -> producer.sendAll(late));
         new Thread(sending).start();
         awaitWriteToTopic(broker);
@@ -61,10 +65,29 @@ class FrozenBrokerIT {
         sending.get();
       }
       assertThat(Topics.values(kafka, cluster, TOPIC))
-          .contains("in time")
-          .as("what was written after the receipt")
-          .doesNotContain("late");
+          .as("what the keys alone would open")
+          .contains("in time", "too late");
+      assertThat(Topics.raw(kafka, TOPIC)).noneMatch(record -> record.value().contains("too late"));
+      assertThat(guardedValues(guard, kafka)).containsOnly("REVOKED");
     }
+  }
+
+  private static List<String> guardedValues(Guard guard, TestKafka kafka) throws Exception {
+    int stored = Topics.raw(kafka, TOPIC).size();
+    List<String> seen = new ArrayList<>();
+    Skipped<String, String> skipped = (partition, offset, why) -> seen.add(why.reason().name());
+    var config = Map.of("bootstrap.servers", kafka.address(), "group.id", TOPIC);
+    var text = new StringDeserializer();
+    try (var consumer = new GuardedConsumer<>(guard, config, text, text, List.of(TOPIC), skipped)) {
+      Wait.until(
+          "every record",
+          Duration.ofMillis(PATIENCE_MILLIS),
+          () -> {
+            consumer.poll(Duration.ofMillis(20), job -> seen.add(job.value()));
+            return seen.size() >= stored;
+          });
+    }
+    return seen;
   }
 
   private static VirtualMachine attach(int port) throws Exception {

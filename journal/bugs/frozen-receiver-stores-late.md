@@ -21,13 +21,16 @@ Neither server shows a monotonic clock, and PostgreSQL's timers compare the wall
 message now also fails if the clock reads earlier than when the window opened, and is then sent again. Before, a step
 back let through every delay up to its own size. Now the delay must match the step to within 400 ms. Kafka is unchanged.
 
-What is stored keeps its tickets, so no guarded reader gets it.
+What is stored keeps its tickets, so no guarded reader gets it. Kafka's late copy is also
+[encrypted](../encrypted-values.md), so that half is a limit in docs/kafka.md. PostgreSQL's half stays open, because a
+late row is purged by default only in a new protected table that a Java component uses.
 
 ## Test
-`FrozenBrokerIT.aBrokerThatFreezesAfterItsCheckStoresNothingLate` is an expected failure. A debugger stops a real broker
-just before its write, the receipt completes, and the record is stored when the broker goes on.
+In `FrozenBrokerIT`, a debugger stops a real broker
+just before its write, the receipt completes, and the record is stored when the broker goes on. Neither a guarded nor
+an unguarded consumer can read it.
 
-So is `OpenBugsIT.aServerThatStandsStillInACommitStoresNothingAfterTheReceipt`. A trigger that defers itself into
+`OpenBugsIT.aServerThatStandsStillInACommitStoresNothingAfterTheReceipt` is an expected failure. A trigger that defers itself into
 PostgreSQL's commit stands in for the freeze there, and the row is stored after the receipt. That test once passed by
 mistake. A first commit opens its window again until it has a lease that is newer than its reading of the server's
 clock, and the second opening ran the trigger before the check. It now defers itself until the `COMMIT`.

@@ -14,7 +14,7 @@ Kafka cannot hide one record.
 
 ## Fix
 
-None is possible while topics hold plain values. Kafka has two ways to remove a record, and both were tried on a real
+Values and headers are now [encrypted](../encrypted-values.md). No fix is possible while topics hold plain values. Kafka has two ways to remove a record, and both were tried on a real
 broker.
 
 `deleteRecords` removes every earlier record too. Removing the 51st of 100 records took 50 of the 99 valid ones with it.
@@ -24,11 +24,11 @@ segment time and compaction lag at 100 ms, and a filler record every 200 ms, a v
 14.5 s after its deletion marker. The broker's cleaner sleeps for 15 s by default, and has no deadline at any setting.
 Someone would also have to find the record first, since no index leads from a grant to its records.
 
-Encrypting under a key for each grant was not built, because it cannot hold a deadline against a consumer without a guard.
-If that consumer may fetch keys, it can keep one from before the revoke. If it may not, it reads no record at all, valid
-or revoked, which the topic's access list achieves already. Destroying a key would only keep out those who get access
-later, as retention does in the end.
+Encryption was first dismissed, on the ground that a consumer without keys reads nothing, which the topic's access list
+achieves already. That overlooked the broker's disks, backups, mirrors and administrators, and that nothing makes an
+operator set such a list. Record keys stay readable, and so do older topics until they are marked.
 
 ## Test
 
-`GuardedQueueIT.aRevokedRecordCannotBeReadFromItsTopic` is an expected failure.
+`GuardedQueueIT.aRevokedRecordCannotBeReadFromItsTopic` was an expected failure, and passes unchanged. The test after it
+also searches the broker's segment.

@@ -27,4 +27,6 @@ own. The promise is that a job is stored at least once, and no copy lands after 
 
 ## Test
 
-`ThreeBrokersIT.aSendWhoseAnswerIsLostIsStoredOnce` is an expected failure.
+This is a limit and no bug, since both copies keep their tickets, so docs/kafka.md states it.
+`ThreeBrokersIT.aSendWhoseAnswerIsLostIsStoredTwiceWithItsTickets` has the former expected failure's faults, and asserts
+what that page says.

@@ -14,5 +14,13 @@ No general fix is possible, as for [a library's buffer](refused-bytes-leave-with
 memory, and the guard cannot know whose data a value holds: the same effect may cache a row and a list of codes.
 `GuardedCache` keeps the tickets with each value.
 
+A prototype hooked Guava's cache. It noted the tickets under which each entry was stored, and called the entry expired
+once one was revoked. Ann's row was then a miss, as it should be. But a cache's values can be changed in place. A batch
+that Ann's job had created, and to which Bob's had added a valid record, vanished with her revoke. A list that Bob's job
+had created still gave out what Ann's had added. So it made a silent loss and left the leak, and was dropped.
+
+To refuse every `put` under tickets would stop the caches that frameworks fill on first use, and a plain `HashMap` would
+still pass.
+
 ## Test
 `OpenBugsIT.librarysCacheGivesNothingAfterTheReceipt` is an expected failure.

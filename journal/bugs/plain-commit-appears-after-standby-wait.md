@@ -1,4 +1,4 @@
-# Open: a plain commit that waits for a standby can appear after the receipt
+# A plain commit that waits for a standby can appear after the receipt
 
 ## Who found it
 A tester, a model, left it as a lead. A fixer, also a model, reproduced it.
@@ -18,6 +18,13 @@ row and returned while no standby had it, and a tester lost that row in a failov
 duplicate wait. A plain one cannot once a broken key has failed the caller's transaction. The loss is worse than this
 leak, which only a table that is declared to hold no patient data, or a notification, can have.
 
+`PlainCommit` now asks, in the query that opens its window, whether the commit would wait for a standby. If so it rolls
+back a write that was made under tickets, and names `GuardedDataSource` and `Gate.exempt()`. A transaction that has
+written nothing commits locally, so that its notification waits for no standby.
+
+A database that is a declared destination is spared, or a service's replicated database of statistics could not be
+written from an effect. A standby that is first named within a commit's own 400 ms is not seen.
+
 ## Test
-`OpenBugsIT.aPlainCommitThatWaitsForAStandbyDoesNotAppearAfterTheReceipt` is expected to fail.
-`PlainConnectionsIT.aDuplicateGetsNoAnswerWhileNoStandbyHasTheFirst` failed with that fix in place.
+`PlainConnectionsIT.aCommitThatWouldWaitForAStandbyDoesNotAppearAfterTheReceipt` failed without the refusal.
+`aDuplicateGetsNoAnswerWhileNoStandbyHasTheFirst` failed with the first fix in place. No test covers the notification.

@@ -19,8 +19,23 @@ a class that has none. A prototype made that flush after each of 20,000 locked w
 damaged in 15 runs of 20, and in none without the flush. Keeping the writers' tickets, as for a cipher, would let one
 revoke lose every other patient's bytes in the buffer. Either would leave all other libraries as they are.
 
+Two more designs were rejected without being built. To refuse a library's write to an output that was opened outside the
+effect would stop every pooled client that nobody has listed, and writers such as Gson's that keep nothing. To pass each
+token on at once would cost a system call for each, and a revoke would leave half a record where a job that flushes
+leaves none.
+
+## What is fixed
+`JsonGenerators` notes which work last used one of Jackson's JSON generators. The next user's first call, which runs
+under the program's own lock, passes those bytes on under their own tickets. The array thus never has two jobs' bytes,
+which answers both objections above. If that is refused, the generator fails from then on, since its JSON would be
+broken. The job that meets this gets no `Refused`, and is repeated.
+
+In `InterceptionBench`, a number took 22 to 40 ns to memory and 30 to 50 ns to a file, against 7 to 15 ns without the
+hook, in three JVMs each. The design carries over to any library whose buffer and flush are known, one hook at a time.
+
 A JDK buffer above a stream that keeps its targets in an array, a collection or a map
 [is now followed](tee-to-stdout-hides-file.md).
 
 ## Test
-`OpenBugsIT.bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients` is an expected failure.
+`OpenBugsIT.bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients` is an expected failure, with
+Okio. `GateIT.sharedGeneratorSendsEachJobsBytesOnlyUnderItsOwnTickets` covers Jackson 2 and 3, and failed without the hook.

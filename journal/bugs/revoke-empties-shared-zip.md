@@ -9,7 +9,7 @@ If any writer was revoked before the file system was closed, it was closed with 
 ## Cause
 The guard kept one set of tickets for the whole file system.
 
-## Fix
+## The first fix
 `ZipEntries` keeps tickets for each entry, and follows copies, moves and appends. `close` takes out the entries with a
 revoked ticket, puts back what the file on the disk had in their place, and saves the rest under their tickets. It still
 throws, since an entry that two patients shared is gone.
@@ -25,12 +25,18 @@ goes round again. If it cannot, for want of a lease or because its caller's effe
 again. A second thread's `close` goes through the same loop, so that it cannot slip in between two rounds.
 If it finishes the work, the first still reports what was left out.
 
+## The refusal that replaced it
+That tracking hooked the constructors of four private classes, and had [a loss of its own](zip-put-back-overwrites-entry.md).
+`ZipTickets` now keeps one set of tickets, and `ZipHooks` refuses any change under another before it takes a byte. The
+set may grow while only one request has written. A revoke then drops only changes that needed that ticket, and those
+made in an exempt scope. `ZipEntries` is gone. `ZipSnapshot` stays, since an outage during `close` would lose valid work.
+
+The first version also refused another job's `close` of a buffer that still held a request's bytes, which would have
+lost them. A flush now passes. A gate that only observes reports the second set, and then saves the file as if unguarded.
+
 ## Test
-`DeferredOutputIT.revokeLeavesOtherPatientsEntriesInAZipFileSystem` and
-`revokeDuringASlowCloseLeavesOtherPatientsEntriesInAZipFileSystem` were expected failures.
-`zipWhoseCloseWasStoppedWithItsOwnEffectCanBeClosedAgain` failed without the fix too.
-`revokedBytesAreFollowedThroughAZipsCopiesMovesAndAppends` and `zipKeepsTheStoredEntriesThatARevokedJobChangedOrMoved`
-check both sides, and `entryThatReplacesARevokedOneWholeIsSaved` a replacement.
+`DeferredOutputIT.zipFileSystemRefusesASecondSetOfTicketsAndSoLosesNothingToItsRevoke` tries thirteen kinds of change,
+and failed without the refusal. The tests of a slow `close` check that the file stays as it was, or is saved whole later.
 
 ## Cost
-The entries' temporary files stay on the disk until the `close` ends, and each revoke during one starts it again.
+Several patients' jobs must share a `ZipOutputStream` instead. Temporary files stay on the disk until the `close` ends.

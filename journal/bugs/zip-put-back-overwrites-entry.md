@@ -15,6 +15,7 @@ Both entries want one name, and the name that Ann's job chose may not be saved. 
 if her job had never run. The stored one is saved with `.displaced` added, and the exception says so. A first fix only
 counted Bob's entry as lost.
 
+That code is gone, since [a zip file system now refuses Bob's write](revoke-empties-shared-zip.md).
+
 ## Test
-`DeferredOutputIT.newEntryAndTheStoredOneWhoseNameItTookAreBothSaved`, which failed without the fix. It replaces a test
-that accepted the loss.
+`DeferredOutputIT.zipKeepsTheStoredEntriesThatARevokedJobChangedOrMoved`, and the test of that refusal.

@@ -54,6 +54,10 @@ The locks count when cores are short. Four copies, each sized for 32 cores, got 
 such rounds, 7 of the old guard's 8 cases failed, and 4 of 8 with the new locks. A build shared the second round's cores.
 In the first, the counts were 3 of 4 and 1 of 4.
 
+What remains follows the processors. With both changes, the virtual threads' least margin was 789 ms on ten cores and 360
+on two. On one core, shared with the log and the agent, they were killed with full sockets, and the old guard in its first
+step. Ending 16,384 sleepers there took 1.2 s of processor time, in a lead of 1.96 s.
+
 ## What failed
 - **A short grace for stalled peers in a crowd** gained about 0.2 s, and failed the test in its first run. A socket's
   permit is aborted earlier than its effect, by the allowance for freeing memory. With 50 ms of grace the reset came

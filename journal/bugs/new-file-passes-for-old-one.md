@@ -18,5 +18,5 @@ The file's name, without its directory, is part of its batches' keys and records
 
 ## Cost
 A copy under another name revokes anew, as it did in 0.3.0. Nothing tells that from a new list of the same patients: both have the same bytes under a
-new name, and one must revoke while the other must not. That is `copied-file-revokes-again`, whose test is an expected failure. A rename was
+new name, and one must revoke while the other must not. Both are [now refused](copied-file-revokes-again.md) where it matters. A rename was
 [fixed later](renamed-file-revokes-again.md).

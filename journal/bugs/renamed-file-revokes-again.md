@@ -13,8 +13,8 @@ A file was known by its name, its rows and its case.
 The log also notes the name with which each file first ran, under the file's inode and time of last change. A rename keeps both, and a copy or a write
 does not. The renamed file uses its first name's records, so a row that is live again is named with status 4. No two clocks are compared.
 
-## What stays open
-A copy under another name, which is `copied-file-revokes-again`. No fix is possible for it. A copy and a new list of the same patients have the same
+## What it left open
+A copy under another name, which is [now refused](copied-file-revokes-again.md). A copy and a new list of the same patients have the same
 bytes, a new name, a new inode and a new time, and one must revoke while the other must not.
 
 Leaving that choice to the operator was tried: at first a file was known by its rows alone, and a row that was live again got status 4. A new list then
@@ -23,7 +23,7 @@ time. Refusing such a file under a status of its own would leave the same access
 
 ## Test
 In `BulkResultsIT`, `aFileThatIsRenamedAndRepeatedEndsNoLaterConsent` and `aRenamedFileIsKnownByItsNewNameTooAndAnewOnceItIsWritten` were seen to fail
-without the fix. `aCopyUnderAnotherNameEndsNoLaterConsent` is an expected failure.
+without the fix.
 
 ## Cost
 Two more records for each file, for good, and up to six small requests before its first batch.

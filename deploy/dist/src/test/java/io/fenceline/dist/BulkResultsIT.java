@@ -9,7 +9,6 @@ import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -103,7 +102,7 @@ class BulkResultsIT extends OnLocalCluster {
   }
 
   @Test
-  void aFileOfAnotherNameIsANewRevokeAndACopyElsewhereIsNot() throws Exception {
+  void aFileOfAnotherNameIsANewRevokeOnceConfirmedAndACopyElsewhereIsNot() throws Exception {
     Target target = Targets.grant("twice", "listed", "labs");
     String rows = "patient,app,scope\ntwice,listed,labs\n";
     FencelineClient.await(client.grant(new Grant(target, 0)));
@@ -113,7 +112,8 @@ class BulkResultsIT extends OnLocalCluster {
     }
     shell.ok("revoke --file march.csv");
     FencelineClient.await(client.grant(new Grant(target, 1)));
-    shell.ok("revoke --file april.csv");
+    shell.fenceline("revoke --file april.csv").expect(1);
+    shell.ok("revoke --file april.csv --again");
     String ticket = FencelineClient.await(client.grant(new Grant(target, 2)));
     shell.fenceline("revoke --file copies/march.csv").expect(4);
     assertThat(FencelineClient.await(client.lookUp(target)).ticket()).isEqualTo(ticket);
@@ -148,12 +148,12 @@ class BulkResultsIT extends OnLocalCluster {
     assertThat(FencelineClient.await(client.lookUp(target)).ticket()).isEqualTo(ticket);
     Path next = Files.move(done, shell.file("july.csv"));
     Files.writeString(next, Files.readString(next));
-    shell.ok("revoke --file july.csv");
+    shell.fenceline("revoke --file july.csv").expect(1);
+    shell.ok("revoke --file july.csv --again");
     assertThat(FencelineClient.await(client.lookUp(target)).ticket()).isNull();
   }
 
   @Test
-  @KnownBug(name = "copied-file-revokes-again", failsWith = "the consent that was given since")
   void aCopyUnderAnotherNameEndsNoLaterConsent() throws Exception {
     Target target = Targets.grant("copied", "list", "labs");
     FencelineClient.await(client.grant(new Grant(target, 0)));
@@ -161,10 +161,14 @@ class BulkResultsIT extends OnLocalCluster {
     shell.ok("revoke --file august.csv");
     String ticket = FencelineClient.await(client.grant(new Grant(target, 1)));
     Files.copy(shell.file("august.csv"), shell.file("august-1.csv"));
-    shell.fenceline("revoke --file august-1.csv");
-    assertThat(FencelineClient.await(client.lookUp(target)).ticket())
-        .as("the consent that was given since")
-        .isEqualTo(ticket);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      var copy = shell.fenceline("revoke --file august-1.csv");
+      assertThat(FencelineClient.await(client.lookUp(target)).ticket())
+          .as("the consent that was given since")
+          .isEqualTo(ticket);
+      assertThat(copy.expect(1).err()).contains("NOTHING WAS REVOKED", "--again");
+      assertThat(shell.file("august-1.csv.progress")).doesNotExist();
+    }
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,7 @@ public final class BulkRevoke {
   }
 
   public BulkSummary send(ProgressFile progress, SentBatches sent) throws IOException {
+    refuseACopy(progress, sent);
     BatchPipeline.run(
         file,
         WINDOW,
@@ -79,6 +81,35 @@ public final class BulkRevoke {
         ended,
         new BulkSummary.Receipts(
             ids, fromEarlierRun, lastStale.toString(), mostComponents, mostFenced, mostAbsent));
+  }
+
+  /**
+   * A copy of a finished file must not end the consents that were given since, and a new list of
+   * the same rows must. Only the operator knows which this is, so where it matters they must say.
+   */
+  private void refuseACopy(ProgressFile progress, SentBatches sent) throws IOException {
+    try {
+      long live = sent.mayBeACopy() ? countLiveRows() : 0;
+      if (live > 0) {
+        throw new IllegalStateException(
+            ("NOTHING WAS REVOKED: a file of another name has sent these very rows before, and %d of them cover live grants now."
+                    + " If this is a new withdrawal, add --again. If it is a copy, give it its first name, which ends no consent that was given since")
+                .formatted(live));
+      }
+    } catch (FencelineException | IllegalStateException nothingSent) {
+      progress.discardIfUnused();
+      throw nothingSent;
+    }
+  }
+
+  private long countLiveRows() throws IOException {
+    LongAdder live = new LongAdder();
+    BatchPipeline.run(
+        file,
+        BatchPipeline.USUAL_WINDOW,
+        (_, rows) -> Coverage.of(client, targets(rows)),
+        (_, coverages) -> live.add(placesOfLive(coverages).size()));
+    return live.sum();
   }
 
   private CompletableFuture<List<Done>> start(

@@ -27,11 +27,19 @@ final class FirstName {
   /** Returns the name that is noted for it from now on, which an earlier run may have chosen. */
   private static String note(FencelineClient client, String subject, String name) {
     String key = ConsentRecord.OF_BULK_REVOKES + subject + "/name";
-    var record = new ConsentRecord(key, 0, FORMAT + name, false);
-    if (await(client.writeConsentRecords(List.of(record))).getFirst()) {
-      return name;
-    }
-    String noted = await(client.readConsentRecords(List.of(key))).getFirst().value();
+    return write(client, key, 0, name)
+        ? name
+        : in(await(client.readConsentRecords(List.of(key))).getFirst());
+  }
+
+  /** Tells whether the note still had that revision, and so was written. */
+  static boolean write(FencelineClient client, String key, long revision, String name) {
+    var record = new ConsentRecord(key, revision, FORMAT + name, false);
+    return await(client.writeConsentRecords(List.of(record))).getFirst();
+  }
+
+  static String in(ConsentRecord note) {
+    String noted = note.value();
     if (!noted.startsWith(FORMAT)) {
       throw SentBatches.ofALaterRelease();
     }

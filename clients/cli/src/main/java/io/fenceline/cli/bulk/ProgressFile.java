@@ -192,6 +192,11 @@ public final class ProgressFile implements AutoCloseable {
     return identity + "/" + rows;
   }
 
+  /** The same for all files of these rows and this case. */
+  String byRows(String cluster) {
+    return runOf("", cluster) + "/" + rows;
+  }
+
   String run() {
     return run;
   }

@@ -28,6 +28,7 @@ public final class SentBatches {
   private static final long KEY_LASTS = 10_000_000;
 
   private static final String FORMAT = "1";
+  private static final String FIRST_BATCH = "0";
   private static final int PAGE = 1_000;
 
   enum Fate {
@@ -98,9 +99,31 @@ public final class SentBatches {
     return new IllegalStateException("a later release has run these rows; upgrade");
   }
 
+  /**
+   * Whether this file is new to the log, though one of another name has sent the same rows under
+   * the same case. If none has, this file is noted as the one that does.
+   */
+  boolean mayBeACopy() {
+    String own = firstName.get();
+    String key = ConsentRecord.OF_BULK_REVOKES + progress.byRows(atStart.cluster()) + "/sender";
+    while (true) {
+      ConsentRecord noted = await(client.readConsentRecords(List.of(key))).getFirst();
+      if (!noted.value().isEmpty() && hasSent(FirstName.in(noted))) {
+        return !progress.revokesAnew() && !hasSent(own);
+      }
+      if (FirstName.write(client, key, noted.revision(), own)) {
+        return false;
+      }
+    }
+  }
+
+  private boolean hasSent(String name) {
+    return read(name, FIRST_BATCH).fate != Fate.UNSENT;
+  }
+
   Turn begin(String batch, List<Target> targets) {
     // Most batches have no record, and a write that expects none fails if there is one.
-    for (Entry known = Entry.NONE; ; known = read(batch)) {
+    for (Entry known = Entry.NONE; ; known = read(firstName.get(), batch)) {
       boolean counts = !progress.revokesAnew() || known.run.equals(progress.run());
       boolean inDoubt = counts && known.fate == Fate.SENDING;
       boolean hasKey = inDoubt && atStart.position() - known.receipt < KEY_LASTS;
@@ -190,16 +213,16 @@ public final class SentBatches {
         && BulkRevoke.canonical(receipt.target()).equals(BulkRevoke.canonical(row));
   }
 
-  private Entry read(String batch) {
-    return Entry.of(await(client.readConsentRecords(List.of(key(batch)))).getFirst());
+  private Entry read(String name, String batch) {
+    return Entry.of(await(client.readConsentRecords(List.of(key(name, batch)))).getFirst());
   }
 
   private boolean write(String batch, long revision, Entry next) {
-    var record = new ConsentRecord(key(batch), revision, next.text(), false);
+    var record = new ConsentRecord(key(firstName.get(), batch), revision, next.text(), false);
     return await(client.writeConsentRecords(List.of(record))).getFirst();
   }
 
-  private String key(String batch) {
-    return ConsentRecord.OF_BULK_REVOKES + firstName.get() + "/" + batch;
+  private static String key(String name, String batch) {
+    return ConsentRecord.OF_BULK_REVOKES + name + "/" + batch;
   }
 }

@@ -19,13 +19,15 @@ public final class BundleText {
     WeakGuards weak =
         WeakGuards.among(
             bundle.evidence().registry().stream().flatMap(step -> step.joined().stream()));
+    List<String> notes = new ArrayList<>(weak.meanings());
+    notes.add(
+        "This page is for reading. The proof is the bundle, which \"fenceline verify\" checks with the cluster's public key.");
     return ReceiptText.render(
         new Wording(
             Printable.of(title(manifest.selection())) + weak.titleSuffix(),
             lead(bundle, weak),
             List.of(facts(manifest, s), absent(s), weak.table(), unheard(s, bundle.evidence())),
-            List.of(
-                "This page is for reading. The proof is the bundle, which \"fenceline verify\" checks with the cluster's public key.")));
+            notes));
   }
 
   private static String title(Manifest.Selection of) {

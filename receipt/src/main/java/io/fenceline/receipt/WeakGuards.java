@@ -1,6 +1,8 @@
 package io.fenceline.receipt;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -15,6 +17,15 @@ public record WeakGuards(List<Member> members) {
       "This speaks only for guarded work. It cannot speak for work that passes no guard, such as a read of a table that is not protected.";
 
   private static final int NAMES_SHOWN = 5;
+
+  private static final Map<String, String> MEANINGS =
+      Map.of(
+          "observing",
+          "Observing: its guard reported writes outside guarded work, but let them through. Such a write may have carried this data at any time.",
+          "no gate",
+          "No gate: its guard held only the connections and files that were given to it, and could not see other writes.",
+          "trusted to stop itself",
+          "Trusted to stop itself: nothing would have ended its work if it had overrun its deadline.");
 
   public static WeakGuards among(Stream<Member> members) {
     return new WeakGuards(members.filter(m -> weakness(m.enforcement()).isPresent()).toList());
@@ -60,6 +71,15 @@ public record WeakGuards(List<Member> members) {
                     : Wording.number(members.size()) + " components were",
                 members.size() == 1 ? "it" : "they",
                 names()));
+  }
+
+  /** Explains each kind of weakness among them. */
+  List<String> meanings() {
+    return members.stream()
+        .map(m -> MEANINGS.get(why(m)))
+        .filter(Objects::nonNull)
+        .distinct()
+        .toList();
   }
 
   String titleSuffix() {

@@ -75,7 +75,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             tables.hosts(),
             tables.silent(),
             tables.components(everyone)),
-        notes(r, call, tables));
+        notes(r, call, tables, weak));
   }
 
   private static String subject(Target t) {
@@ -237,7 +237,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
         Stream.of(
                 List.of("Case", Objects.requireNonNullElse(r.caseReference(), "")),
                 List.of("Asked for by", r.requester()),
-                List.of("Requested", moment(r.requested())),
+                List.of("Requested", requested(r)),
                 List.of("Accepted", moment(r.accepted())),
                 List.of("Completed", r.completed() == null ? "not yet" : moment(r.completed())),
                 List.of("Last stale moment", time(r.lastStale())),
@@ -249,8 +249,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             .toList());
   }
 
-  private static List<String> notes(Receipt r, @Nullable RollCall call, ComponentTables tables) {
-    List<String> notes = new ArrayList<>();
+  private static List<String> notes(
+      Receipt r, @Nullable RollCall call, ComponentTables tables, WeakGuards weak) {
+    List<String> notes = new ArrayList<>(weak.meanings());
     if (r.restored() != null) {
       notes.add(
           "Restored: this revoke was pending in the backup that the cluster was restored from. If you hold a receipt with this number from before the restore, that one says what happened.");
@@ -309,6 +310,15 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
 
   static String word(Enum<?> value) {
     return value.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+  }
+
+  /** The request came first, so the acceptance bounds it where its own clock was less exact. */
+  private static String requested(Receipt r) {
+    Moment own = r.requested();
+    Instant accepted = r.accepted().latest();
+    return own.earliest().isAfter(accepted)
+        ? "before its acceptance, though its node's clock said " + moment(own)
+        : moment(new Moment(own.earliest(), Collections.min(List.of(own.latest(), accepted))));
   }
 
   private static String moment(Moment moment) {

@@ -60,6 +60,28 @@ class ReadableTest {
   }
 
   @Test
+  void aRequestIsNeverShownAfterItsAcceptance() {
+    String accepted = "2027-01-15T08:00:00.000000Z";
+    Receipt receipt =
+        edited(r -> {
+          r.putObject("accepted").put("earliest", accepted).put("latest", accepted);
+          r.putObject("requested")
+              .put("earliest", "2027-01-15T07:59:59.998000Z")
+              .put("latest", "2027-01-15T08:00:00.001000Z");
+        });
+    assertThat(prose(receipt))
+        .contains("Requested 2027-01-15 08:00:00.000000 UTC, or up to 2.000 ms earlier");
+  }
+
+  @Test
+  void observingIsExplained() {
+    Receipt receipt =
+        edited(
+            r -> ((ObjectNode) r.at("/components/0")).put("enforcement", "kernel-timer-observing"));
+    assertThat(prose(receipt)).contains("Observing: its guard reported writes");
+  }
+
+  @Test
   void usersTextStaysText() {
     Receipt hostile =
         edited(r -> {

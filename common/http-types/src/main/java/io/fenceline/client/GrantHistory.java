@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *     A restored cluster cannot know that, so there it is false.
  * @param receipts the compact receipt of every revoke that the grants name, in order of id
  * @param omittedThrough if present, the revokes up to this id were not examined
- * @param otherSpelling the live grants under the other form of the patient's id, if there are any
+ * @param otherSpelling the other form of the patient's id, if that has ever granted anything. Its
+ *     count is of live grants, and may be 0.
  * @param restores the times for which grants and revokes are missing, if there are any
  */
 public record GrantHistory(

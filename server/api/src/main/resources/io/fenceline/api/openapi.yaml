@@ -1084,7 +1084,7 @@ components:
         receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
         omitted_through: { type: integer, description: "If present, the revokes up to this id were not examined." }
         other_spelling:
-          description: The live grants, to any app, under the other form of the patient's id. Absent if there are none.
+          description: The other form of the patient's id, if that has ever granted anything. Its count of live grants may be 0.
           $ref: "#/components/schemas/LiveTarget"
         restores:
           description: Grants and revokes between such times are missing. Absent if the cluster was never restored.

@@ -2,9 +2,11 @@ package io.fenceline.api;
 
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -22,11 +24,15 @@ class ConsoleRestoreIT extends OnOwnNodes {
     client.revoke(Targets.patient("kept"), "first", "breach").await();
     Path backup = backUp("n1");
     await(client.grant(Grant.of("newcomer", "steps", "labs")));
-    client.revoke(Targets.patient("revoker"), "second", "breach").await();
+    long lost = client.revoke(Targets.patient("revoker"), "second", "breach").await().id();
     restore(backup);
     cluster.log.startAll();
     awaitReady(NODES);
+    assertThatThrownBy(() -> await(client.receipt(lost))).hasMessageContaining(GAP);
     client.revoke(Targets.patient("newcomer")).await();
+    Target again = Targets.grant("revoker", "steps", "labs");
+    await(client.grant(new Grant(again, await(client.lookUp(again)).epoch())));
+    client.revoke(again).await();
     Browser browser = cluster.closing(new Browser());
     browser.signIn(config("n1"), cluster.files.profile().token());
     browser.shows("#cluster", "leader");
@@ -39,6 +45,10 @@ class ConsoleRestoreIT extends OnOwnNodes {
 
     browser.search(Map.of("patient", "revoker"));
     browser.shows("#grants", "or a revoke that the restore lost");
+    assertThat(browser.text("#grants")).containsSubsequence("a restore", "a revoke of this grant");
+
+    browser.search(Map.of("id", "" + lost));
+    browser.shows("#search-error", GAP);
 
     browser.search(Map.of("case", "breach"));
     browser.shows("#case .warn", "a restore may have lost");

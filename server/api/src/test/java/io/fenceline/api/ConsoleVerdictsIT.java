@@ -214,11 +214,78 @@ class ConsoleVerdictsIT {
           if (path !== "v1/status") return response;
           const status = await response.json();
           status.credentials.in_trouble++;
+          status.credentials.listed.unshift(
+            { kind: "token", name: "portal", ends: "2031-02-03T04:05:06Z", trouble: "not renewed" });
           return Response.json(status);
         };
         """);
 
-    browser.shows("#health", "1 credential in trouble");
+    browser.shows(
+        "#health", "1 credential in trouble", "portal", "2031-02-03 04:05:06", "not renewed");
+  }
+
+  @Test
+  void aReceiptIsNotGreenWhileItsGuardsAreUnknown() {
+    grant("ida", "steps", "labs");
+    failRequests("v1/registry?version");
+    await(client.declare(List.of(new Declaration("portal-1", "", "ops", 1))));
+    client.revoke(Targets.patient("ida")).await();
+    await(client.declare(List.of()));
+
+    browser.search(Map.of("patient", "ida"));
+
+    browser.shows("#grants", "steps");
+    browser.shows("#receipts [data-label='Outcome'] .warn", "not known whether");
+    browser.driver.executeScript("mend()");
+    browser.shows("#receipts [data-label='Outcome'] .warn", "portal-1 not fully guarded");
+  }
+
+  @Test
+  void theOtherSpellingIsNamedAfterItsGrantsHaveEnded() {
+    grant("Patient/77", "steps", "labs");
+    client.revoke(Targets.patient("Patient/77")).await();
+
+    browser.search(Map.of("patient", "77"));
+
+    browser.shows("#patient-note", "Patient/77", "have ended");
+  }
+
+  @Test
+  void aGrantsStateIsUnknownAfterALapseUntilItHasBeenReadAgain() {
+    grant("jo", "steps", "labs");
+    browser.search(Map.of("patient", "jo"));
+    browser.shows("#grants", "LIVE");
+    failRequests("v1/status");
+    browser.shows("#health", "Cannot confirm");
+    client.revoke(Targets.patient("jo")).await();
+
+    browser.driver.executeScript(
+        """
+        mend();
+        const real = fetch;
+        const released = new Promise((resolve) => { window.release = resolve; });
+        window.fetch = async (path, request) => {
+          if (path === "v1/grants/history") await released;
+          return real(path, request);
+        };
+        """);
+
+    browser.shows("#cluster", "leader");
+    assertThat(browser.text("#grants")).contains("unknown").doesNotContain("LIVE");
+    browser.driver.executeScript("release()");
+    browser.shows("#grants", "revoked");
+  }
+
+  /** Until the page's {@code mend()} is called. */
+  private static void failRequests(String prefix) {
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        window.mend = () => { window.fetch = real; };
+        window.fetch = (path, request) =>
+          path.startsWith(arguments[0]) ? Promise.reject(new Error()) : real(path, request);
+        """,
+        prefix);
   }
 
   private static void grant(String patient, String app, String scope) {

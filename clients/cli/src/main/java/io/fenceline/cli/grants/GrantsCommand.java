@@ -14,6 +14,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.ListedGrant;
+import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.util.List;
@@ -46,9 +47,14 @@ public final class GrantsCommand extends ClientCommand {
     show(client, target);
     OtherSpelling.of(target)
         .ifPresent(other -> {
-          long live = await(client.grantsOf(other)).stream().filter(ListedGrant::live).count();
+          List<ListedGrant> grants = await(client.grantsOf(other));
+          long live = grants.stream().filter(ListedGrant::live).count();
           if (live > 0) {
             note("Note: " + OtherSpelling.warning(other, live) + ".");
+          } else if (!grants.isEmpty()) {
+            note(
+                "Note: patient '%s' has grants that have ended, and may be the same person."
+                    .formatted(Printable.of(other.patient())));
           }
         });
     return Exit.DONE;

@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Reply;
+import io.fenceline.client.FencelineException;
 import io.fenceline.history.History;
 import io.fenceline.history.HistoryException;
+import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Progress;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SyncRequest;
@@ -23,8 +25,12 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
 
   /** Completes once the history holds all that was committed before now. */
   Future<Void> upToDate(ApiCall call) {
+    return synced(call).mapEmpty();
+  }
+
+  private Future<Answer> synced(ApiCall call) {
     Request.Builder sync = Request.newBuilder().setSync(SyncRequest.getDefaultInstance());
-    return log.submit(call, sync).compose(answer -> held(call, answer.getEvent()));
+    return log.submit(call, sync).compose(answer -> held(call, answer.getEvent()).map(answer));
   }
 
   /** Replies with what a question finds in a history that is up to date. */
@@ -47,11 +53,20 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
     if (id <= history.position()) {
       return Future.succeededFuture();
     }
-    return upToDate(call)
-        .compose(_ ->
+    return synced(call)
+        .compose(answer ->
             id <= history.position()
                 ? Future.succeededFuture()
-                : Future.failedFuture(NOT_FOUND.because("there is no receipt " + id)));
+                : Future.failedFuture(
+                    answer.getGapsCount() > 0
+                        ? perhapsDropped(id)
+                        : NOT_FOUND.because("there is no receipt " + id)));
+  }
+
+  private static FencelineException perhapsDropped(long id) {
+    return NOT_FOUND.because(
+        "receipt %d is not known. The cluster was restored from a backup, so it may be one of those that were made after the backup, and lost"
+            .formatted(id));
   }
 
   /** Waits for {@code completion}, and tells whether it came in time. */
@@ -81,9 +96,7 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
 
   /** Blocks. A restore leaves a gap in the ids, so one that {@link #exists} may still be absent. */
   Receipt read(long id) {
-    return history
-        .compact(id)
-        .orElseThrow(() -> NOT_FOUND.because("there is no receipt " + id + " since a restore"));
+    return history.compact(id).orElseThrow(() -> perhapsDropped(id));
   }
 
   /** Completes if the cluster has every receipt from first to last. */

@@ -4,6 +4,7 @@ import io.fenceline.base.Texts;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.ListedGrant;
+import io.fenceline.client.StillLive;
 import io.fenceline.history.Endings;
 import io.fenceline.history.History;
 import io.fenceline.history.Page;
@@ -31,9 +32,12 @@ record PatientGrants(History receipts, String patient, Answer listing) {
       List<ListedGrant> grants,
       @Nullable List<Long> unaffectedBy) {}
 
-  /** Of the grants to one app, or to all if that is empty. */
-  GrantHistory history(String app) {
-    return history(new Target(patient, app, ""));
+  /**
+   * Of the grants to one app, or to all if that is empty. A spelling with live grants is named
+   * before {@code other}.
+   */
+  GrantHistory history(String app, @Nullable StillLive other) {
+    return history(new Target(patient, app, ""), other);
   }
 
   /**
@@ -62,7 +66,7 @@ record PatientGrants(History receipts, String patient, Answer listing) {
         new ArrayList<>(
             page.stream().filter(r -> r.target().patient().isEmpty()).map(Receipt::id).toList());
     if (!ids.isEmpty()) {
-      GrantHistory history = history(asked);
+      GrantHistory history = history(asked, null);
       Long omitted = history.omittedThrough();
       Set<Long> named = named(history.grants());
       ids.removeIf(id -> named.contains(id) || (omitted != null && id <= omitted));
@@ -70,7 +74,7 @@ record PatientGrants(History receipts, String patient, Answer listing) {
     return ids;
   }
 
-  private GrantHistory history(Target asked) {
+  private GrantHistory history(Target asked, @Nullable StillLive other) {
     Endings endings = receipts.endings(patient, listing, Ledger.EPOCHS_SKIPPED_BY_RESTORE);
     List<ListedGrant> listed = GrantEndpoints.listed(patient, listing);
     List<GrantHistory.Entry> grants = new ArrayList<>();
@@ -96,7 +100,7 @@ record PatientGrants(History receipts, String patient, Answer listing) {
         grants,
         endings.receipts().stream().filter(receipt -> named.contains(receipt.id())).toList(),
         grants.isEmpty() ? null : endings.omittedThrough(),
-        RevokeReplies.stillLive(listing).stream().findAny().orElse(null),
+        RevokeReplies.stillLive(listing).stream().findAny().orElse(other),
         restores.isEmpty() ? null : restores);
   }
 

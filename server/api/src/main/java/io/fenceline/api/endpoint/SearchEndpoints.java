@@ -10,11 +10,17 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
+import io.fenceline.base.PatientIds;
+import io.fenceline.base.Texts;
+import io.fenceline.client.StillLive;
 import io.fenceline.history.Query;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Target;
 import io.vertx.core.Future;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -72,16 +78,39 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
   private Future<Reply> history(ApiCall call) {
     return call.body()
         .map(body -> RequestReader.one(body, PATIENT).getTarget())
-        .compose(of -> about(call, of.getPatient(), patient -> patient.history(of.getApp())));
+        .compose(of ->
+            otherSpelling(call, of.getPatient())
+                .compose(other ->
+                    about(
+                        call,
+                        of.getPatient(),
+                        patient -> patient.history(of.getApp(), other.orElse(null)))));
+  }
+
+  /** The other form of a patient's id, if that has ever granted anything. */
+  private Future<Optional<StillLive>> otherSpelling(ApiCall call, String patient) {
+    String other = PatientIds.otherSpelling(Texts.canonical(patient)).orElse(null);
+    if (other == null) {
+      return Future.succeededFuture(Optional.empty());
+    }
+    return list(call, other)
+        .map(listing -> {
+          int live = (int) listing.getListedList().stream().filter(ListedGrant::getLive).count();
+          return listing.getListedCount() == 0
+              ? Optional.empty()
+              : Optional.of(new StillLive(0, new Target(other, "", ""), live));
+        });
+  }
+
+  private Future<Answer> list(ApiCall call, String patient) {
+    Request.Builder list = Request.newBuilder();
+    list.getListBuilder().setPatient(patient);
+    return receipts.log().submit(call, list);
   }
 
   private Future<Reply> about(
       ApiCall call, String patient, Function<PatientGrants, Object> question) {
-    Request.Builder list = Request.newBuilder();
-    list.getListBuilder().setPatient(patient);
-    return receipts
-        .log()
-        .submit(call, list)
+    return list(call, patient)
         .compose(listing -> receipts.held(call, listing.getEvent()).map(listing))
         .map(listing -> new PatientGrants(receipts.history(), patient, listing))
         .compose(grants -> call.offload(workers, () -> Reply.json(question.apply(grants))));

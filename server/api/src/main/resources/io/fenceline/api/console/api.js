@@ -10,7 +10,7 @@
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,
  *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
  *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent,
- *   credentials?: {in_trouble: number}}} Status
+ *   credentials?: {in_trouble: number, listed: {kind: string, name: string, ends?: string, trouble?: string}[]}}} Status
  * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number,
  *   enforcement: string}} Member
  * @typedef {{earliest: string, latest: string}} Moment
@@ -27,7 +27,7 @@
  * @typedef {{target: {patient: string, app: string, scope: string}, live: boolean, ends?: string,
  *   ended_by: number[], perhaps_ended_by: number[], ended_by_restores: number}} Grant
  * @typedef {{never_granted: boolean, grants: Grant[], receipts: Receipt[], omitted_through?: number,
- *   other_spelling?: {target: {patient: string}, grants: number}}} GrantHistory
+ *   other_spelling?: {target: {patient: string}, grants: number}, restores?: Gap[]}} GrantHistory
  */
 
 const TIMEOUT_MILLIS = 5000;
@@ -45,6 +45,9 @@ let token = "";
 export function useToken(value) {
   token = value;
 }
+
+/** Rises while the view cannot be confirmed. An answer is current only if this has not risen since it was asked for. */
+export const contact = { lapses: 0 };
 
 /** The node answered, and said no. */
 export class Refusal extends Error {
@@ -115,8 +118,9 @@ export const hasRollCall = ({ format, restored, counts }) =>
 export const receipt = async (id) => (await ask(`v1/receipts/${encodeURIComponent(id)}`)).json();
 
 /** Milliseconds from request to completion. @param {Receipt} receipt @returns {number | undefined} */
-export function took({ requested, completed }) {
-  return completed && Math.max(0, Date.parse(completed.latest) - Date.parse(requested.latest));
+export function took({ requested, accepted, completed }) {
+  const asked = Math.min(Date.parse(requested.latest), Date.parse(accepted.latest));
+  return completed && Math.max(0, Date.parse(completed.latest) - asked);
 }
 
 /** Milliseconds from acceptance until no stale work could run. @param {Receipt} receipt @returns {number} */

@@ -10,7 +10,7 @@ import { endedState, UNKNOWN } from "./wording.js";
 /**
  * `settled` sums the first stretches, whose receipts are all complete and so are never read again.
  * @typedef {{selection: {case: string, from?: string, until?: string}, settled: CaseSummary, sum?: CaseSummary,
- *   lossy?: boolean, error?: string, version?: string, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
+ *   lossy?: boolean, error?: string, version?: string, lapses?: number, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
  */
 
 const MISSES_SHOWN = 10;
@@ -38,7 +38,8 @@ export function selectCase({ id, case: name, from, until }, redraw) {
 export async function refreshCase(status) {
   const mine = shown;
   const version = api.receiptsVersion(status);
-  if (!mine || mine.busy || mine.version === version) return false;
+  const { lapses } = api.contact;
+  if (!mine || mine.busy || (mine.version === version && mine.lapses === lapses)) return false;
   mine.busy = true;
   try {
     let sum = mine.settled;
@@ -47,7 +48,7 @@ export async function refreshCase(status) {
       if (!sum.pending) mine.settled = sum;
     } while (sum.more && shown === mine);
     const lossy = (await api.gaps(mine.selection)).length > 0;
-    Object.assign(mine, { sum, lossy, error: undefined, version });
+    Object.assign(mine, { sum, lossy, error: undefined, version, lapses });
   } catch (error) {
     Object.assign(mine, { sum: undefined, error: messageOf(error) });
   }
@@ -71,7 +72,7 @@ export function drawCase(current) {
   byId("case").hidden = !shown;
   if (!shown) return fill("misses", [], row, "");
   const { sum, firstMiss, saving, saved } = shown;
-  show("case-state", toned(current ? state(shown) : UNKNOWN));
+  show("case-state", toned(current && (!sum || shown.lapses === api.contact.lapses) ? state(shown) : UNKNOWN));
   show("case-total", sum?.last_stale ? total(shown.selection, sum, sum.last_stale) : "");
   /** @type {HTMLButtonElement} */ (byId("bundle")).disabled = !sum?.revokes || Boolean(saving);
   show("bundle-note", saved ? toned(saved) : "");

@@ -15,11 +15,12 @@ const VERSIONS_KEPT = 1000;
 let members = new Map();
 /** The declarations that the members do not meet. @type {import("./api.js").Shortfall[]} */
 let unmet = [];
-/** @type {Member[]} */
-let weak = [];
+/** Undefined while the registry is not known. @type {Member[] | undefined} */
+let weak;
 /** @type {Map<number, Member[]>} */
 const weakByVersion = new Map();
-let isFetchingVersion = false;
+/** The versions that are still to be fetched, the first of which is under way. @type {Set<number>} */
+const wanted = new Set();
 let version = -1;
 let fetchedAt = -Infinity;
 let ifNoMembers = "Loading.";
@@ -38,7 +39,7 @@ export async function refreshRegistry(status) {
   } catch (error) {
     members = new Map();
     unmet = [];
-    weak = [];
+    weak = undefined;
     version = -1;
     ifNoMembers = `Cannot list them: ${messageOf(error)}.`;
   }
@@ -47,21 +48,21 @@ export async function refreshRegistry(status) {
 /**
  * The components of a registry version that are not fully guarded. Another version than the list's is fetched for a later
  * drawing, one at a time.
- * @param {number} [asked] none for the list as it is @returns {Member[]}
+ * @param {number} [asked] none for the list as it is @returns {Member[] | undefined} undefined if they are not known
  */
 export function weakGuardsAt(asked = version) {
   if (asked === version) return weak;
-  if (!weakByVersion.has(asked) && !isFetchingVersion) void fetchWeakGuards(asked);
-  return weakByVersion.get(asked) ?? [];
+  if (!weakByVersion.has(asked) && !wanted.has(asked) && wanted.add(asked).size === 1) void fetchWeakGuards();
+  return weakByVersion.get(asked);
 }
 
-/** @param {number} asked */
-async function fetchWeakGuards(asked) {
-  isFetchingVersion = true;
-  const registry = await api.registry(asked).catch(() => undefined);
-  if (weakByVersion.size === VERSIONS_KEPT) weakByVersion.clear();
-  if (registry) weakByVersion.set(asked, registry.components.filter(weakness));
-  isFetchingVersion = false;
+async function fetchWeakGuards() {
+  for (const asked of wanted) {
+    const registry = await api.registry(asked).catch(() => undefined);
+    if (weakByVersion.size === VERSIONS_KEPT) weakByVersion.clear();
+    if (registry) weakByVersion.set(asked, registry.components.filter(weakness));
+    wanted.delete(asked);
+  }
 }
 
 /** @param {Status} status @param {boolean} current if not, only names are shown */
@@ -92,9 +93,9 @@ function drawComponents(status, current) {
   const filter = /** @type {HTMLInputElement} */ (byId("filter")).value.trim().toLowerCase();
   const tables = new Map(status.hosts.map((host) => [host.table, host]));
   const laggards = new Map(status.hosts.flatMap((host) => host.laggards.map((l) => [l.component, l])));
-  const lacking = unmet.map(({ declared: { name, kind, owner = "", count: wanted }, registered }) => ({
+  const lacking = unmet.map(({ declared: { name, kind, owner = "", count: declared }, registered }) => ({
     member: { number: name ? `name ${name}` : `kind ${kind}`, name: name ?? "(any)", kind: kind ?? "(any)", owner, host: "" },
-    state: absentState(registered, wanted),
+    state: absentState(registered, declared),
   }));
   const present = [...members.values()].map((member) => ({
     member,

@@ -48,6 +48,7 @@ async function refresh() {
 function draw() {
   const current = isCurrent();
   drawnAsCurrent = current;
+  if (!current) api.contact.lapses++;
   drawHeader(current);
   main.classList.toggle("stale", !current);
   drawPace(status, current, latest.page?.receipts ?? [], current ? (latest.error ?? "") : "");

@@ -13,7 +13,7 @@ import { endedOfSearch, endedState, liveAgain, missing, outcome } from "./wordin
 /**
  * A question, and its last answer. One that has been replaced is no longer drawn, however late it is answered.
  * @typedef {Page & {history?: GrantHistory, gaps?: Gap[]}} Answer
- * @typedef {{ask: (status: Status) => Promise<Answer>, page?: Answer, error?: string, version?: string, busy?: boolean}} Listing
+ * @typedef {{ask: (status: Status) => Promise<Answer>, page?: Answer, error?: string, version?: string, lapses?: number, busy?: boolean}} Listing
  */
 
 const PAGE = 50;
@@ -111,21 +111,23 @@ export function refreshReceipts(status, onAnswer) {
 async function refresh(each, status) {
   const version = api.receiptsVersion(status);
   const settled = each !== latest && each.page?.next !== undefined && each.page.receipts.every((r) => r.completed);
+  const { lapses } = api.contact;
   // A grant can be granted again, or get another end, without any receipt.
-  if (each.busy || ((settled || each.version === version) && !each.page?.history)) return false;
+  if (each.busy || ((settled || each.version === version) && !each.page?.history && each.lapses === lapses)) return false;
   each.busy = true;
   try {
-    Object.assign(each, { page: await each.ask(status), error: undefined, version });
+    Object.assign(each, { page: await each.ask(status), error: undefined, version, lapses });
   } catch (error) {
     const lasting = error instanceof api.Refusal && error.status < 408;
-    Object.assign(each, { page: undefined, error: messageOf(error), version: lasting ? version : undefined });
+    Object.assign(each, { page: undefined, error: messageOf(error), version: lasting ? version : undefined, lapses });
   }
   each.busy = false;
   return true;
 }
 
-/** @param {Status} status @param {boolean} current */
-export function drawReceipts(status, current) {
+/** @param {Status} status @param {boolean} confirmed whether the status is current */
+export function drawReceipts(status, confirmed) {
+  const current = confirmed && (!shown.page || shown.lapses === api.contact.lapses);
   const found = shown.page?.receipts ?? [];
   if (shown === latest && shown.page) {
     const pushedOut = drawn.filter((r) => r.id === focusedId && r.completed && r.id < (found[0]?.id ?? 0));
@@ -135,7 +137,7 @@ export function drawReceipts(status, current) {
   }
   const history = shown.page?.history;
   drawPatient(history, query, current);
-  drawCase(current);
+  drawCase(confirmed);
   byId("found").hidden = byId("patient").hidden && byId("case").hidden;
   fill("receipts", drawn, (receipt) => row(receipt, history, current), ifEmpty(status, current));
   show("search-error", shown !== latest && shown.error ? `Cannot search: ${shown.error}.` : "");

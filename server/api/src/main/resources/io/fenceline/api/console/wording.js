@@ -11,6 +11,10 @@ const SILENT_MILLIS = 1000;
 /** Who revokes a grant at its end. No token can have this name. */
 const END_DATE = "(end date)";
 
+const GUARDS_UNKNOWN = "it is not known whether every component had a full guard";
+
+const CREDENTIALS_NAMED = 3;
+
 /** Stands for any state while the view cannot be confirmed. @type {State} */
 export const UNKNOWN = { tone: "faint", text: "unknown" };
 
@@ -84,7 +88,7 @@ export function liveAgain(ended) {
 }
 
 /**
- * @param {Receipt} receipt @param {boolean} current @param {Member[]} weak those of its components that are known not to be fully guarded
+ * @param {Receipt} receipt @param {boolean} current @param {Member[] | undefined} weak its components that were not fully guarded, if that is known
  * @param {string} again as `liveAgain` gives it @returns {State}
  */
 export function outcome(receipt, current, weak, again) {
@@ -95,8 +99,9 @@ export function outcome(receipt, current, weak, again) {
     endedState(receipt).tone === "warn" && "it ended nothing",
     receipt.absent && absent(receipt.absent),
     !total && "no component was registered",
+    total > 0 && !weak && GUARDS_UNKNOWN,
   ].filter(Boolean);
-  const remarks = unusual(receipt, weak);
+  const remarks = unusual(receipt, weak ?? []);
   const verdict = buts.length ? `complete, but ${buts.join(", and ")}` : `complete: all ${count(total)} stopped their guarded work`;
   return { tone: buts.length || remarks.length ? "warn" : "good", text: [verdict, ...remarks].join("; ") };
 }
@@ -180,9 +185,18 @@ export function currentHosts(status) {
   return status.hosts.filter((host) => !host.lease_expired || !leased.has(host.host));
 }
 
+/** Names the first few credentials in trouble, with their ends. @param {Status} status @returns {string} */
+function troubled({ credentials }) {
+  const named = (credentials?.listed ?? [])
+    .filter(({ trouble }) => trouble)
+    .slice(0, CREDENTIALS_NAMED)
+    .map(({ kind, name, ends, trouble }) => `${kind} "${name}"${ends ? `, valid until ${utc(ends)}` : ""} (${trouble})`);
+  return [...named, ...(named.length < (credentials?.in_trouble ?? 0) ? ['"fenceline status" lists them all'] : [])].join("; ");
+}
+
 /**
  * All that is wrong, the worst first; or that nothing is. A weaker guard is a setting and no fault, so it comes last.
- * @param {Status} status @param {Member[]} weak @returns {State[]}
+ * @param {Status} status @param {Member[] | undefined} weak @returns {State[]}
  */
 export function headlines(status, weak) {
   const hosts = currentHosts(status);
@@ -211,12 +225,13 @@ export function headlines(status, weak) {
     [down > 0 && spare > 0, "warn", unreachable],
     [nodeTroubles > 0, "warn", `${counted(nodeTroubles, "log node")} in trouble`],
     [hostTroubles > 0, "warn", `${counted(hostTroubles, "host")} in trouble`],
-    [credentials > 0, "warn", `${counted(credentials, "credential")} in trouble: "fenceline status" says why`],
+    [credentials > 0, "warn", `${counted(credentials, "credential")} in trouble: ${troubled(status)}`],
     [stopped > 0, "warn", `${counted(stopped, "component")} fenced`],
     [!hosts.length, "warn", "No host has joined"],
   ];
   const wrong = checks.filter(([holds]) => holds).map(([, tone, text]) => ({ tone, text }));
   /** @type {State[]} */
   const states = wrong.length ? wrong : [{ tone: "good", text: "Healthy: every log node and host answers" }];
+  if (!weak) return [...states, { tone: "warn", text: "The components' guards are not known" }];
   return weak.length ? [...states, { tone: "warn", text: `${counted(weak.length, "component")} not fully guarded` }] : states;
 }

@@ -3,7 +3,7 @@ import { createHash } from 'node:crypto';
 import { gunzipSync } from 'node:zlib';
 import { base64, check, micros, moment, only, optionalTime, parseStrictly, same, sha256, text, u64 } from './encodings.mjs';
 import { weakGuards } from './guards.mjs';
-import { declarationsHash, memberBytes, registryLeaf, revokeLeaf, sealLeaf, statementFields } from './leaves.mjs';
+import { declarationsHash, memberBytes, registryLeaf, revokeLeaf, revokes, sealLeaf, statementFields } from './leaves.mjs';
 import { checkConsistency, checkGrowthAlone, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
 import { summarize } from './summary.mjs';
 import { openLog, openTally } from './trust.mjs';
@@ -32,7 +32,7 @@ function read(file) {
     const entries = Object.entries(parseStrictly(bytes.subarray(start, end)));
     check(entries.length === 1, 'a line has one key');
     const [[kind, value]] = entries;
-    if (start === 0) check([1, 2, 3].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 3 are known`);
+    if (start === 0) check([1, 2, 3, 4].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 4 are known`);
     start = end + 1;
     const isStatement = kind === 'seal' || kind === 'roll_call';
     check(isStatement || !listsAreNew, 'a seal or a roll call must follow exceptions');
@@ -116,7 +116,8 @@ function revokesOf(request, selection) {
   check(request.revokes.length > 0, 'a request has no revokes');
   [request.leaf, request.first].forEach(u64);
   return request.revokes.map((/** @type {any} */ item, /** @type {number} */ i) => {
-    only(item, 'target epoch known salt', 'ended');
+    only(item, 'target epoch known salt', 'ended hold');
+    check(revokes(item), 'a bundle holds only revokes');
     return { ...request, ...item, id: request.first + i, leaf: request.leaf + i };
   });
 }
@@ -148,7 +149,8 @@ export function verifyBundle(file, trust, kept) {
   const [header] = parts.bundle;
   only(header, 'format manifest manifest_leaf checkpoint endorsement', 'tally consistency');
   const untallied = parts.seal.some((seal) => 'open_work' in seal) ? 2 : 1;
-  check(header.format === ('tally' in header ? 3 : untallied), 'its format was changed');
+  const withHolds = parts.request.some((request) => request.revokes.some((/** @type {any} */ item) => 'hold' in item));
+  check(header.format === (withHolds ? 4 : 'tally' in header ? 3 : untallied), 'its format was changed');
   const { manifest } = header;
   const log = openLog(header, trust);
   checkLeaf(log, header.manifest_leaf, [manifest.tallied ? 2 : 1, 'M', manifestFields(manifest)], 'the manifest');

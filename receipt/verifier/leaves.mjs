@@ -8,17 +8,34 @@ const CAUSES = ['barred', 'exited', 'released', 'lease_expired', 'blocked_at_hos
 /** In order of their bits in a seal's leaf. */
 const SEAL_FLAGS = ['blocked_at_host', 'restored'];
 
+/** The kind of leaf of each action on a hold. */
+const ACTIONS = new Map([['hold', 'H'], ['lift', 'L'], ['revoke', 'R'], ['revoke_and_bar', 'B']]);
+
+/** Whether a receipt, or a bundle's item, is of a revoke. @param {any} r */
+export const revokes = (r) => !('hold' in r) || ['revoke', 'revoke_and_bar'].includes(r.hold.action);
+
+/** @param {any} r @returns {Leaf} its leaf's version and kind, and the fields that only version 4 has */
+function holdPart(r) {
+  if (!('hold' in r)) return ['ended' in r ? 2 : 1, 'R', []];
+  only(r.hold, 'action covered', 'closes reason');
+  const { action, covered, closes = 0, reason = '' } = r.hold;
+  const kind = ACTIONS.get(action) ?? '';
+  check(kind !== '' && 'ended' in r && r.hold.closes !== 0 && r.hold.reason !== '', 'bad hold');
+  return [4, kind, [u32(covered), u64(closes), text(reason)]];
+}
+
 /** @param {any} r @param {string} salt @returns {Leaf} */
 export function revokeLeaf(r, salt) {
   const { patient = '', app = '', scope = '' } = r.target;
   const parts = Object.entries({ patient, app, scope });
   same(r.target, Object.fromEntries(parts.filter(([, part]) => part !== '')), 'target');
   check(typeof r.known === 'boolean', 'bad boolean');
-  return ['ended' in r ? 2 : 1, 'R', [
+  const [version, kind, hold] = holdPart(r);
+  return [version, kind, [
     base64(salt, 16), text(r.cluster), u64(r.id), text(patient), text(app), text(scope),
     u32(r.epoch), u8(Number(r.known)), text(r.requester), moment(r.requested), moment(r.accepted),
     u32(r.bound_millis), u64(r.registry_version), ...('ended' in r ? [u32(r.ended)] : []),
-    ...('case' in r ? [text(r.case)] : []),
+    ...hold, ...('case' in r ? [text(r.case)] : []),
   ]];
 }
 

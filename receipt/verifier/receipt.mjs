@@ -2,7 +2,7 @@
 import { existsSync, readFileSync } from 'node:fs';
 import { check, micros, only, parseStrictly, same } from './encodings.mjs';
 import { weakGuards } from './guards.mjs';
-import { declarationsHash, registryDigest, registryLeaf, revokeLeaf, sealLeaf, shortfalls, statementFields } from './leaves.mjs';
+import { declarationsHash, registryDigest, registryLeaf, revokeLeaf, revokes, sealLeaf, shortfalls, statementFields } from './leaves.mjs';
 import { checkLeaf } from './merkle.mjs';
 import { openLog } from './trust.mjs';
 
@@ -97,11 +97,11 @@ function checkAbsent(r, declared) {
 /** @param {string} file its name @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */
 export function verifyReceipt(file, bytes, trust) {
   const r = parseStrictly(bytes);
-  check([1, 2, 3].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 3 are known`);
+  check([1, 2, 3, 4].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 4 are known`);
   check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
   only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
     'last_stale completed registry_version counts fenced expired_hosts components proof',
-    'ended case restored absent open_work');
+    'ended case hold restored absent open_work');
   const { proof } = r;
   only(proof, 'salt seal revoke_leaf registry_leaf seal_leaf checkpoint endorsement', 'declared');
   check(!('declared' in proof) || proof.declared.length > 0, 'declared is empty');
@@ -121,12 +121,16 @@ export function verifyReceipt(file, bytes, trust) {
   const sealed = micros(r.completed.latest);
   const deadline = micros(r.accepted.latest) + BigInt(r.bound_millis) * 1000n;
   check(micros(r.last_stale) === (sealed < deadline ? sealed : deadline), 'last_stale was changed');
-  const ended = 'ended' in r ? `; live grants ended: ${r.ended}` : '';
+  const ended = 'ended' in r && revokes(r) ? `; live grants ended: ${r.ended}` : '';
   const restored = r.restored ? '; closed after a restore' : '';
   const lacking = checkAbsent(r, proof.declared ?? []);
   const absent = lacking ? `; declared components absent: ${lacking}` : '';
   const beside = rollCallOf(file);
   const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';
-  return `receipt ${r.id}: the guarded work of all ${r.counts.total} components stopped by ${r.last_stale}` +
-    `${called}${work}${ended}${restored}${absent}${weakGuards(r.components)}; signed by ${log.signers}`;
+  const action = r.hold?.action;
+  if (action === 'lift') return `receipt ${r.id}: a LIFT of hold ${r.hold.closes}, which stopped nothing; signed by ${log.signers}`;
+  const held = action === 'hold' ? `a HOLD of ${r.hold.covered} live grants, which revoked nothing; until it is lifted, ` : '';
+  const barred = action === 'revoke_and_bar' ? '; the app was barred' : '';
+  return `receipt ${r.id}: ${held}the guarded work of all ${r.counts.total} components stopped by ${r.last_stale}` +
+    `${called}${work}${ended}${barred}${restored}${absent}${weakGuards(r.components)}; signed by ${log.signers}`;
 }

@@ -43,6 +43,10 @@ class LeaseExpired(Refused):
     """The grant cannot be confirmed now: keep the work, and try again."""
 
 
+class Held(LeaseExpired):
+    """A ticket's grant is on hold, perhaps for days: keep this work, and go on with other work."""
+
+
 class PartlyWritten(Error):
     """A large write was refused after its first `written` bytes, which are in the file."""
 
@@ -162,6 +166,8 @@ class Api(threading.local):
             raise
         self._idle.append(connection)
         if response.status >= 400:
+            if answer.get("type") == "urn:fenceline:problem:held":
+                raise Held(answer["detail"])
             raise _ERRORS.get(response.status, Error)(answer.get("detail", response.reason))
         return answer
 

@@ -30,6 +30,11 @@ class Files(unittest.TestCase):
             self.assertRaises(fenceline.Revoked, sidecar.write, file, b"dead", LIVE + DEAD)
         self.assertEqual(path.stat().st_size, 9_000_005)
 
+    def test_a_held_write_names_the_hold_and_leaves_nothing(self) -> None:
+        with (EXPORTS / "held").open("wb") as file:
+            self.assertRaises(fenceline.Held, sidecar.write, file, b"held", [os.environ["HELD"]])
+        self.assertEqual((EXPORTS / "held").read_bytes(), b"")
+
     def test_an_array_is_written_whole(self) -> None:
         samples = array.array("d", range(5_000_000))
         with (EXPORTS / "array").open("wb") as file:

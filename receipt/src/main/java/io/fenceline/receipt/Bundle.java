@@ -13,11 +13,19 @@ import org.jspecify.annotations.Nullable;
  * @param hashes the {@link MultiProof} of the evidence, in base64
  */
 public record Bundle(Header header, BundleSummary summary, Evidence evidence, List<String> hashes) {
-  /** The newest format, which is that of every bundle with a {@link Tally}. */
-  public static final int FORMAT = 3;
+  /** The newest format. */
+  public static final int FORMAT = 4;
 
-  /** The format of a bundle that has no tally. */
-  public static int formatOf(Evidence evidence) {
+  /** The oldest format that can say it all, with or without a {@link Tally}. */
+  public static int formatOf(Evidence evidence, boolean tallied) {
+    if (evidence.requests().stream()
+        .flatMap(request -> request.revokes().stream())
+        .anyMatch(item -> item.hold() != null)) {
+      return 4;
+    }
+    if (tallied) {
+      return 3;
+    }
     return evidence.seals().stream().allMatch(seal -> seal.statement().openWork().isEmpty())
         ? 1
         : 2;
@@ -68,7 +76,7 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
 
   /** With a tally, and the checkpoint as its signers have signed it. */
   public Bundle with(Tally.Signed tally) {
-    return with(FORMAT, tally.checkpoint(), tally.note(), header.consistency());
+    return with(formatOf(evidence, true), tally.checkpoint(), tally.note(), header.consistency());
   }
 
   /** With more signatures on its checkpoint, and perhaps the way there from an older one. */

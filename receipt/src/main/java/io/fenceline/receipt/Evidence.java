@@ -102,17 +102,24 @@ public record Evidence(
           requested,
           accepted,
           boundMillis,
-          registryVersion);
+          registryVersion,
+          item.hold());
     }
   }
 
   /** What one revoke does not share with the others of its request. */
   @Json
   public record Item(
-      Target target, int epoch, boolean known, @Nullable Integer ended, String salt) {
+      Target target,
+      int epoch,
+      boolean known,
+      @Nullable Integer ended,
+      @Nullable HoldStep hold,
+      String salt) {
     public Item {
       requireNonNull(target, "target is missing");
       requireNonNull(salt, "salt is missing");
+      Checks.require(hold == null || hold.action().revokes(), "a bundle holds only revokes");
     }
   }
 

@@ -16,11 +16,11 @@ public final class Leaves {
 
   private Leaves() {}
 
-  /** The leaf hash of a revoke. */
+  /** The leaf hash of a revoke, a hold or a lift. */
   public static byte[] revoke(Revoke revoke, byte[] salt) {
     Target target = revoke.target();
     Leaves leaf =
-        start(revoke.format(), 'R')
+        start(revoke.format(), revoke.action().code())
             .raw(salt)
             .text(revoke.cluster())
             .u64(revoke.id())
@@ -35,6 +35,10 @@ public final class Leaves {
             .u32(revoke.boundMillis())
             .u64(revoke.registryVersion());
     leaf = revoke.ended() == null ? leaf : leaf.u32(revoke.ended());
+    HoldStep hold = revoke.hold();
+    if (hold != null) {
+      leaf.u32(hold.covered()).u64(hold.closes()).text(hold.reason());
+    }
     return (revoke.caseReference() == null ? leaf : leaf.text(revoke.caseReference())).leafHash();
   }
 

@@ -10,8 +10,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What became of one revoke. The compact form has no {@code components} and no {@code proof}. The
- * full form of a complete receipt has both, and a {@link Verifier} can check it offline.
+ * What became of one revoke, hold or lift: see {@link #action}. The compact form has no {@code
+ * components} and no {@code proof}. The full form of a complete receipt has both, and a {@link
+ * Verifier} can check it offline.
  *
  * @param format from 1 to {@link #FORMAT}. A receipt keeps the format that it was made in.
  * @param cluster the cluster's number, as 16 hexadecimal digits
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param known false if the log had never granted anything that the target covers
  * @param ended how many live grants it ended; null for a revoke from before they were counted
  * @param caseReference the case that the requester filed it under, if any
+ * @param hold what it did to a hold; null for a plain revoke
  * @param boundMillis the published bound
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
@@ -44,6 +46,7 @@ public record Receipt(
     boolean known,
     @Nullable Integer ended,
     @JsonProperty("case") @Nullable String caseReference,
+    @Nullable HoldStep hold,
     String requester,
     Moment requested,
     Moment accepted,
@@ -59,7 +62,7 @@ public record Receipt(
     @Nullable Absent absent,
     @Nullable List<Component> components,
     @Nullable Proof proof) {
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   /** A restore skips at least this many ids, and no cluster counts so far without one. */
   public static final long IDS_SKIPPED_BY_RESTORE = 1_000_000_000_000L;
@@ -118,7 +121,7 @@ public record Receipt(
       @Nullable Boolean restored,
       Outcomes.Summary summary) {
     return new Receipt(
-        Math.max(restored == null ? revoke.format() : 2, summary.format()),
+        Math.max(Math.max(revoke.format(), restored == null ? 1 : 2), summary.format()),
         revoke.cluster(),
         revoke.id(),
         completed == null ? State.PENDING : State.COMPLETE,
@@ -127,6 +130,7 @@ public record Receipt(
         revoke.known(),
         revoke.ended(),
         revoke.caseReference(),
+        revoke.hold(),
         revoke.requester(),
         revoke.requested(),
         revoke.accepted(),
@@ -176,6 +180,7 @@ public record Receipt(
         known,
         ended,
         caseReference,
+        hold,
         requester,
         requested,
         accepted,
@@ -195,6 +200,10 @@ public record Receipt(
 
   public boolean isComplete() {
     return state == State.COMPLETE;
+  }
+
+  public HoldStep.Action action() {
+    return revoke().action();
   }
 
   /** Whether the revoke is known to have ended no live grant. */
@@ -228,6 +237,7 @@ public record Receipt(
         requested,
         accepted,
         boundMillis,
-        registryVersion);
+        registryVersion,
+        hold);
   }
 }

@@ -3,7 +3,10 @@ package io.fenceline.receipt;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** What the log recorded when it accepted a revoke. {@link Receipt} explains each part. */
+/**
+ * What the log recorded when it accepted a revoke, a hold or a lift. {@link Receipt} explains each
+ * part.
+ */
 public record Revoke(
     String cluster,
     long id,
@@ -16,10 +19,19 @@ public record Revoke(
     Moment requested,
     Moment accepted,
     int boundMillis,
-    long registryVersion) {
+    long registryVersion,
+    @Nullable HoldStep hold) {
+  public Revoke {
+    Checks.require(hold == null || ended != null, "ended is missing");
+  }
+
+  public HoldStep.Action action() {
+    return hold == null ? HoldStep.Action.REVOKE : hold.action();
+  }
+
   /** The version of its leaf. Format 1 did not count the grants that a revoke ended. */
   int format() {
-    return ended == null ? 1 : 2;
+    return hold != null ? 4 : ended == null ? 1 : 2;
   }
 
   /** The moment by which every lease that lacks this revoke has run out. */

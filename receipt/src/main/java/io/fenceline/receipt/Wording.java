@@ -15,6 +15,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   static final String NOT_DELETED =
       "Stopped is not deleted. This does not say that copies made earlier were erased, or that data already sent elsewhere was recalled.";
   static final String ABSENT = "Declared, but not registered";
+  private static final String FOR_READING =
+      "This page is for reading. The proof is the full receipt as JSON, which \"fenceline verify\" checks with the cluster's public key.";
 
   /** A table without a header has a label and a value in each row. */
   record Table(String title, List<String> header, List<List<String>> rows) {
@@ -44,11 +46,18 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
 
   private static Wording of(
       Receipt r, @Nullable RollCall call, boolean everyone, @Nullable List<Component> roster) {
+    if (r.action() == HoldStep.Action.LIFT) {
+      return ofLift(r);
+    }
+    boolean isHold = r.action() == HoldStep.Action.HOLD;
     ComponentTables tables = new ComponentTables(r, call);
     WeakGuards weak =
         WeakGuards.among(Stream.ofNullable(roster).flatMap(List::stream).map(Component::member));
     List<String> lead = new ArrayList<>();
-    lead.add(subject(r.target()) + effect(r));
+    lead.add(subject(r.target()) + (isHold ? held(r) : effect(r)));
+    if (r.action() == HoldStep.Action.REVOKE_AND_BAR) {
+      lead.add("The app was also barred, so it gets no new grant until that bar is lifted.");
+    }
     lead.add(standing(r, call) + unheard(r) + waited(r) + absence(r));
     weak.warning().forEach(lead::add);
     if (roster == null && r.counts().total() > 0) {
@@ -57,13 +66,16 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     }
     lead.addAll(List.of(WeakGuards.SCOPE, NOT_DELETED));
     return new Wording(
-        "Revocation receipt %d: %s%s%s%s"
+        "%s receipt %d: %s%s%s%s"
             .formatted(
+                isHold ? "Hold" : "Revocation",
                 r.id(),
                 !r.isComplete()
                     ? "pending"
                     : r.restored() == null ? "complete" : "closed after a restore",
-                r.endedNothing() ? ", but it ended no grant" : "",
+                isHold
+                    ? (covered(r) == 0 ? ", but it held no live grant" : "")
+                    : (r.endedNothing() ? ", but it ended no grant" : ""),
                 r.absent() == null ? "" : "; declared components are absent",
                 weak.titleSuffix()),
         lead,
@@ -76,6 +88,38 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             tables.silent(),
             tables.components(everyone)),
         notes(r, call, tables, weak));
+  }
+
+  /** A lift stops nothing, so the outcomes of its components say nothing. */
+  private static Wording ofLift(Receipt r) {
+    return new Wording(
+        "Lift receipt %d: %s".formatted(r.id(), word(r.state())),
+        List.of(
+            subject(r.target())
+                + " was freed of one hold, which covered "
+                + liveGrants(covered(r))
+                + ".",
+            "A grant that another hold covers stays held, and one that was revoked stays revoked. This does not say that any work stopped."),
+        List.of(facts(r)),
+        List.of(FOR_READING));
+  }
+
+  private static String held(Receipt r) {
+    return " was put on hold. That covered %s%s. Nothing was revoked, and the access returns if the hold is lifted."
+        .formatted(liveGrants(covered(r)), r.known() ? "" : ", so check the spelling");
+  }
+
+  private static int covered(Receipt r) {
+    return Objects.requireNonNull(r.hold()).covered();
+  }
+
+  private static String liveGrants(int count) {
+    return count + (count == 1 ? " live grant" : " live grants");
+  }
+
+  /** Since when no guarded work ran, and for a hold, until when. */
+  private static String stopped(Receipt r) {
+    return time(r.lastStale()) + (r.action().revokes() ? "" : ", for as long as the hold is open");
   }
 
   private static String subject(Target t) {
@@ -104,15 +148,14 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     if (r.ended() == 0) {
       return " was to be withdrawn, but no grant ended. Every such grant had ended before, so check whether another was meant.";
     }
-    return " was withdrawn. That ended %d live %s."
-        .formatted(r.ended(), r.ended() == 1 ? "grant" : "grants");
+    return " was withdrawn. That ended " + liveGrants(r.ended()) + ".";
   }
 
   private static String standing(Receipt r, @Nullable RollCall call) {
     Counts c = r.counts();
     if (!r.isComplete()) {
       return "Not every component is accounted for yet: %d of %d are pending. Even so, no guarded work can read, copy or export data under this access after %s."
-          .formatted(c.pending(), c.total(), time(r.lastStale()));
+          .formatted(c.pending(), c.total(), stopped(r));
     }
     if (c.total() == 0) {
       return r.absent() == null
@@ -126,15 +169,11 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
               : "; %s confirmed; %s silent"
                   .formatted(number(call.counts().confirmed()), number(call.counts().silent()));
       return "All %s stopped%s. No guarded work read, copied or exported data under this access after %s."
-          .formatted(number(c.total()), answers, time(r.lastStale()));
+          .formatted(number(c.total()), answers, stopped(r));
     }
     return "Every registered component has stopped. Of %d, %d acknowledged and %d %s fenced off. No guarded work read, copied or exported data under this access after %s."
         .formatted(
-            c.total(),
-            c.acknowledged(),
-            c.fenced(),
-            c.fenced() == 1 ? "was" : "were",
-            time(r.lastStale()));
+            c.total(), c.acknowledged(), c.fenced(), c.fenced() == 1 ? "was" : "were", stopped(r));
   }
 
   private static String unheard(Receipt r) {
@@ -231,18 +270,23 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   }
 
   private static Table facts(Receipt r) {
+    HoldStep hold = r.hold();
+    boolean stops = r.action() != HoldStep.Action.LIFT;
     return new Table(
         "Details",
         List.of(),
         Stream.of(
                 List.of("Case", Objects.requireNonNullElse(r.caseReference(), "")),
+                List.of("Reason", hold == null ? "" : hold.reason()),
+                List.of(
+                    "Closes hold", hold == null || hold.closes() == 0 ? "" : "" + hold.closes()),
                 List.of("Asked for by", r.requester()),
                 List.of("Requested", requested(r)),
                 List.of("Accepted", moment(r.accepted())),
                 List.of("Completed", r.completed() == null ? "not yet" : moment(r.completed())),
-                List.of("Last stale moment", time(r.lastStale())),
-                List.of("Promised bound", r.boundMillis() + " ms after acceptance"),
-                List.of("Epoch", Integer.toString(r.epoch())),
+                List.of("Last stale moment", stops ? time(r.lastStale()) : ""),
+                List.of("Promised bound", stops ? r.boundMillis() + " ms after acceptance" : ""),
+                List.of("Epoch", r.action().revokes() ? Integer.toString(r.epoch()) : ""),
                 List.of("Registry version", Long.toString(r.registryVersion())),
                 List.of("Cluster", r.cluster()))
             .filter(row -> !row.get(1).isEmpty())
@@ -290,8 +334,10 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     if (r.components() == null && (r.isAbridged() || !r.expiredHosts().isEmpty())) {
       notes.add("Not every fenced component is named here. The full receipt lists them all.");
     }
-    notes.add(
-        "This page is for reading. The proof is the full receipt as JSON, which \"fenceline verify\" checks with the cluster's public key.");
+    if (!r.action().revokes()) {
+      notes.replaceAll(note -> note.replace("revoke", "hold"));
+    }
+    notes.add(FOR_READING);
     return notes;
   }
 

@@ -22,6 +22,7 @@ import io.fenceline.cli.grants.BackfillCommand;
 import io.fenceline.cli.grants.ConsentCommand;
 import io.fenceline.cli.grants.GrantCommand;
 import io.fenceline.cli.grants.GrantsCommand;
+import io.fenceline.cli.grants.HoldCommands;
 import io.fenceline.cli.grants.RevokeCommand;
 import io.fenceline.cli.local.DownCommand;
 import io.fenceline.cli.local.UpCommand;
@@ -65,6 +66,7 @@ public final class Main {
           GrantCommand.class,
           GrantsCommand.class,
           RevokeCommand.class,
+          HoldCommands.class,
           ConsentCommand.class,
           BackfillCommand.class,
           ReceiptCommands.class,
@@ -90,7 +92,7 @@ public final class Main {
           HelpCommand.class);
 
   private static final Set<String> EVERYDAY_CALLS =
-      Set.of("status", "grant", "grants", "revoke", "receipt", "checkpoint");
+      Set.of("status", "grant", "grants", "revoke", "hold", "receipt", "checkpoint");
 
   private static final String FOOTER =
       """

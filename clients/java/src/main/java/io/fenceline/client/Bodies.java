@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes request bodies field by field. An object mapper is as fast once warm, but would delay a
@@ -32,6 +33,36 @@ final class Bodies {
 
   static byte[] of(Search search) {
     return object(search, Bodies::search);
+  }
+
+  static byte[] hold(Target target, String caseReference, String reason) {
+    return object(
+        target,
+        (out, unused) -> {
+          target(out, target);
+          out.writeStringField("case", caseReference);
+          out.writeStringField("reason", reason);
+        });
+  }
+
+  static byte[] closing(long hold, String reason) {
+    return object(
+        hold,
+        (out, unused) -> {
+          out.writeNumberField("hold", hold);
+          text(out, "reason", reason);
+        });
+  }
+
+  static byte[] holdsAfter(long after, @Nullable String caseReference) {
+    return object(
+        after,
+        (out, unused) -> {
+          out.writeNumberField("after", after);
+          if (caseReference != null) {
+            out.writeStringField("case", caseReference);
+          }
+        });
   }
 
   static byte[] targets(String name, List<Target> targets) {
@@ -95,6 +126,7 @@ final class Bodies {
     if (search.caseReference() != null) {
       out.writeStringField("case", search.caseReference());
     }
+    text(out, "include", search.withHolds() ? "holds" : "");
     out.writeNumberField("after", search.after());
     out.writeNumberField("limit", search.limit());
   }

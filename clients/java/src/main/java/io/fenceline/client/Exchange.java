@@ -73,8 +73,15 @@ record Exchange(
 
   /** The same with a new key, so that a copy which arrives late cannot undo a later call. */
   Exchange once() {
+    return withKey(UUID.randomUUID().toString());
+  }
+
+  Exchange withKey(String idempotencyKey) {
+    if (!ApiProtocol.isIdempotencyKey(idempotencyKey)) {
+      throw new IllegalArgumentException(ApiProtocol.IDEMPOTENCY_KEY_RULE);
+    }
     Map<String, String> keyed = new HashMap<>(headers);
-    keyed.put(ApiProtocol.IDEMPOTENCY_KEY, UUID.randomUUID().toString());
+    keyed.put(ApiProtocol.IDEMPOTENCY_KEY, idempotencyKey);
     return new Exchange(method, uri, keyed, body, weight, null);
   }
 

@@ -175,6 +175,70 @@ public final class FencelineClient implements AutoCloseable {
     return call.revocation();
   }
 
+  /**
+   * Stops access by a revoke's deadline, and ends nothing. It yields the complete receipt, whose id
+   * is the hold's.
+   */
+  public CompletableFuture<Receipt> hold(Target target, String caseReference, String reason) {
+    return hold(target, caseReference, reason, UUID.randomUUID().toString());
+  }
+
+  /**
+   * The same key gives the first hold again. If that has been closed, it fails with {@link
+   * Problem.Kind#NOT_DONE}.
+   */
+  public CompletableFuture<Receipt> hold(
+      Target target, String caseReference, String reason, String idempotencyKey) {
+    byte[] body = Bodies.hold(target, caseReference, reason);
+    return completed(Exchange.post("/v1/holds", body).withKey(idempotencyKey));
+  }
+
+  /** Revokes a whole app, and refuses it new grants until the receipt's id is {@link #lift}ed. */
+  public CompletableFuture<Receipt> revokeAndBar(
+      String app, String caseReference, String reason, String idempotencyKey) {
+    byte[] body = Bodies.hold(Targets.app(app), caseReference, reason);
+    return completed(Exchange.post("/v1/bars", body).withKey(idempotencyKey));
+  }
+
+  /** Closes one hold or bar. A repeat gives the first receipt. The reason may be empty. */
+  public CompletableFuture<Receipt> lift(long hold, String reason) {
+    return completed(Exchange.post("/v1/holds/lift", Bodies.closing(hold, reason)));
+  }
+
+  /** Revokes a hold's target and closes the hold in one step, so that access never returns. */
+  public CompletableFuture<Receipt> revokeHeld(long hold, String reason) {
+    return completed(Exchange.post("/v1/holds/revoke", Bodies.closing(hold, reason)));
+  }
+
+  /** As {@link #revokeHeld} for the hold of a whole app, with the bar of {@link #revokeAndBar}. */
+  public CompletableFuture<Receipt> revokeAndBarHeld(long hold, String reason) {
+    return completed(Exchange.post("/v1/holds/revoke?bar=true", Bodies.closing(hold, reason)));
+  }
+
+  private CompletableFuture<Receipt> completed(Exchange request) {
+    return quick(query(request, Receipt.class))
+        .thenCompose(receipt -> completeReceipt(receipt.id()));
+  }
+
+  /**
+   * A page of the open holds and bars with ids above {@code after}, of one case unless that is
+   * null.
+   */
+  public CompletableFuture<Hold.Page> holds(long after, @Nullable String caseReference) {
+    return bulk(
+        query(
+            Exchange.post("/v1/holds/list", Bodies.holdsAfter(after, caseReference)),
+            Hold.Page.class));
+  }
+
+  /**
+   * Lets a cluster from before 0.5.0 take holds. From then on no older agent or guard gets a lease,
+   * and that cannot be undone.
+   */
+  public CompletableFuture<Void> declareFleetUpgraded() {
+    return act(Exchange.of(HttpMethod.PUT, "/v1/fleet-upgraded"), Route.HEALTHY);
+  }
+
   /** What {@link #revokeBatch} would end now. It changes nothing. */
   public CompletableFuture<Preview> preview(List<Target> targets) {
     byte[] body = Bodies.targets("targets", targets);

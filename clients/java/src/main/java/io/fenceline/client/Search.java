@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param after only ids above this: 0, or the last page's {@link Page#next}
  * @param limit the most receipts on a page, up to 1,000
  * @param caseReference only the revokes of this case
+ * @param withHolds whether it finds holds and lifts as well as revokes
  */
 public record Search(
     Target target,
@@ -23,7 +24,8 @@ public record Search(
     @Nullable Instant until,
     long after,
     int limit,
-    @Nullable String caseReference) {
+    @Nullable String caseReference,
+    boolean withHolds) {
   public static final Search ALL = of(new Target("", "", ""));
 
   /**
@@ -41,6 +43,17 @@ public record Search(
       @Nullable List<ListedGrant> grants,
       @Nullable List<Long> unaffectedBy) {}
 
+  /** For revokes only. */
+  public Search(
+      Target target,
+      @Nullable Instant from,
+      @Nullable Instant until,
+      long after,
+      int limit,
+      @Nullable String caseReference) {
+    this(target, from, until, after, limit, caseReference, false);
+  }
+
   /** In any case, or none. */
   public Search(
       Target target, @Nullable Instant from, @Nullable Instant until, long after, int limit) {
@@ -52,14 +65,18 @@ public record Search(
   }
 
   public Search withAfter(long after) {
-    return new Search(target, from, until, after, limit, caseReference);
+    return new Search(target, from, until, after, limit, caseReference, withHolds);
   }
 
   public Search withCase(@Nullable String caseReference) {
-    return new Search(target, from, until, after, limit, caseReference);
+    return new Search(target, from, until, after, limit, caseReference, withHolds);
   }
 
   public Search withLimit(int limit) {
-    return new Search(target, from, until, after, limit, caseReference);
+    return new Search(target, from, until, after, limit, caseReference, withHolds);
+  }
+
+  public Search includingHolds() {
+    return new Search(target, from, until, after, limit, caseReference, true);
   }
 }

@@ -33,6 +33,7 @@ public record GrantHistory(
    * @param perhapsEndedBy those of revokes that covered it at a time for which the log has no
    *     record of whether it was live
    * @param endedByRestores how often a restore from a backup ended it, which has no receipt
+   * @param hold an open hold that covers it, if there is one
    */
   public record Entry(
       Target target,
@@ -41,5 +42,6 @@ public record GrantHistory(
       @Time @Nullable Instant ends,
       List<Long> endedBy,
       List<Long> perhapsEndedBy,
-      int endedByRestores) {}
+      int endedByRestores,
+      @Nullable HeldBy hold) {}
 }

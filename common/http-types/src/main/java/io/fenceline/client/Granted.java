@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The outcome of a batch of grants.
  *
  * @param conflicts the items that named another epoch than the current one, and changed nothing;
- *     and those whose end has passed
+ *     those whose end has passed; and those that a hold keeps from being granted
  * @param tickets one for each item, and null for a conflict; empty if none were asked for
  * @param ends the items whose grants now have an end, which may be earlier than they asked
  */
@@ -29,6 +29,11 @@ public record Granted(
    *
    * @param index its place in the batch, from 0
    * @param epoch the grant's current epoch
+   * @param hold an open hold that covers it, if there is one
    */
-  public record Conflict(int index, int epoch) {}
+  public record Conflict(int index, int epoch, @Nullable HeldBy hold) {
+    public Conflict(int index, int epoch) {
+      this(index, epoch, null);
+    }
+  }
 }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param granted when it was made live, if it is. Repeating a live grant does not move this.
  * @param grantedBefore in place of that, if a release before 0.3.0 made it live. Both are null
  *     until the log's first change after the upgrade.
+ * @param hold an open hold that covers it, if there is one
  */
 public record ListedGrant(
     Target target,
@@ -20,9 +21,10 @@ public record ListedGrant(
     boolean live,
     @Time @Nullable Instant ends,
     @Time @Nullable Instant granted,
-    @Time @Nullable Instant grantedBefore) {
+    @Time @Nullable Instant grantedBefore,
+    @Nullable HeldBy hold) {
   public ListedGrant(Target target, int epoch, boolean live, @Nullable Instant ends) {
-    this(target, epoch, live, ends, null, null);
+    this(target, epoch, live, ends, null, null, null);
   }
 
   public ListedGrant(Target target, int epoch, boolean live) {

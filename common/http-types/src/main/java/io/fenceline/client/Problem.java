@@ -29,6 +29,8 @@ public record Problem(
     TOO_SLOW(408, "The request came too slowly"),
     EPOCH_MISMATCH(409, "The grant is in another epoch"),
     NOT_DONE(409, "The operation could not be done"),
+    HELD(409, "A hold or a bar keeps this from being granted"),
+    HOLDS_OFF(409, "The fleet has not been declared upgraded"),
     TOO_LARGE(413, "The request is too large"),
     KEY_REUSED(422, "The idempotency key was used for another request"),
     OVERLOADED(429, "Too many requests are waiting"),

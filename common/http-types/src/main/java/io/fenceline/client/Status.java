@@ -1,6 +1,8 @@
 package io.fenceline.client;
 
 import io.fenceline.receipt.Absent;
+import io.fenceline.receipt.Time;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param grants how many grants are live
  * @param absent the declared components that are not registered, if there are any
  * @param credentials null from a node of 0.1.0
+ * @param holds null from a node before 0.5.0
  */
 public record Status(
     String cluster,
@@ -30,7 +33,17 @@ public record Status(
     List<Node> nodes,
     List<Host> hosts,
     @Nullable Absent absent,
-    @Nullable Credentials credentials) {
+    @Nullable Credentials credentials,
+    @Nullable Holds holds) {
+
+  /**
+   * The open holds, with the bars.
+   *
+   * @param stage {@code off} until the fleet is declared upgraded, then {@code waiting} while old
+   *     leases run out, and then {@code on}
+   * @param oldest when the oldest was placed
+   */
+  public record Holds(String stage, long open, @Time @Nullable Instant oldest) {}
 
   /** A log node, with its peer address. */
   public record Node(String name, String address, boolean reachable, @Nullable String trouble) {}

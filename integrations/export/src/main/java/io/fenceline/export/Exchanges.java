@@ -121,6 +121,8 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
         response.fail(500, "internal", "the response failed; the server's log has the cause");
       } else if (refused.reason() == Refused.Reason.REVOKED) {
         response.fail(403, "revoked", "the grant has been revoked");
+      } else if (refused.isHeld()) {
+        response.fail(503, "held", "the grant is on hold");
       } else {
         response.fail(503, "lease-expired", "cannot confirm the grant now");
       }

@@ -348,7 +348,8 @@ final class Reconciler {
         } catch (FencelineException failure) {
           if (failure.problem().is(Problem.Kind.EPOCH_MISMATCH)) {
             again.add(target.patient());
-          } else if (failure.problem().is(Problem.Kind.INVALID)) {
+          } else if (failure.problem().is(Problem.Kind.INVALID)
+              || failure.problem().is(Problem.Kind.HELD)) {
             String why = "the grant failed: " + failure.getMessage();
             outcome.unmet(new Unmet(request.plan.placeOf(target), Outcome.Kind.FAILED, null, why));
           } else {

@@ -160,6 +160,19 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
+  void aHoldKeepsAConsentWaitingAndIsNoWithdrawalAndStopsNone() {
+    long hold = client.hold(Targets.patient(patient), "case-9", "a doubt").join().id();
+    assertThat(load(consent("a", V1)).notes).anyMatch(note -> note.contains("case-9"));
+    assertThat(live()).isEmpty();
+    client.lift(hold, "").join();
+    assertThat(load(consent("a", V1)).notes).isEmpty();
+    assertThat(state().ticket()).isNotNull();
+    client.hold(Targets.patient(patient), "case-9", "again").join();
+    load(consent("a", written(2), INACTIVE));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
   void aRunThatFailsLeavesItsDoubtsToTheNext() {
     grant(Targets.grant(patient, "sleep-log", "labs"));
     JsonNode denial = consent("no", now(), "/provision/type='deny'", OPEN, "/provision/class");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
 import io.fenceline.export.ExportServer;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -184,10 +185,12 @@ class PythonIT {
         List.of(
             "LIVE=" + cluster.grant("live", "calls"),
             "DEAD=" + cluster.grant("dead", "calls"),
+            "HELD=" + cluster.grant("doubted", "calls"),
             "EXPORTS=" + exports,
             "DATABASE=" + database,
             "API_PORT=" + apiPort,
             "UNUSED_PORT=" + FreePorts.one());
+    cluster.client().hold(Targets.patient("doubted"), "python", "a doubt").join();
     assertThat(cluster.revoke("dead", "calls").components())
         .filteredOn(component -> component.name().equals("python"))
         .singleElement()

@@ -12,6 +12,7 @@ import io.fenceline.api.endpoint.CredentialEndpoints;
 import io.fenceline.api.endpoint.DeclarationEndpoints;
 import io.fenceline.api.endpoint.GrantEndpoints;
 import io.fenceline.api.endpoint.HistoryReader;
+import io.fenceline.api.endpoint.HoldEndpoints;
 import io.fenceline.api.endpoint.LogClient;
 import io.fenceline.api.endpoint.MonitorEndpoints;
 import io.fenceline.api.endpoint.ReceiptEndpoints;
@@ -107,6 +108,7 @@ final class HttpApi implements AutoCloseable {
     List<Endpoint> plain =
         Stream.of(
                 new RevokeEndpoints(log, replies, pool("revoke-batches", 2), meters).all(),
+                new HoldEndpoints(log, replies, queries).all(),
                 new MonitorEndpoints(
                         node, service, history, credentials, meters, pool("monitor", 1))
                     .all(),

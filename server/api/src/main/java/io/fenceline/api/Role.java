@@ -12,7 +12,7 @@ public enum Role {
   GRANT,
   /** Look up epochs and tickets, and list a patient's grants. */
   LOOKUP,
-  /** Revoke, and read the receipts that name this requester. */
+  /** Revoke, hold and lift, and read the receipts that name this requester. */
   REVOKE,
   /** Read and search every receipt, the registry and the checkpoints. */
   AUDIT,

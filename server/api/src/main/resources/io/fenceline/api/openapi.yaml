@@ -417,6 +417,154 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/Summary" } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/holds:
+    post:
+      operationId: hold
+      summary: Stop a grant, a patient or an app without ending it
+      description: |
+        The target is as for a revoke, and a whole app needs the role `admin` as well. The receipt's id is the hold's.
+        A repeated key gives the first receipt, or `not-done` if that hold has been closed.
+      security: [token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [case, reason]
+              properties:
+                patient: { $ref: "#/components/schemas/Text" }
+                app: { $ref: "#/components/schemas/Text" }
+                scope: { $ref: "#/components/schemas/Scope" }
+                case: { $ref: "#/components/schemas/Text" }
+                reason: { $ref: "#/components/schemas/Text" }
+      responses:
+        "200": { $ref: "#/components/responses/HoldReceipt" }
+        "202": { $ref: "#/components/responses/HoldReceipt" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/holds/lift:
+    post:
+      operationId: lift
+      summary: Close one hold or bar
+      description: |
+        One that an `admin` placed needs that role as well. A repeat gives the first receipt, or `not-done` if the
+        hold became a revoke.
+      security: [token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [hold]
+              properties:
+                hold: { $ref: "#/components/schemas/Id" }
+                reason: { $ref: "#/components/schemas/Text" }
+      responses:
+        "200": { $ref: "#/components/responses/HoldReceipt" }
+        "202": { $ref: "#/components/responses/HoldReceipt" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/holds/revoke:
+    post:
+      operationId: revokeHeld
+      summary: Turn a hold into a revoke of its target
+      description: |
+        It needs the same roles as a lift. A repeat gives the first receipt, or `not-done` if the hold was lifted.
+      security: [token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - { name: bar, in: query, description: Also bar the app., schema: { type: boolean, default: false } }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [hold]
+              properties:
+                hold: { $ref: "#/components/schemas/Id" }
+                reason: { $ref: "#/components/schemas/Text" }
+      responses:
+        "200": { $ref: "#/components/responses/HoldReceipt" }
+        "202": { $ref: "#/components/responses/HoldReceipt" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/bars:
+    post:
+      operationId: bar
+      summary: Revoke a whole app, and refuse it new grants
+      description: |
+        It needs the role `admin` as well. The bar is a hold whose id is the receipt's, and is lifted like any other.
+      security: [token: [revoke]]
+      parameters:
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [app, case, reason]
+              properties:
+                app: { $ref: "#/components/schemas/Text" }
+                case: { $ref: "#/components/schemas/Text" }
+                reason: { $ref: "#/components/schemas/Text" }
+      responses:
+        "200": { $ref: "#/components/responses/HoldReceipt" }
+        "202": { $ref: "#/components/responses/HoldReceipt" }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/holds/list:
+    post:
+      operationId: listHolds
+      summary: List the open holds and bars
+      security: [token: [audit]]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                case: { $ref: "#/components/schemas/Text" }
+                after: { type: integer, minimum: 0, description: The last page's `next`. }
+                limit: { type: integer, minimum: 1, maximum: 1000, default: 1000 }
+      responses:
+        "200":
+          description: In order of id. A page may be short, or empty, and not be the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [holds]
+                properties:
+                  holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+                  next: { type: integer, description: Absent on the last page. }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /v1/fleet-upgraded:
+    put:
+      operationId: fleetUpgraded
+      summary: Let a cluster from before 0.5.0 take holds
+      description: From then on no older agent or guard gets a lease. It cannot be undone.
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/Done" }
+        default: { $ref: "#/components/responses/Problem" }
+
   /v1/searches:
     post:
       operationId: search
@@ -442,6 +590,7 @@ paths:
                 until: { type: string, format: date-time, description: The first acceptance not to match. }
                 after: { type: integer, minimum: 0, description: The last page's `next`. }
                 limit: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+                include: { enum: [revokes, holds], default: revokes, description: "With `holds`, it finds holds and lifts too." }
       responses:
         "200":
           description: Compact receipts in order of id.
@@ -965,6 +1114,10 @@ components:
           schema: { type: integer }
       content:
         application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
+    HoldReceipt:
+      description: Accepted. The status is 200 if the receipt is complete, and 202 if it is pending.
+      content:
+        application/json: { schema: { $ref: "#/components/schemas/Receipt" } }
     Done:
       description: It is done.
       content:
@@ -1055,6 +1208,7 @@ components:
             type: string
             format: date-time
             description: When a live grant was made. Repeating it while it is live does not move this.
+          hold: { $ref: "#/components/schemas/HeldBy" }
           granted_before:
             type: string
             format: date-time
@@ -1080,6 +1234,7 @@ components:
               perhaps_ended_by:
                 description: Revokes that covered it at a time for which the log has no record of whether it was live.
                 $ref: "#/components/schemas/Ids"
+              hold: { $ref: "#/components/schemas/HeldBy" }
               ended_by_restores: { type: integer, description: How often a restore from a backup ended it. }
         receipts: { type: array, items: { $ref: "#/components/schemas/Receipt" } }
         omitted_through: { type: integer, description: "If present, the revokes up to this id were not examined." }
@@ -1115,12 +1270,30 @@ components:
           description: The live grant's present end. If that is right and has not passed, `ends`, or its absence, replaces it.
           type: string
           format: date-time
+    Hold:
+      type: object
+      required: [id, target, case, reason, requester, placed, bar, needs_admin]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        target: { $ref: "#/components/schemas/Target" }
+        case: { type: string }
+        reason: { type: string }
+        requester: { type: string }
+        placed: { type: string, format: date-time }
+        bar: { type: boolean, description: A revoke opened it. }
+        needs_admin: { type: boolean, description: Only a token with the role admin can close it. }
+    HeldBy:
+      description: An open hold that covers the grant. A live grant keeps its ticket, and any other cannot be granted.
+      type: object
+      required: [id, case]
+      properties: { id: { $ref: "#/components/schemas/Id" }, case: { type: string } }
     GrantState:
       type: object
       required: [epoch]
       properties:
         epoch: { type: integer, description: How many revokes have covered it. }
         ticket: { type: string, description: Absent unless it is granted in this epoch. }
+        hold: { $ref: "#/components/schemas/HeldBy" }
         ends: { type: string, format: date-time, description: When the log will revoke it. }
     Granted:
       type: object
@@ -1128,12 +1301,12 @@ components:
       properties:
         granted: { type: integer }
         conflicts:
-          description: The items that named another epoch than the current one, or whose end has passed, counted from 0.
+          description: The items that named another epoch than the current one, are held, or whose end has passed, counted from 0.
           type: array
           items:
             type: object
             required: [index, epoch]
-            properties: { index: { type: integer }, epoch: { type: integer } }
+            properties: { index: { type: integer }, epoch: { type: integer }, hold: { $ref: "#/components/schemas/HeldBy" } }
         ends:
           description: The items whose grants now have an end, which may be earlier than they asked.
           type: array
@@ -1293,7 +1466,7 @@ components:
         [format, cluster, id, state, target, epoch, known, requester, requested, accepted, bound_millis,
          last_stale, registry_version, counts, fenced, expired_hosts]
       properties:
-        format: { type: integer, enum: [1, 2, 3] }
+        format: { type: integer, enum: [1, 2, 3, 4] }
         cluster: { type: string }
         id: { $ref: "#/components/schemas/Id" }
         state: { type: string, enum: [pending, complete] }
@@ -1305,6 +1478,15 @@ components:
         live_again: { $ref: "#/components/schemas/LiveAgain" }
         still_live: { $ref: "#/components/schemas/StillLive" }
         case: { type: string }
+        hold:
+          description: Absent for a plain revoke. With the action `hold` or `lift`, nothing was revoked.
+          type: object
+          required: [action, covered]
+          properties:
+            action: { enum: [hold, lift, revoke, revoke_and_bar] }
+            covered: { type: integer, description: "For a hold or a lift, how many live grants its target covered." }
+            closes: { type: integer, description: The hold that it closed. }
+            reason: { type: string }
         requester: { type: string }
         requested: { $ref: "#/components/schemas/Moment" }
         accepted: { $ref: "#/components/schemas/Moment" }
@@ -1390,6 +1572,13 @@ components:
         open_receipts: { type: integer }
         revokes: { type: integer, description: How many there have been. }
         grants: { type: integer, description: How many are live. }
+        holds:
+          type: object
+          required: [stage, open]
+          properties:
+            stage: { enum: ["off", waiting, "on"], description: The log takes holds only when this is on. }
+            open: { type: integer, description: The open holds and bars. }
+            oldest: { type: string, format: date-time, description: When the oldest was placed. }
         credentials:
           type: object
           description: The tokens and certificates that have been seen in use, and have no end or are in trouble.
@@ -1462,6 +1651,8 @@ components:
             - urn:fenceline:problem:too-slow
             - urn:fenceline:problem:epoch-mismatch
             - urn:fenceline:problem:not-done
+            - urn:fenceline:problem:held
+            - urn:fenceline:problem:holds-off
             - urn:fenceline:problem:too-large
             - urn:fenceline:problem:key-reused
             - urn:fenceline:problem:overloaded

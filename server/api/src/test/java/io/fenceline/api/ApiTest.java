@@ -302,6 +302,14 @@ class ApiTest extends OnThreeNodes {
                 .body())
         .startsWith("1 done ");
 
+    fresh.send("PUT", "/v1/fleet-upgraded", "");
+    String suspect = "{'app':'suspect','case':'c','reason':'r'}";
+    for (String close : List.of("lift", "revoke?bar=true")) {
+      long hold = fresh.post("/v1/holds?wait=5s", suspect).json().get("id").asLong();
+      fresh.post("/v1/holds/" + close, "{'hold':" + hold + "}");
+    }
+    fresh.post("/v1/bars", suspect);
+    fresh.post("/v1/holds/list", "{}");
     fresh.get("/v1/restores");
     assertThat(fresh.contract().succeeded)
         .containsExactlyInAnyOrderElementsOf(

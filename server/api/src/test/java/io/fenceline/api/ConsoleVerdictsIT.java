@@ -276,6 +276,41 @@ class ConsoleVerdictsIT {
     browser.shows("#grants", "revoked");
   }
 
+  @Test
+  void aHoldIsPlacedLiftedAndRevokedAndNeverShownAsARevoke() throws Exception {
+    grant("kim", "steps", "labs");
+    browser.signIn(cluster.files.config("n1"), cluster.files.profile().token());
+    browser.shows("#holds", "No access is on hold");
+    browser.search(Map.of("patient", "kim"));
+
+    browser.find("[name=hold-patient]").sendKeys("kim");
+    browser.find("[name=hold-case]").sendKeys("doubt");
+    browser.find("[name=hold-reason]").sendKeys("stolen phone");
+    confirm("#place-hold button");
+    browser.shows("#holds", "kim", "stolen phone", "0 min");
+    browser.shows("#grants", "ON HOLD", "doubt");
+    browser.shows("#receipts", "nothing: a hold of 1 live grant", "only while the hold is open");
+    browser.screenshot("console-hold");
+
+    confirm("#holds [aria-label^=Lift]");
+    browser.shows("#grants", "LIVE");
+    browser.shows("#receipts", "was lifted");
+
+    await(client.hold(Targets.patient("kim"), "doubt", "once more"));
+    browser.shows("#holds", "once more");
+    confirm("#holds [aria-label^=Revoke]");
+    browser.shows("#grants .good", "revoked");
+    browser.shows("#holds", "No access is on hold");
+  }
+
+  /** Presses a button, agrees, and closes the receipt that follows. */
+  private static void confirm(String button) {
+    browser.find(button).sendKeys(Keys.ENTER);
+    soon(() -> browser.driver.switchTo().alert().accept());
+    soon(() -> assertThat(browser.find("#close").isDisplayed()).isTrue());
+    browser.find("#close").click();
+  }
+
   /** Until the page's {@code mend()} is called. */
   private static void failRequests(String prefix) {
     browser.driver.executeScript(

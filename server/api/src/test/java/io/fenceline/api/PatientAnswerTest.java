@@ -34,7 +34,8 @@ class PatientAnswerTest extends OnThreeNodes {
 
     GrantHistory ann = await(client.grantHistory(Targets.patient("ann")));
     assertThat(ann.grants())
-        .containsExactly(new GrantHistory.Entry(anns, 2, true, null, List.of(first), List.of(), 0));
+        .containsExactly(
+            new GrantHistory.Entry(anns, 2, true, null, List.of(first), List.of(), 0, null));
     assertThat(ann.receipts()).containsExactly(await(client.receipt(first)));
     JsonNode bo = http.post("/v1/grants/history", "{'patient':'bo','app':'steps'}").json();
     assertThat(bo.at("/grants/0/live").asBoolean(true)).isFalse();

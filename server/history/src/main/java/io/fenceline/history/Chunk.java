@@ -1,5 +1,8 @@
 package io.fenceline.history;
 
+import static java.util.Objects.requireNonNull;
+
+import io.fenceline.receipt.HoldStep;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
@@ -23,6 +26,8 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
         in.list(
             () -> new Own(new Target(in.text(), in.text(), in.text()), in.integer(), in.number()));
     String caseReference = in.isAtEnd() ? null : in.text();
+    HoldStep.Action action = in.isAtEnd() ? null : HoldStep.Action.ofCode(in.number());
+    String reason = action == null ? "" : in.text();
     List<Revoke> revokes = new ArrayList<>(own.size());
     for (Own each : own) {
       long effect = each.effect();
@@ -39,7 +44,8 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
               requested,
               accepted,
               founding.boundMillis(),
-              version));
+              version,
+              action == null ? null : new HoldStep(action, in.integer(), in.number(), reason)));
     }
     return new Chunk(firstLeaf, revokes);
   }
@@ -58,7 +64,17 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
                 .text(r.target().scope())
                 .number(r.epoch())
                 .number(effect(r)));
-    return (shared.caseReference() == null ? out : out.text(shared.caseReference())).finish();
+    HoldStep hold = shared.hold();
+    if (hold == null) {
+      return (shared.caseReference() == null ? out : out.text(shared.caseReference())).finish();
+    }
+    out.text(requireNonNull(shared.caseReference(), "every hold has a case"));
+    out.number(hold.action().code()).text(hold.reason());
+    for (Revoke each : revokes) {
+      HoldStep own = requireNonNull(each.hold());
+      out.number(own.covered()).number(own.closes());
+    }
+    return out.finish();
   }
 
   /** {@code known} and {@code ended} in one number, which is 0 or 1 in format 1. */

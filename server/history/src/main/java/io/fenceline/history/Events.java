@@ -9,6 +9,7 @@ import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.receipt.Cause;
 import io.fenceline.receipt.Declaration;
+import io.fenceline.receipt.HoldStep;
 import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Member;
 import io.fenceline.receipt.Moment;
@@ -47,6 +48,7 @@ final class Events {
               item.getTarget().getPatient(),
               item.getTarget().getApp(),
               item.getTarget().getScope());
+      HoldStep hold = holdStep(request, item);
       revokes.add(
           new Revoke(
               founding.cluster(),
@@ -54,15 +56,30 @@ final class Events {
               target,
               item.getEpoch(),
               item.getKnown(),
-              item.hasEnded() ? Integer.valueOf(item.getEnded()) : null,
+              item.hasEnded() || hold != null ? Integer.valueOf(item.getEnded()) : null,
               emptyToNull(request.getCaseReference()),
               request.getRequester(),
               requested,
               accepted,
               founding.boundMillis(),
-              request.getRegistryVersion()));
+              request.getRegistryVersion(),
+              hold));
     }
     return revokes;
+  }
+
+  private static @Nullable HoldStep holdStep(Revoked request, RevokedItem item) {
+    HoldStep.Action action =
+        switch (request.getAction()) {
+          case ACTION_HOLD -> HoldStep.Action.HOLD;
+          case ACTION_LIFT -> HoldStep.Action.LIFT;
+          case ACTION_REVOKE ->
+              request.getBar() ? HoldStep.Action.REVOKE_AND_BAR : HoldStep.Action.REVOKE;
+          case UNRECOGNIZED -> throw new IllegalArgumentException("a request's action is unknown");
+        };
+    return action == HoldStep.Action.REVOKE && item.getCloses() == 0
+        ? null
+        : new HoldStep(action, item.getCovered(), item.getCloses(), request.getReason());
   }
 
   static List<Member> joined(RegistryChanged change) {

@@ -162,6 +162,7 @@ final class EvidenceReader {
                     r.epoch(),
                     r.known(),
                     r.ended(),
+                    r.hold(),
                     ReceiptBuilder.base64(salts.apply(r.id()))))
             .toList());
   }

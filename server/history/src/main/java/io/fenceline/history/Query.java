@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param after only ids above this: 0, or the last page's {@link Page#next}
  * @param limit the most receipts on a page, up to {@link #MAX_LIMIT}
  * @param wholeApps canonical names of further apps, whose revokes as a whole match too
+ * @param withHolds whether holds and lifts match. Whatever counts revokes must leave them out.
  */
 public record Query(
     Target target,
@@ -30,7 +31,8 @@ public record Query(
     @Nullable Instant until,
     long after,
     int limit,
-    Set<String> wholeApps) {
+    Set<String> wholeApps,
+    boolean withHolds) {
   public static final int MAX_LIMIT = 1_000;
 
   public Query {
@@ -54,7 +56,7 @@ public record Query(
       @Nullable Instant until,
       long after,
       int limit) {
-    this(target, caseReference, from, until, after, limit, Set.of());
+    this(target, caseReference, from, until, after, limit, Set.of(), false);
   }
 
   /** In any case, or none. */
@@ -64,17 +66,21 @@ public record Query(
   }
 
   public Query page(long after, int limit) {
-    return new Query(target, caseReference, from, until, after, limit, wholeApps);
+    return new Query(target, caseReference, from, until, after, limit, wholeApps, withHolds);
+  }
+
+  public Query includingHolds() {
+    return new Query(target, caseReference, from, until, after, limit, wholeApps, true);
   }
 
   /** The same search, which also finds the revokes of the whole apps that these grants are to. */
   public Query withAppsOf(List<ListedGrant> grants) {
     Set<String> apps =
         grants.stream()
-            .filter(grant -> grant.getRecord().getAppRevoked())
+            .filter(grant -> withHolds || grant.getRecord().getAppRevoked())
             .map(ListedGrant::getApp)
             .collect(toUnmodifiableSet());
-    return new Query(target, caseReference, from, until, after, limit, apps);
+    return new Query(target, caseReference, from, until, after, limit, apps, withHolds);
   }
 
   /** Whether any time from {@code earliest} to {@code latest} is in the range. */
@@ -83,7 +89,8 @@ public record Query(
   }
 
   boolean matches(Revoke revoke) {
-    return (caseReference == null || caseReference.equals(revoke.caseReference()))
+    return (withHolds || revoke.action().revokes())
+        && (caseReference == null || caseReference.equals(revoke.caseReference()))
         && matches(revoke.target())
         && overlaps(revoke.accepted().latest(), revoke.accepted().latest());
   }

@@ -24,6 +24,9 @@ final class Gauges {
     gauge(meters, "grants", () -> status.getGrants());
     gauge(meters, "receipts.open", () -> status.getOpenReceipts());
     gauge(meters, "receipts.oldest.open.seconds", () -> oldestOpenNanos / 1e9);
+    gauge(meters, "holds.open", () -> status.getOpenHolds());
+    gauge(
+        meters, "holds.oldest.placed.timestamp.seconds", () -> status.getOldestHoldMicros() / 1e6);
     gauge(meters, "components", () -> hosts().mapToInt(HostStatus::getComponents).sum());
     gauge(meters, "hosts", () -> status.getHostsCount());
     gauge(meters, "hosts.expired", () -> count(HostStatus::getLeaseExpired));

@@ -102,7 +102,9 @@ public final class BulkGrant {
       boolean over = grant.ends() != null && grant.epoch() == conflict.epoch();
       results.set(
           conflict.index(),
-          new Result(over ? RowStatus.END_PASSED : RowStatus.OTHER_EPOCH, conflict.epoch()));
+          conflict.hold() != null && grant.epoch() == conflict.epoch()
+              ? new Result(RowStatus.HELD, conflict.hold().describe())
+              : new Result(over ? RowStatus.END_PASSED : RowStatus.OTHER_EPOCH, conflict.epoch()));
     }
     return results;
   }
@@ -130,6 +132,8 @@ public final class BulkGrant {
       return new Result(RowStatus.END_PASSED, "");
     } else if (state.epoch() != row.epoch()) {
       return new Result(RowStatus.OTHER_EPOCH, state.epoch());
+    } else if (state.hold() != null && state.ticket() == null) {
+      return new Result(RowStatus.HELD, state.hold().describe());
     } else if (present != null && !mayExtend && EndDate.isBefore(present, asked)) {
       return new Result(RowStatus.ENDS_EARLIER, present);
     } else if (state.ticket() != null && asked != null && EndDate.isBefore(asked, present)) {

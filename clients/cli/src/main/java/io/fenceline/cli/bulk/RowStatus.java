@@ -1,6 +1,7 @@
 package io.fenceline.cli.bulk;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.fenceline.receipt.Printable;
 import java.util.Locale;
 
 /** What became of a row, or would. */
@@ -10,6 +11,7 @@ public enum RowStatus {
   WOULD_SHORTEN("live, and would end EARLIER than they do now", true),
   ENDS_EARLIER("live, but keeping an EARLIER END than the row gives", true),
   OTHER_EPOCH("in another epoch, so not granted", true),
+  HELD("under a hold or a bar, so not granted", true),
   END_PASSED("past their end, so not granted", true),
   REVOKED("revoked", false),
   GRANTED_AGAIN("revoked by an earlier run, and GRANTED AGAIN since", true),
@@ -34,6 +36,7 @@ public enum RowStatus {
     return switch (this) {
       case OTHER_EPOCH ->
           "not granted, as it is in epoch " + detail + "; name that only if consent was given anew";
+      case HELD -> "not granted while " + Printable.of("" + detail) + " is open";
       case END_PASSED -> "not granted, as its end has passed; it does not end a live grant";
       case WOULD_SHORTEN -> "the live grant would end earlier than it does now, at " + detail;
       case ENDS_EARLIER ->

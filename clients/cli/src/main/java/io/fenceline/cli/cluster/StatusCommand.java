@@ -1,5 +1,6 @@
 package io.fenceline.cli.cluster;
 
+import io.fenceline.cli.common.Ages;
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.TextTable;
@@ -28,6 +29,7 @@ public final class StatusCommand extends ClientCommand {
         status,
         () ->
             heading(status)
+                + holds(status)
                 + weakGuards(client, status)
                 + "\n"
                 + nodes(status)
@@ -64,6 +66,22 @@ public final class StatusCommand extends ClientCommand {
                 ? ""
                 : "\nDeclared components that are ABSENT: %s. 'fenceline declare' names them."
                     .formatted(status.absent().inWords()));
+  }
+
+  private static String holds(Status status) {
+    Status.Holds holds = status.holds();
+    if (holds == null || status.leaseMillis() == 0) {
+      return "";
+    }
+    if (holds.stage().equals("off")) {
+      return "The log takes no holds until 'fenceline hold fleet-upgraded' is run.\n";
+    }
+    return holds.open() == 0
+        ? ""
+        : "Holds and bars that are OPEN: %,d%s. 'fenceline hold list' names them.\n"
+            .formatted(
+                holds.open(),
+                holds.oldest() == null ? "" : ", the oldest for " + Ages.of(holds.oldest()));
   }
 
   /** The status stands without the registry, which some roles may not read. */

@@ -4,6 +4,7 @@ import static io.fenceline.cli.evidence.ReceiptCommands.orAll;
 
 import io.fenceline.cli.common.TextTable;
 import io.fenceline.client.GrantHistory;
+import io.fenceline.client.HeldBy;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.receipt.Printable;
@@ -25,7 +26,11 @@ public final class GrantText {
     TextTable table = new TextTable("APP", "SCOPE", "EPOCH", "STATE");
     for (ListedGrant grant : grants) {
       Target target = grant.target();
-      table.add(target.app(), target.scope(), grant.epoch(), state(grant.live(), grant.ends()));
+      table.add(
+          target.app(),
+          target.scope(),
+          grant.epoch(),
+          state(grant.live(), grant.ends(), grant.hold()));
     }
     return (grants.isEmpty() ? none(asked, restores) : table) + ofRestores(restores);
   }
@@ -39,7 +44,8 @@ public final class GrantText {
     for (GrantHistory.Entry grant : history.grants()) {
       Target target = grant.target();
       boolean again = grant.live() && (!grant.endedBy().isEmpty() || grant.endedByRestores() > 0);
-      String state = state(grant.live(), grant.ends()) + (again ? " (granted again)" : "");
+      String state =
+          state(grant.live(), grant.ends(), grant.hold()) + (again ? " (granted again)" : "");
       table.add(target.app(), target.scope(), grant.epoch(), state, endedBy(grant));
     }
     StringBuilder text = new StringBuilder(table.toString());
@@ -83,17 +89,23 @@ public final class GrantText {
           orAll(target.app()),
           orAll(target.scope()),
           receipt.requester(),
-          Objects.toString(receipt.ended(), receipt.known() ? "?" : "0"),
+          ended(receipt),
           receipt.isComplete() ? "complete" : "pending");
     }
     return table.toString();
   }
 
-  private static String state(boolean live, @Nullable Instant ends) {
-    if (!live) {
-      return "revoked";
-    }
-    return ends == null ? "live" : "live until " + ends;
+  private static String ended(Receipt receipt) {
+    return switch (receipt.action()) {
+      case HOLD -> "none: a hold";
+      case LIFT -> "none: a lift";
+      case REVOKE, REVOKE_AND_BAR -> Objects.toString(receipt.ended(), receipt.known() ? "?" : "0");
+    };
+  }
+
+  private static String state(boolean live, @Nullable Instant ends, @Nullable HeldBy hold) {
+    String state = !live ? "revoked" : ends == null ? "live" : "live until " + ends;
+    return hold == null ? state : state + ", under " + hold.describe();
   }
 
   private static String endedBy(GrantHistory.Entry grant) {

@@ -168,13 +168,16 @@ public final class ReceiptCommands {
         description = "At most this many. Default: ${DEFAULT-VALUE}.")
     int limit = 100;
 
+    @Option(names = "--holds", order = 14, description = "List holds and lifts too.")
+    boolean withHolds;
+
     @Override
     protected Exit run() throws IOException {
       if (from != null && until != null && !from.isBefore(until)) {
         throw new IllegalArgumentException("--from must be before --until");
       }
       Target named = target.target();
-      Search search = new Search(named, from, until, after, limit, caseReference);
+      Search search = new Search(named, from, until, after, limit, caseReference, withHolds);
       List<Receipt> found = new ArrayList<>();
       Search.Page page;
       Long next = after;
@@ -209,7 +212,7 @@ public final class ReceiptCommands {
   }
 
   /** An empty part of a target stands for every value. */
-  static String orAll(String part) {
+  public static String orAll(String part) {
     return part.isEmpty() ? "(all)" : part;
   }
 }

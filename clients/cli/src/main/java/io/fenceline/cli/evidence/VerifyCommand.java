@@ -113,10 +113,13 @@ public final class VerifyCommand extends BaseCommand {
 
   private String describe(Verdict verdict, Receipt receipt) {
     String line =
-        "VERIFIED %s: receipt %d, with the outcome of each of its %,d components, is signed by the cluster.%s Signers: %s."
+        "VERIFIED %s: receipt %d%s, with the outcome of each of its %,d components, is signed by the cluster.%s Signers: %s."
             .formatted(
                 Printable.of(verdict.file()),
                 receipt.id(),
+                receipt.action().revokes()
+                    ? ""
+                    : ", which is of a " + receipt.action() + " and revoked nothing",
                 receipt.counts().total(),
                 verdict.rollCall() == null ? "" : " So is its roll call.",
                 verdict.signedBy());

@@ -13,6 +13,7 @@ import io.fenceline.client.Revocation;
 import io.fenceline.fhir.RestoreGap;
 import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.BundleVerifier;
+import io.fenceline.receipt.HoldStep;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptJson;
@@ -107,10 +108,24 @@ final class Replay {
     }
     if (BundleFile.isBundle(bytes)) {
       for (Revoke one : new BundleVerifier(verifier).verify(bytes).evidence().revokes()) {
-        proven.add(Proven.of(one));
+        add(one);
       }
     } else {
-      proven.add(Proven.of(verifier.verify(bytes).revoke()));
+      Revoke one = verifier.verify(bytes).revoke();
+      if (one.action().revokes()) {
+        add(one);
+      } else {
+        notes.accept(
+            Printable.of(file + " is of a " + one.action() + " and no revoke, so it is left out"));
+      }
+    }
+  }
+
+  private void add(Revoke one) {
+    if (proven.add(Proven.of(one)) && one.action() == HoldStep.Action.REVOKE_AND_BAR) {
+      notes.accept(
+          "receipt %d also barred its app, and no bar is sent again; see 'fenceline hold list'"
+              .formatted(one.id()));
     }
   }
 

@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -41,8 +42,8 @@ import picocli.CommandLine.Option;
           + " revokes all of a patient's grants, and --app alone all grants to an app."
     })
 public final class RevokeCommand extends TargetCommand {
-  private static final List<String> WITH_EVIDENCE =
-      List.of("--evidence", "--dry-run", "--json", "--dir", "--profile", "--timeout");
+  private static final List<String> ALWAYS_ALLOWED =
+      List.of("--json", "--dir", "--profile", "--timeout");
 
   @Option(
       names = "--key",
@@ -97,26 +98,58 @@ public final class RevokeCommand extends TargetCommand {
       description = "Exported receipts or bundles: send again the revokes that a restore dropped.")
   List<Path> evidence = List.of();
 
+  @Option(
+      names = "--bar",
+      paramLabel = "REASON",
+      order = 12,
+      description =
+          "With --app and --case: also refuse the app new grants, until 'fenceline hold lift'.")
+  @Nullable String bar;
+
   @Override
   protected Exit run() throws IOException {
+    if (bar != null) {
+      return revokeAndBar(bar);
+    }
     if (evidence.isEmpty()) {
       return super.run();
     }
-    for (var option : spec.commandLine().getParseResult().matchedOptions()) {
-      if (!WITH_EVIDENCE.contains(option.longestName())) {
-        throw new IllegalArgumentException(option.longestName() + " does not go with --evidence");
-      }
-    }
+    allowOnly("--evidence", "--dry-run");
     Replay.Result result = new Replay(client(), evidence, this::note).run(file.dryRun);
     print(result, result::describe);
     return result.grantedSince() == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
+
+  private void allowOnly(String... options) {
+    for (var option : spec.commandLine().getParseResult().matchedOptions()) {
+      String name = option.longestName();
+      if (!ALWAYS_ALLOWED.contains(name) && !List.of(options).contains(name)) {
+        throw new IllegalArgumentException(name + " does not go with " + options[0]);
+      }
+    }
+  }
+
+  private Exit revokeAndBar(String reason) throws IOException {
+    allowOnly("--bar", "--app", "--case", "--key");
+    String app = targetOptions.target().app();
+    if (app.isEmpty() || caseReference == null) {
+      throw new IllegalArgumentException("--bar needs --app and --case");
+    }
+    FencelineClient client = client();
+    Receipt receipt = await(client.revokeAndBar(app, caseReference, reason, keyOrNew(key)));
+    print(receipt, () -> text(client, receipt, null));
+    return receipt.known() ? Exit.DONE : Exit.LOOK_AGAIN;
+  }
+
+  static String keyOrNew(@Nullable String key) {
+    return key == null ? UUID.randomUUID().toString() : key;
   }
 
   @Override
   Exit runOne() throws IOException {
     Target target = targetOptions.target();
     boolean inOrder = file.dryRun ? dryRun(client(), target) : revoke(client(), target);
-    boolean alone = leavesNothingAlike(client(), target);
+    boolean alone = leavesNothingAlike(client(), target, this::note);
     return inOrder && alone ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
@@ -130,8 +163,7 @@ public final class RevokeCommand extends TargetCommand {
   }
 
   private boolean revoke(FencelineClient client, Target target) {
-    Revocation<Receipt> revocation =
-        client.revoke(target, key == null ? UUID.randomUUID().toString() : key, caseReference);
+    Revocation<Receipt> revocation = client.revoke(target, keyOrNew(key), caseReference);
     Accepted accepted = await(revocation.accepted());
     if (key != null && accepted.repeated()) {
       note("This key had been used, so nothing more was revoked. Here is the first receipt.");
@@ -158,14 +190,14 @@ public final class RevokeCommand extends TargetCommand {
             + " 'fenceline grants --patient ID' lists what a patient has granted.");
   }
 
-  private boolean leavesNothingAlike(FencelineClient client, Target target) {
+  static boolean leavesNothingAlike(FencelineClient client, Target target, Consumer<Object> notes) {
     try {
       List<StillLive> alike = await(client.preview(List.of(target))).stillLive();
-      alike.forEach(live -> note("Note: " + warning(target, live) + "."));
+      alike.forEach(live -> notes.accept("Note: " + warning(target, live) + "."));
       return alike.isEmpty();
     } catch (FencelineException e) {
       // The result above stands, so this must not end as a request whose outcome is unknown.
-      note("Could not look for live grants that this misses: " + e.getMessage());
+      notes.accept("Could not look for live grants that this misses: " + e.getMessage());
       return true;
     }
   }

@@ -4,6 +4,7 @@ import static io.fenceline.api.endpoint.RequestReader.Shape.GRANT;
 import static io.fenceline.api.endpoint.RequestReader.Shape.GRANT_WITH_EPOCH;
 import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
 import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
+import static io.fenceline.client.Problem.Kind.HELD;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -18,6 +19,7 @@ import io.fenceline.base.Texts;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
+import io.fenceline.client.HeldBy;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
@@ -117,6 +119,11 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     if (state.ticket() != null) {
       return Reply.json(state);
     }
+    Instant ends = ApiProtocol.end(item.getEndsMicros());
+    boolean isOver = ends != null && !ends.isAfter(Instant.now());
+    if (state.hold() != null && state.epoch() == item.getEpoch() && !isOver) {
+      throw HELD.because("it cannot be granted while " + state.hold().describe() + " is open");
+    }
     if (endHasPassed(item, answer, 0)) {
       throw INVALID.because("the grant's end has passed by the cluster's time");
     }
@@ -173,8 +180,13 @@ public record GrantEndpoints(LogClient log, Executor workers) {
                 g.getLive(),
                 ApiProtocol.end(g.getEndsMicros()),
                 time(g.getGrantedMillis()),
-                time(g.getGrantedBeforeMillis())))
+                time(g.getGrantedBeforeMillis()),
+                heldBy(g.getHold(), g.getHoldCase())))
         .toList();
+  }
+
+  private static @Nullable HeldBy heldBy(long id, String caseReference) {
+    return id == 0 ? null : new HeldBy(id, caseReference);
   }
 
   private static @Nullable Instant time(long millis) {
@@ -198,7 +210,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     for (int i = 0; i < answer.getGrantsCount(); i++) {
       GrantState state = state(answer, i);
       if (state.ticket() == null) {
-        conflicts.add(new Granted.Conflict(i, state.epoch()));
+        conflicts.add(new Granted.Conflict(i, state.epoch(), state.hold()));
       }
       if (state.ends() != null) {
         ends.add(new Granted.End(i, state.ends()));
@@ -219,6 +231,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     return new GrantState(
         state.getEpoch(),
         state.getTicket().isEmpty() ? null : state.getTicket(),
-        ApiProtocol.end(state.getEndsMicros()));
+        ApiProtocol.end(state.getEndsMicros()),
+        heldBy(state.getHold(), state.getHoldCase()));
   }
 }

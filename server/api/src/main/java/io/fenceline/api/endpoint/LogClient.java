@@ -2,6 +2,7 @@ package io.fenceline.api.endpoint;
 
 import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
+import static io.fenceline.client.Problem.Kind.HOLDS_OFF;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.KEY_REUSED;
 import static io.fenceline.client.Problem.Kind.NOT_DONE;
@@ -95,7 +96,9 @@ public record LogClient(Service service) {
       case KIND_INVALID -> INVALID.because(reason);
       case KIND_TOO_LARGE -> TOO_LARGE.because(reason);
       case KIND_KEY_REUSED -> KEY_REUSED.because(reason);
-      case KIND_ENDS_ANOTHER, KIND_HOLDS_OFF -> NOT_DONE.because(reason);
+      case KIND_ENDS_ANOTHER -> NOT_DONE.because(reason);
+      case KIND_HOLDS_OFF ->
+          HOLDS_OFF.because(reason + "; see 'fenceline hold fleet-upgraded --help'");
       case KIND_OUTRANKED -> FORBIDDEN.because(reason);
       case KIND_OVERLOADED -> OVERLOADED.retryAfter(OVERLOADED_RETRY_MILLIS, reason);
       case KIND_UNAVAILABLE, KIND_UNSPECIFIED, UNRECOGNIZED -> unavailable(reason);

@@ -64,7 +64,10 @@ record PatientGrants(History receipts, String patient, Answer listing) {
   private List<Long> unaffectedBy(List<Receipt> page, Target asked) {
     List<Long> ids =
         new ArrayList<>(
-            page.stream().filter(r -> r.target().patient().isEmpty()).map(Receipt::id).toList());
+            page.stream()
+                .filter(r -> r.target().patient().isEmpty() && r.action().revokes())
+                .map(Receipt::id)
+                .toList());
     if (!ids.isEmpty()) {
       GrantHistory history = history(asked, null);
       Long omitted = history.omittedThrough();
@@ -90,7 +93,8 @@ record PatientGrants(History receipts, String patient, Answer listing) {
                 grant.ends(),
                 ended.certain(),
                 ended.perhaps(),
-                ended.restores()));
+                ended.restores(),
+                grant.hold()));
       }
     }
     Set<Long> named = named(grants);

@@ -178,7 +178,7 @@ public record RevokeEndpoints(
     boolean wholeApp = target.getPatient().isEmpty();
     return wholeApp && !call.token().roles().contains(Role.ADMIN)
         ? FORBIDDEN.because(
-            "a target without a patient is a whole app, and revoking one needs the role admin as well, which the %s lacks"
+            "a target without a patient is a whole app, and revoking or holding one needs the role admin as well, which the %s lacks"
                 .formatted(call.token()))
         : null;
   }

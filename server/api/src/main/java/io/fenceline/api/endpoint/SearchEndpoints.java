@@ -31,7 +31,7 @@ import java.util.function.Function;
  */
 public record SearchEndpoints(HistoryReader receipts, Executor workers) {
   private static final List<String> SEARCH_FIELDS =
-      List.of("patient", "app", "scope", "case", "from", "until", "after", "limit");
+      List.of("patient", "app", "scope", "case", "from", "until", "after", "limit", "include");
 
   public List<Endpoint> all() {
     Set<Role> audit = Set.of(Role.AUDIT);
@@ -51,17 +51,21 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
   }
 
   public static Query query(RequestFields fields) {
-    return valid(() ->
-        new Query(
-            new Target(
-                fields.text("patient").orElse(""),
-                fields.text("app").orElse(""),
-                fields.text("scope").orElse("")),
-            fields.caseReference().orElse(null),
-            fields.time("from").orElse(null),
-            fields.time("until").orElse(null),
-            fields.number("after", 0, Long.MAX_VALUE, 0),
-            (int) fields.number("limit", 1, Query.MAX_LIMIT, 100)));
+    Query query =
+        valid(() ->
+            new Query(
+                new Target(
+                    fields.text("patient").orElse(""),
+                    fields.text("app").orElse(""),
+                    fields.text("scope").orElse("")),
+                fields.caseReference().orElse(null),
+                fields.time("from").orElse(null),
+                fields.time("until").orElse(null),
+                fields.number("after", 0, Long.MAX_VALUE, 0),
+                (int) fields.number("limit", 1, Query.MAX_LIMIT, 100)));
+    return fields.choice("include", "revokes", "holds").equals("holds")
+        ? query.includingHolds()
+        : query;
   }
 
   private Future<Reply> caseSummary(ApiCall call) {

@@ -27,6 +27,7 @@ public final class StaticFiles {
         file("console/dom.js", SCRIPT),
         file("console/wording.js", SCRIPT),
         file("console/fleet.js", SCRIPT),
+        file("console/holds.js", SCRIPT),
         file("console/pace.js", SCRIPT),
         file("console/patient.js", SCRIPT),
         file("console/receipts.js", SCRIPT));

@@ -4,6 +4,7 @@ import static com.google.common.base.Strings.emptyToNull;
 
 import io.fenceline.api.http.CredentialReport;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Status;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -37,7 +38,15 @@ final class StatusReplies {
         status.getNodesList().stream().map(StatusReplies::node).toList(),
         status.getHostsList().stream().map(StatusReplies::host).toList(),
         absent,
-        credentials.list(status.getNodesList().stream().map(NodeStatus::getName).toList()));
+        credentials.list(status.getNodesList().stream().map(NodeStatus::getName).toList()),
+        holds(status));
+  }
+
+  private static Status.Holds holds(ClusterStatus status) {
+    return new Status.Holds(
+        status.getHoldsStage().name().replace("HOLDS_STAGE_", "").toLowerCase(Locale.ROOT),
+        status.getOpenHolds(),
+        ApiProtocol.end(status.getOldestHoldMicros()));
   }
 
   private static Status.Node node(NodeStatus node) {

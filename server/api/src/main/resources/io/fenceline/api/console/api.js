@@ -9,7 +9,7 @@
  * @typedef {{components: number, declarations: Shortfall[]}} Absent
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,
  *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
- *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent,
+ *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent, holds?: {stage: string, open: number, oldest?: string},
  *   credentials?: {in_trouble: number, listed: {kind: string, name: string, ends?: string, trouble?: string}[]}}} Status
  * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number,
  *   enforcement: string}} Member
@@ -17,15 +17,17 @@
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
  *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
  *   format: number, registry_version: number, completed?: Moment, restored?: boolean, absent?: Absent,
+ *   hold?: {action: "hold" | "lift" | "revoke" | "revoke_and_bar", covered: number, closes?: number},
  *   expired_hosts: {host: string}[], open_work?: {component: Member, killed_by?: string}[],
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
+ * @typedef {{id: number, target: Receipt["target"], case: string, reason: string, requester: string, placed: string, bar: boolean}} Hold
  * @typedef {{from?: string, until: string}} Gap
  * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
  * @typedef {Pick<Receipt, "id" | "target" | "known">} Miss
  * @typedef {{revokes: number, pending: number, ended: number, ended_nothing: Miss[], last_stale?: string,
  *   most_absent: number, through: number, more: boolean}} CaseSummary
  * @typedef {{target: {patient: string, app: string, scope: string}, live: boolean, ends?: string,
- *   ended_by: number[], perhaps_ended_by: number[], ended_by_restores: number}} Grant
+ *   ended_by: number[], perhaps_ended_by: number[], ended_by_restores: number, hold?: {id: number, case: string}}} Grant
  * @typedef {{never_granted: boolean, grants: Grant[], receipts: Receipt[], omitted_through?: number,
  *   other_spelling?: {target: {patient: string}, grants: number}, restores?: Gap[]}} GrantHistory
  */
@@ -58,12 +60,12 @@ export class Refusal extends Error {
   }
 }
 
-/** @param {string} path @param {object} [body] @param {number} [timeout] @returns {Promise<Response>} */
-export async function ask(path, body, timeout = TIMEOUT_MILLIS) {
+/** @param {string} path @param {object} [body] @param {number} [timeout] @param {string} [key] @returns {Promise<Response>} */
+export async function ask(path, body, timeout = TIMEOUT_MILLIS, key = undefined) {
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: body && JSON.stringify(body),
-    headers: { authorization: `Bearer ${token}` },
+    headers: { authorization: `Bearer ${token}`, ...(key && { "idempotency-key": key }) },
     signal: AbortSignal.timeout(timeout),
   }).catch((cause) => {
     throw new Error("this node does not answer", { cause });
@@ -97,7 +99,19 @@ export const followsRestore = (id) => id >= 1e12;
 
 /** @param {Record<string, unknown>} query @returns {Promise<Page>} */
 export const search = async (query) =>
-  (await ask("v1/searches", query, query.patient ? SLOW_TIMEOUT_MILLIS : TIMEOUT_MILLIS)).json();
+  (await ask("v1/searches", { ...query, include: "holds" }, query.patient ? SLOW_TIMEOUT_MILLIS : TIMEOUT_MILLIS)).json();
+
+/** The oldest thousand. @returns {Promise<Hold[]>} */
+export const holds = async () => (await (await ask("v1/holds/list", {})).json()).holds;
+
+/** @param {Record<string, string>} fields @param {string} key @returns {Promise<Receipt>} */
+export const hold = async (fields, key) => (await ask("v1/holds", fields, TIMEOUT_MILLIS, key)).json();
+
+/** @param {"lift" | "revoke"} verb @param {number} id @returns {Promise<Receipt>} */
+export const closeHold = async (verb, id) => (await ask(`v1/holds/${verb}`, { hold: id })).json();
+
+/** False for a hold and a lift. @param {Pick<Receipt, "hold">} receipt @returns {boolean} */
+export const revokes = (receipt) => receipt.hold?.action !== "hold" && receipt.hold?.action !== "lift";
 
 /** @param {string} patient @param {string | undefined} app @returns {Promise<GrantHistory>} */
 export const grantHistory = async (patient, app) =>

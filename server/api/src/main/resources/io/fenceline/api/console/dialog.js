@@ -38,7 +38,7 @@ export function closeDialog() {
 
 /** @param {number} id @returns {HTMLElement} */
 export const receiptLink = (id) =>
-  make("button", { className: "link", ariaLabel: `Receipt ${id}`, onclick: () => open(id) }, String(id));
+  make("button", { className: "link", ariaLabel: `Receipt ${id}`, onclick: () => openReceipt(id) }, String(id));
 
 export function startDialog() {
   byId("close").onclick = closeDialog;
@@ -51,7 +51,7 @@ export function startDialog() {
 }
 
 /** @param {number} id */
-function open(id) {
+export function openReceipt(id) {
   const mine = ++opening;
   showPage("");
   save.disabled = true;
@@ -79,7 +79,7 @@ async function follow(id, mine) {
     showPage(page);
     if (receipt.completed) {
       const ended = endedState(receipt);
-      say("warn", ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
+      say("warn", api.revokes(receipt) && ended.tone === "warn" ? `This revoke ended ${ended.text}.` : "");
       save.disabled = false;
       // The complete receipt stays on show, and can be saved, if this addition fails.
       if (api.hasRollCall(receipt)) await addRollCall(id, mine).catch(() => undefined);

@@ -8,6 +8,7 @@
  */
 
 const MAX_ROWS = 100;
+const PADDING = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
 
 /** Control and formatting characters, and every space but the plain one. */
 const UNSEEN = /(?! )[\p{Cc}\p{Cf}\p{Cs}\p{Z}]/gu;
@@ -109,6 +110,20 @@ export const counted = (value, noun) => `${count(value)} ${noun}${value === 1 ? 
 
 /** @param {number} millis @returns {string} */
 export const duration = (millis) => (millis < 1000 ? `${count(millis)} ms` : `${(millis / 1000).toFixed(1)} s`);
+
+/** How long ago, by this machine's clock. @param {string} time @returns {string} */
+export function age(time) {
+  const minutes = Math.max(0, Math.floor((Date.now() - Date.parse(time)) / 60000));
+  const hours = Math.floor(minutes / 60);
+  if (hours >= 48) return `${Math.floor(hours / 24)} days`;
+  return hours > 1 ? `${hours} h` : `${minutes} min`;
+}
+
+/** Those that are filled in, without what was pasted around them. @param {HTMLFormElement} form @returns {Record<string, string>} */
+export function fieldsOf(form) {
+  const fields = [...new FormData(form)].map(([name, value]) => [name, String(value).replace(PADDING, "")]);
+  return Object.fromEntries(fields.filter(([, value]) => value));
+}
 
 /** Has the browser save a file. @param {Blob} file @param {string} name */
 export function keep(file, name) {

@@ -4,6 +4,7 @@ import * as api from "./api.js";
 import { closeDialog, startDialog } from "./dialog.js";
 import { byId, codeOf, counted, messageOf, show, toned } from "./dom.js";
 import { drawFleet, refreshRegistry, weakGuardsAt } from "./fleet.js";
+import { drawHolds, forgetHolds, refreshHolds, startHolds } from "./holds.js";
 import { drawPace, measurePace } from "./pace.js";
 import { drawReceipts, forgetReceipts, latest, refreshReceipts, startReceipts } from "./receipts.js";
 import { headlines } from "./wording.js";
@@ -41,6 +42,7 @@ async function refresh() {
     measurePace(status);
     // A receipt is held for seconds at most, so the fleet's view never waits for these.
     void refreshRegistry(status).then(draw);
+    void refreshHolds(status).then(draw);
     refreshReceipts(status, draw);
   }
 }
@@ -53,6 +55,7 @@ function draw() {
   main.classList.toggle("stale", !current);
   drawPace(status, current, latest.page?.receipts ?? [], current ? (latest.error ?? "") : "");
   drawFleet(status, current);
+  drawHolds(status, current);
   drawReceipts(status, current);
 }
 
@@ -88,6 +91,7 @@ function expire() {
   if (!document.hidden && Date.now() > trustedUntil) {
     trustedUntil = Infinity;
     closeDialog();
+    forgetHolds();
     forgetReceipts();
     draw();
   }
@@ -144,6 +148,7 @@ byId("sign-out").onclick = () => signOut("");
 show("sign-in-error", sessionStorage.getItem("why") ?? "");
 sessionStorage.removeItem("why");
 startDialog();
+startHolds();
 startReceipts(() => {
   refreshReceipts(status, draw);
   draw();

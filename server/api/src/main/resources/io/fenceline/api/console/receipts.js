@@ -5,7 +5,7 @@
 import * as api from "./api.js";
 import { drawCase, refreshCase, selectCase } from "./case.js";
 import { receiptLink } from "./dialog.js";
-import { byId, duration, fill, messageOf, show, targetCells, toned } from "./dom.js";
+import { byId, duration, fieldsOf, fill, messageOf, show, targetCells, toned } from "./dom.js";
 import { weakGuardsAt } from "./fleet.js";
 import { drawPatient } from "./patient.js";
 import { endedOfSearch, endedState, liveAgain, missing, outcome } from "./wording.js";
@@ -19,7 +19,6 @@ import { endedOfSearch, endedState, liveAgain, missing, outcome } from "./wordin
 const PAGE = 50;
 const LATEST = 6;
 const SAMPLE = 200;
-const PADDING = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
 const form = /** @type {HTMLFormElement} */ (byId("search"));
 
 /** @type {Listing} */
@@ -40,8 +39,7 @@ export function startReceipts(onSearch) {
     event.preventDefault();
     // The browser's own check would stop here, and leave the last answer under the new question.
     const invalid = form.querySelector("input:invalid")?.parentElement?.textContent?.trim();
-    const fields = invalid ? [] : [...new FormData(form)].map(([name, value]) => [name, String(value).replace(PADDING, "")]);
-    query = Object.fromEntries(fields.filter(([, value]) => value));
+    query = invalid ? {} : fieldsOf(form);
     for (const name of ["from", "until"]) if (query[name]) query[name] += ":00Z";
     selectCase(query, onSearch);
     shown = Object.keys(query).length ? listing(query, 0) : latest;
@@ -168,7 +166,7 @@ function caveat(current) {
 /** @param {Receipt} receipt @param {GrantHistory | undefined} history if a patient was searched for @param {boolean} current @returns {Row} */
 function row(receipt, history, current) {
   const grants = (history?.grants ?? []).filter(({ target }) => !query.scope || wordsOf(target.scope) === wordsOf(query.scope));
-  const wider = history && /** @type {const} */ (["patient", "app", "scope"]).some((part) => query[part] && !receipt.target[part]);
+  const wider = history && api.revokes(receipt) && /** @type {const} */ (["patient", "app", "scope"]).some((part) => query[part] && !receipt.target[part]);
   const ended = wider ? endedOfSearch(receipt, grants, history.omitted_through) : endedState(receipt);
   const again = receipt.completed ? liveAgain(grants.filter((grant) => mayHaveEnded(receipt, grant))) : "";
   const verdict = outcome(receipt, current, weakGuardsAt(receipt.registry_version), again);
@@ -180,7 +178,7 @@ function row(receipt, history, current) {
     receipt.requester,
     toned(again ? { ...ended, tone: "faint" } : ended),
     toned(ended.tone === "warn" ? { ...verdict, tone: "warn" } : verdict),
-    millis === undefined ? "" : duration(api.stoppedWithin(receipt)),
+    millis === undefined || receipt.hold?.action === "lift" ? "" : duration(api.stoppedWithin(receipt)),
     millis === undefined ? "" : duration(millis),
   ];
   return { key: receipt.id, cells };

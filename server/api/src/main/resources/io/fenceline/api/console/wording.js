@@ -30,8 +30,10 @@ const CAUSES = {
 /** @param {string} cause @returns {State} */
 const causeState = (cause) => CAUSES[cause] ?? { tone: "warn", text: `fenced: ${cause}` };
 
-/** What a revoke ended. Receipts of format 1 have no count. @param {Pick<Receipt, "id" | "known" | "ended">} receipt @returns {State} */
-export function endedState({ id, known, ended }) {
+/** What a revoke ended. Receipts of format 1 have no count. @param {Pick<Receipt, "id" | "known" | "ended" | "hold">} receipt @returns {State} */
+export function endedState({ id, known, ended, hold }) {
+  if (hold?.action === "lift") return { tone: "faint", text: "nothing: a lift" };
+  if (hold?.action === "hold") return { tone: "faint", text: `nothing: a hold of ${counted(hold.covered, "live grant")}` };
   if (ended) return { tone: "good", text: counted(ended, "grant") };
   if (!known) return { tone: "warn", text: followsRestore(id) ? "nothing: no grant is known" : "nothing: never granted" };
   return ended === 0 ? { tone: "warn", text: "nothing: no live grant" } : { tone: "faint", text: "not recorded" };
@@ -46,7 +48,8 @@ export function missing({ from, until }) {
 }
 
 /** Green means that access has stopped. @param {Grant} grant @param {boolean} pending @returns {State} */
-export function grantState({ live, ends, ended_by, ended_by_restores }, pending) {
+export function grantState({ live, ends, ended_by, ended_by_restores, hold }, pending) {
+  if (live && hold) return { tone: "warn", text: `ON HOLD, and not revoked: hold ${hold.id} of case "${hold.case}"` };
   if (!live) return pending ? { tone: "warn", text: "revoked, receipt pending" } : { tone: "good", text: "revoked" };
   const until = ends ? ` until ${utc(ends)}` : "";
   return { tone: "warn", text: `LIVE${until}${ended_by.length || ended_by_restores ? ", granted again" : ""}` };
@@ -94,16 +97,20 @@ export function liveAgain(ended) {
 export function outcome(receipt, current, weak, again) {
   const { total } = receipt.counts;
   if (!receipt.completed) return { tone: "warn", text: current ? "pending" : "pending when last seen" };
+  const action = receipt.hold?.action;
+  if (action === "lift") return { tone: "faint", text: `hold ${receipt.hold?.closes} was lifted` };
   const buts = [
     again,
+    action === "hold" && "access stops only while the hold is open",
     endedState(receipt).tone === "warn" && "it ended nothing",
     receipt.absent && absent(receipt.absent),
     !total && "no component was registered",
     total > 0 && !weak && GUARDS_UNKNOWN,
   ].filter(Boolean);
   const remarks = unusual(receipt, weak ?? []);
+  const barred = action === "revoke_and_bar" ? ["the app was barred"] : [];
   const verdict = buts.length ? `complete, but ${buts.join(", and ")}` : `complete: all ${count(total)} stopped their guarded work`;
-  return { tone: buts.length || remarks.length ? "warn" : "good", text: [verdict, ...remarks].join("; ") };
+  return { tone: buts.length || remarks.length ? "warn" : "good", text: [verdict, ...remarks, ...barred].join("; ") };
 }
 
 /** Who held a complete receipt up, or was not held in full. @param {Receipt} receipt @param {Member[]} weak @returns {string[]} */

@@ -1,0 +1,32 @@
+package io.fenceline.client;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.fenceline.receipt.Target;
+import io.fenceline.receipt.Time;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An open hold.
+ *
+ * @param id that of the receipt which opened it
+ * @param bar a revoke opened it, to keep an app from new grants
+ * @param needsAdmin a token with the role admin placed it, so only such a token can close it
+ */
+public record Hold(
+    long id,
+    Target target,
+    @JsonProperty("case") String caseReference,
+    String reason,
+    String requester,
+    @Time Instant placed,
+    boolean bar,
+    boolean needsAdmin) {
+  /**
+   * Open holds in order of id. A page may be short, or even empty, and not be the last.
+   *
+   * @param next what to list after for the next page; null on the last
+   */
+  public record Page(List<Hold> holds, @Nullable Long next) {}
+}

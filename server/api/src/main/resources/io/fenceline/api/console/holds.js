@@ -1,0 +1,94 @@
+// The open holds and bars, and the form that places, lifts or revokes one.
+
+/** @import {Hold, Status} from "./api.js" */
+/** @import {Row} from "./dom.js" */
+import * as api from "./api.js";
+import { openReceipt, receiptLink } from "./dialog.js";
+import { age, byId, counted, fieldsOf, fill, make, messageOf, named, show, targetCells } from "./dom.js";
+
+const form = /** @type {HTMLFormElement} */ (byId("place-hold"));
+
+/** @type {{holds?: Hold[], error?: string, version?: string, lapses?: number, busy?: boolean}} */
+let listing = {};
+/** It lasts until the form changes or succeeds, so that a second try places no second hold. */
+let key = crypto.randomUUID();
+
+export function startHolds() {
+  form.oninput = form.onreset = () => {
+    key = crypto.randomUUID();
+  };
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    const fields = Object.fromEntries(Object.entries(fieldsOf(form)).map(([name, value]) => [name.replace("hold-", ""), value]));
+    if (await act(`Stop ${access(fields)}, until this hold is lifted?`, () => api.hold(fields, key))) form.reset();
+  };
+}
+
+export function forgetHolds() {
+  form.reset();
+  listing = {};
+}
+
+/** @param {Status} status */
+export async function refreshHolds(status) {
+  const mine = listing;
+  // Every change to the holds takes a position.
+  const version = api.receiptsVersion(status);
+  const { lapses } = api.contact;
+  if (!status.holds?.open) listing = {};
+  if (!status.holds?.open || mine.busy || (mine.version === version && mine.lapses === lapses)) return;
+  mine.busy = true;
+  try {
+    Object.assign(mine, { holds: await api.holds(), error: undefined, version, lapses });
+  } catch (error) {
+    const lasting = error instanceof api.Refusal && error.status < 408;
+    Object.assign(mine, { holds: undefined, error: messageOf(error), version: lasting ? version : undefined, lapses });
+  }
+  mine.busy = false;
+}
+
+/** @param {Status} status @param {boolean} current */
+export function drawHolds({ holds }, current) {
+  const oldest = holds?.oldest ? `, the oldest for ${age(holds.oldest)}` : "";
+  show("holds-note", current && holds?.open ? `${counted(holds.open, "hold")} open${oldest}` : "");
+  const listed = current && listing.lapses === api.contact.lapses ? (listing.holds ?? []) : [];
+  fill("holds", listed, row, current && holds ? ifEmpty(holds) : "Unknown.");
+}
+
+/** @param {NonNullable<Status["holds"]>} holds @returns {string} */
+function ifEmpty({ stage, open }) {
+  if (stage === "off") return 'The log takes no holds until "fenceline hold fleet-upgraded" is run.';
+  if (!open) return "No access is on hold.";
+  return listing.error ? `Cannot list them: ${listing.error}.` : "Loading.";
+}
+
+/** @param {Hold} hold @returns {Row} */
+function row({ id, target, bar, placed, case: name, reason, requester }) {
+  /** @param {"lift" | "revoke"} verb @param {string} label @param {string} question */
+  const button = (verb, label, question) =>
+    make("button", { className: "link", ariaLabel: `${label} hold ${id}`, onclick: () => act(question, () => api.closeHold(verb, id)) }, label);
+  const buttons = [button("lift", "Lift", `Lift ${bar ? "bar" : "hold"} ${id}, on ${access(target)}?`)];
+  if (!bar) buttons.push(button("revoke", "Revoke", `Revoke ${access(target)}? That cannot be undone.`));
+  const cells = [receiptLink(id), bar ? "bar" : "hold", age(placed), ...targetCells(target), named(name), named(reason), requester];
+  return { key: id, cells: [...cells, make("span", {}, ...buttons)] };
+}
+
+/** @param {Hold["target"]} target @returns {string} */
+function access(target) {
+  const part = (/** @type {"patient" | "app" | "scope"} */ name) => (target[name] ? `${name} ${JSON.stringify(target[name])}` : `EVERY ${name}`);
+  return `the access of ${part("app")} to ${part("patient")}, in ${part("scope")}`;
+}
+
+/** Asks first, and shows the receipt. @param {string} question @param {() => Promise<api.Receipt>} request @returns {Promise<boolean>} */
+async function act(question, request) {
+  if (!confirm(question)) return false;
+  show("holds-error", "");
+  try {
+    openReceipt((await request()).id);
+    return true;
+  } catch (error) {
+    const refused = error instanceof api.Refusal && error.status < 500;
+    show("holds-error", `${refused ? "Refused" : "It may or may not have been done, so try again"}: ${messageOf(error)}.`);
+    return false;
+  }
+}

@@ -104,7 +104,6 @@ class OpenBugsIT extends Patients {
     assertThat(seen).as("the rows that no standby has").isZero();
   }
 
-
   @Test
   @KnownBug(name = "lasting-call-lands-after-receipt", failsWith = "the sequence after the receipt")
   void aPlainConnectionsCallThatNoRollbackUndoesIsNotMadeAfterTheReceipt() throws Exception {

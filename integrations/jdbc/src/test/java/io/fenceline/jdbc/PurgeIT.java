@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.client.Targets;
 import io.fenceline.data.Purger;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -201,6 +204,25 @@ class PurgeIT extends Patients {
     postgres.execute("SELECT fenceline_guard.purge_by_default('s.t', false)");
     viewer.verify();
     assertThat(count("t")).isOne();
+  }
+
+  @Test
+  void neitherAPurgeNorAKeyDeletesARowThatIsOnHold() throws Exception {
+    create(
+        """
+        CREATE TABLE wards (id int PRIMARY KEY); INSERT INTO wards VALUES (1); SELECT fenceline_guard.declare_no_patient_data('wards');
+        CREATE TABLE t (id int PRIMARY KEY, ward int REFERENCES wards, tickets text[] NOT NULL); INSERT INTO t VALUES (1, 1, $ANN), (2, 1, $CY)
+        """,
+        "t");
+    var target = Targets.grant(patient, TestCluster.APP, "cy");
+    long hold = cluster.client().hold(target, "a case", "a doubt").join().id();
+    assertThat(purge("t")).isOne();
+    assertFails("TABLE t", "lease expired");
+    assertFails("INSERT INTO t VALUES (2, NULL, $BOB)", "23505");
+    assertFails("DELETE FROM wards", "23503");
+    cluster.client().lift(hold, "a false alarm").join();
+    await().atMost(PATIENCE).until(() -> guard.findHeld(List.of(cy)).isEmpty());
+    assertThat(run("SELECT tickets FROM t")).containsExactly("{" + cy + "}");
   }
 
   @Test

@@ -50,12 +50,16 @@ class Sidecar:
         """The tickets of another cluster, or from before a restore. They never work here."""
         return self._find("foreign", tickets)
 
+    def find_held(self, tickets: Iterable[str]) -> set[str]:
+        """The tickets that are known to be on hold. Keep their jobs and their data."""
+        return self._find("held", tickets)
+
     def _find(self, kind: str, tickets: Iterable[str]) -> set[str]:
         distinct = list(set(tickets))
         found: set[str] = set()
         for start in range(0, len(distinct), _TICKETS_A_CALL):
             part = distinct[start:start + _TICKETS_A_CALL]
-            body = {"tickets": part, "list_foreign": kind == "foreign"}
+            body = {"tickets": part, "list_foreign": kind == "foreign", "list_held": kind == "held"}
             answer = self._api.call("POST", "/v1/find-revoked", body)
             found.update(part[index] for index in answer[kind])
         return found

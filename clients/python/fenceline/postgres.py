@@ -9,7 +9,7 @@ import psycopg
 from psycopg.pq import TransactionStatus
 from psycopg.rows import tuple_row
 
-from ._api import READY, Error, Refused, Revoked, listed
+from ._api import READY, Error, Held, Refused, Revoked, listed
 from ._sidecar import Sidecar
 from ._statement import Parameters, Row, Statement, raise_if_unchecked
 
@@ -70,6 +70,8 @@ class Database:
         self._api.call("GET", READY)
         if self._sidecar.find_revoked(own):
             raise Revoked("the grant has been revoked")
+        if self._sidecar.find_held(own):
+            raise Held("the grant is on hold")
         self._protocol = self._api.call("GET", "/v1/postgres")
         committed = False
         try:

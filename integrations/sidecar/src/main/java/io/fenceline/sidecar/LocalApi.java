@@ -16,6 +16,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
@@ -148,14 +149,18 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     int[] revoked = guard.findRevoked(tickets).stream().toArray();
     int[] foreign =
         IntStream.range(0, tickets.size()).filter(i -> guard.isForeign(tickets.get(i))).toArray();
+    Map<String, int[]> found = new LinkedHashMap<>(Map.of("revoked", revoked));
+    if (body.path("list_held").asBoolean()) {
+      found.put("held", guard.findHeld(tickets).stream().toArray());
+    }
     if (body.path("list_foreign").asBoolean()) {
-      return Map.of("revoked", revoked, "foreign", foreign);
+      found.put("foreign", foreign);
     } else if (foreign.length > 0) {
       throw new IllegalArgumentException(
           "the ticket %s is another cluster's, or from before a restore, so it may be revoked and will never work here. Give 'list_foreign' to have such tickets listed"
               .formatted(tickets.get(foreign[0])));
     }
-    return Map.of("revoked", revoked);
+    return found;
   }
 
   private void useFile(String id, boolean finish, Request request, HttpExport response)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Targets;
 import io.fenceline.export.ExportServer;
 import io.fenceline.guard.Gate;
@@ -138,6 +139,18 @@ class PythonIT {
       }
     }
     assertThat(postgres.number("SELECT count(*) FROM landed WHERE number = -100")).isZero();
+  }
+
+  @Test
+  void aTransactionUnderAHeldTicketNeverBegins() throws Exception {
+    Ticket ticket = cluster.grant("unbegun", "labs");
+    FencelineClient.await(
+        cluster.client().hold(Targets.grant("unbegun", TestCluster.APP, "labs"), "case", "doubt"));
+    try (Child worker = python(List.of(), "commit.py", apiPort, database, ticket)) {
+      worker.process().waitFor();
+      // Rows that are rolled back would still reach the heap and the WAL.
+      assertThat(worker.output()).contains("Held", "on hold", "in __enter__");
+    }
   }
 
   @Test

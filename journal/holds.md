@@ -84,3 +84,9 @@ would skip or evict. `awaitLease` would return at once, so it pauses a thread th
 most. Waiting for the lift would have stopped that thread's other jobs for its whole timeout. From reading, caches,
 batches and exports fail and keep their data. Kafka consumers keep the job and try it every 50 ms, which blocks the jobs
 behind it.
+
+Reading was not enough for protected tables. `HeldRowsIT` showed that seven of ten statements got past a hold: four
+overwrote, deleted or silently kept a held row, and three failed with an error that told of it. Rows that a statement
+only changed were looked at for revokes alone. Now a run fails if it used a held row, or if it failed after scanning one.
+Failing every scan past a held row would also hide that the row does not match, but one hold would then stop every query
+without an index. A Python transaction likewise screened only for revokes before its first write.

@@ -47,8 +47,11 @@ final class Reports {
     }
   }
 
-  /** The tickets of each row that was scanned, or that a foreign key led to, joined by commas. */
+  /** The tickets of each row that was scanned, joined by commas. */
   private final Set<String> scanned = new HashSet<>();
+
+  /** Of each row that a foreign key led to. */
+  private final Set<String> related = new HashSet<>();
 
   /** Of each row that met the conditions of its scan. */
   final Set<String> read = new LinkedHashSet<>();
@@ -114,7 +117,8 @@ final class Reports {
     }
     letters.add(line.charAt(0));
     switch (line.charAt(0)) {
-      case 'S', 'P' -> scanned.add(rest);
+      case 'S' -> scanned.add(rest);
+      case 'P' -> related.add(rest);
       case 'R' -> read.add(rest);
       case 'C' -> touched.add(rest);
       case 'I', 'W' -> stored.add(rest);
@@ -165,7 +169,17 @@ final class Reports {
 
   /** The tickets of every row that could have affected the run. */
   List<Ticket> met() {
-    Set<String> rows = new HashSet<>(scanned);
+    return usedAnd(scanned);
+  }
+
+  /** The same, without the rows that it only scanned past. */
+  List<Ticket> used() {
+    return usedAnd(Set.of());
+  }
+
+  private List<Ticket> usedAnd(Set<String> others) {
+    Set<String> rows = new HashSet<>(others);
+    rows.addAll(related);
     rows.addAll(read);
     rows.addAll(touched);
     rows.addAll(handedOver);

@@ -8,9 +8,11 @@ import io.fenceline.jdbc.RunSettings.Mode;
 import io.fenceline.jdbc.StatementServer.Answer;
 import io.fenceline.jdbc.StatementServer.Rows;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
@@ -236,7 +238,16 @@ final class StatementCheck {
     } else if (reports.lastingCall != null) {
       throw undone(lastingCall(reports.lastingCall));
     }
-    boolean metRevoked = hideRevoked();
+    List<Ticket> met = reports.met();
+    // In this order, a hold that becomes a revoke meanwhile is found as one or the other.
+    Set<Ticket> held =
+        guard.findHeld(met).stream()
+            .mapToObj(met::get)
+            .collect(Collectors.toCollection(HashSet::new));
+    if (!held.isEmpty() && failure == null) {
+      held.retainAll(new HashSet<>(reports.used()));
+    }
+    boolean metRevoked = hideRevoked(met);
     boolean wasSurvey = settings.surveyShare > 0;
     boolean wasStopped = reports.has(Fact.LARGE);
     // A limit or an error shows only a few revoked rows at a time.
@@ -265,6 +276,9 @@ final class StatementCheck {
       // A function may have caught an error, and its rollback would have lost reports.
       settings.batchedPages = 0;
       return true;
+    } else if (!held.isEmpty()) {
+      // A row on hold is not hidden, so no run that read it, changed it or failed on it may stand.
+      throw undone(Refused.held(held.iterator().next()));
     } else if (failure == null) {
       return false;
     }
@@ -360,7 +374,7 @@ final class StatementCheck {
     } catch (SQLException unfit) {
       throw undone(unfit);
     } catch (Refused refused) {
-      if (hideRevoked()) {
+      if (hideRevoked(reports.met())) {
         keepReports(false);
         return null;
       }
@@ -456,8 +470,7 @@ final class StatementCheck {
     return false;
   }
 
-  private boolean hideRevoked() {
-    List<Ticket> met = reports.met();
+  private boolean hideRevoked(List<Ticket> met) {
     List<Ticket> revoked = guard.findRevoked(met).stream().mapToObj(met::get).toList();
     hidden.addAll(revoked);
     return !revoked.isEmpty();

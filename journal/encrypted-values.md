@@ -21,7 +21,17 @@ clients for key services are not there: an application fetches the ring's text a
 The test vectors were made by a second implementation, of a few lines on Python's `cryptography`. Tink's Python package
 could not be installed here, so it was not tried.
 
-@@COST@@
+`CostBench` gives one thread's processor time on Java 25, with the guard's check. Each figure is the median of seven
+rounds in one run, on a busy machine. A value with one ticket grows by 92 bytes.
+
+| Value | Encrypt | Open |
+| --- | --- | --- |
+| 100 B | 2.5 µs | 1.0 µs |
+| 1 kB | 3.0 µs | 1.4 µs |
+| 16 kB | 7.8 µs | 4.1 µs |
+| 1 MB | 203 µs | 226 µs |
+
+The rate of an encrypted topic, the loss of compression and Java 17's times were not measured.
 
 ## The answers
 
@@ -54,4 +64,5 @@ The black-box check times each record by finding its text in the broker's segmen
 ## What is left
 
 Nothing rewrites values or destroys a key. A Spring service shows an unprotected topic only in its log, and receipts do
-not name such topics. Python and the sidecar cannot open values.
+not name such topics. Python and the sidecar cannot open values. No test holds a grant, though a hold takes the path that
+the tests of a lost lease take.

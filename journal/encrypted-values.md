@@ -64,5 +64,4 @@ The black-box check times each record by finding its text in the broker's segmen
 ## What is left
 
 Nothing rewrites values or destroys a key. A Spring service shows an unprotected topic only in its log, and receipts do
-not name such topics. Python and the sidecar cannot open values. No test holds a grant, though a hold takes the path that
-the tests of a lost lease take.
+not name such topics. Python and the sidecar cannot open values.

@@ -794,6 +794,24 @@ class GuardedQueueIT {
   }
 
   @Test
+  void aHeldJobStaysClosedAndRunsAfterTheLift() throws Exception {
+    Ticket ticket = cluster.grant("held", topic);
+    producer.send(job(ticket, "a"));
+    var hold =
+        cluster.client().hold(Targets.grant("held", TestCluster.APP, topic), "case", "doubt").get();
+    Wait.until("the hold", Duration.ofMinutes(1), () -> !guard.findHeld(List.of(ticket)).isEmpty());
+    passOver = true;
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, consumer::isPaused);
+      assertThat(events).isEmpty();
+      var lift = cluster.client().lift(hold.id(), "cleared");
+      pollUntil(consumer, guard, false, () -> !events.isEmpty());
+      lift.get();
+    }
+    assertThat(events).containsExactly("a");
+  }
+
+  @Test
   void aTopicWithOlderRecordsIsEncryptedOnItsOperatorsWord() throws Exception {
     Ticket ticket = cluster.grant("older", topic);
     var older = new ProducerRecord<String, String>(topic, "older");

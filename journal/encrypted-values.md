@@ -63,5 +63,8 @@ The black-box check times each record by finding its text in the broker's segmen
 
 ## What is left
 
+An interceptor sees a revoked job with a null value, and may fail on it or take it for a deletion. Spring's own
+interceptors could be spared such records.
+
 Nothing rewrites values or destroys a key. A Spring service shows an unprotected topic only in its log, and receipts do
 not name such topics. Python and the sidecar cannot open values.

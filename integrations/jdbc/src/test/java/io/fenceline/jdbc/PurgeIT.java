@@ -218,8 +218,8 @@ class PurgeIT extends Patients {
     long hold = cluster.client().hold(target, "a case", "a doubt").join().id();
     assertThat(purge("t")).isOne();
     assertFails("TABLE t", "lease expired");
-    assertFails("INSERT INTO t VALUES (2, NULL, $BOB)", "23505");
-    assertFails("DELETE FROM wards", "23503");
+    assertFails("INSERT INTO t VALUES (2, NULL, $BOB)", "on hold");
+    assertFails("DELETE FROM wards", "on hold");
     cluster.client().lift(hold, "a false alarm").join();
     await().atMost(PATIENCE).until(() -> guard.findHeld(List.of(cy)).isEmpty());
     assertThat(run("SELECT tickets FROM t")).containsExactly("{" + cy + "}");

@@ -29,7 +29,8 @@ receipt still waits for it. A lost lease counts like a revoke, since a host that
 
 It is a check and no permit. A permit would arm the kill timer around each line, so that a full pipe to a log collector
 could end the process. So a line that has passed its check can still arrive late, and text that is logged after
-`guard.run` has returned carries no ticket. Valid work loses its log text during an outage.
+`guard.run` has returned carries no ticket. Valid work loses its log text during an outage. A reviewer, a model, saw that
+`System.out` may be a program's result, which the first fix then lost in silence. That now marks the unit as aborted.
 
 Receipts still do not list declarations (receipt-omits-declarations). The registry has only what a guard says when it
 opens, and a declaration can come at any later time. That needs a new message from the slot to the log, and a new field

@@ -214,6 +214,9 @@ class LogsIT extends OnCluster {
           Wait.until(
               "the last of the lease", PATIENCE, () -> catchThrowable(guard::requireLease) != null);
           log.publish(new LogRecord(Level.INFO, SECRET));
+          assertThat(Permit.current().abortedBy()).as("after a line of a log").isNull();
+          System.out.println(SECRET);
+          assertThat(Permit.current().abortedBy()).as("after a line of output").isNotNull();
           return assertThatThrownBy(() -> out.write(SECRET.getBytes(UTF_8)))
               .hasMessageContaining("lease expired");
         });

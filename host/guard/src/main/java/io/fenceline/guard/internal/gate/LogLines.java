@@ -1,6 +1,8 @@
 package io.fenceline.guard.internal.gate;
 
+import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.ApplicationCode;
+import io.fenceline.guard.internal.core.NestedPermit;
 import java.lang.StackWalker.StackFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,15 @@ public final class LogLines {
    * @param thrown the exception that comes with the line
    */
   public static @Nullable String substitute(@Nullable Throwable thrown) {
+    return decide(thrown, false);
+  }
+
+  /** The same for text that may be the program's result, so that its job must not pass for done. */
+  public static @Nullable String substituteOutput() {
+    return decide(null, true);
+  }
+
+  private static @Nullable String decide(@Nullable Throwable thrown, boolean isOutput) {
     Exception why = WriteGate.objection();
     if (why == null) {
       return null;
@@ -35,6 +46,9 @@ public final class LogLines {
       String writer = site == null ? Callers.writer() : site.getClassName();
       Refusals.recordWithTickets(new Destination.Unnamed(writer), why, false);
       return null;
+    }
+    if (isOutput && why instanceof Refused refused) {
+      NestedPermit.reportIfPassing(refused);
     }
     return "fenceline: withheld a line%s%s (%s)"
         .formatted(

@@ -61,7 +61,8 @@ final class LogHooks {
     if (passes() || !(subject instanceof PrintStream stream) || !isStandard(stream)) {
       return null;
     }
-    String text = LogLines.substitute(null);
+    String text =
+        stream.equals(System.err) ? LogLines.substitute(null) : LogLines.substituteOutput();
     if (text == null) {
       return null;
     }

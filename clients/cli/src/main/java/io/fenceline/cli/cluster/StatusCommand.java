@@ -73,7 +73,7 @@ public final class StatusCommand extends ClientCommand {
     if (holds == null || status.leaseMillis() == 0) {
       return "";
     }
-    if (holds.stage().equals("off")) {
+    if (holds.stage().equals("off") && holds.open() == 0) {
       return "The log takes no holds until 'fenceline hold fleet-upgraded' is run.\n";
     }
     return holds.open() == 0

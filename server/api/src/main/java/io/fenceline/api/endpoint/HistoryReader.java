@@ -65,7 +65,7 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
 
   private static FencelineException perhapsDropped(long id) {
     return NOT_FOUND.because(
-        "receipt %d is not known. The cluster was restored from a backup, so it may be one of those that were made after the backup, and lost"
+        "the cluster has no receipt %d now, but it was restored from a backup, and so has lost any that were made after that backup"
             .formatted(id));
   }
 

@@ -70,7 +70,7 @@ public final class HttpExport extends Export {
   static final class Uncountable extends IOException {
     Uncountable() {
       super(
-          "this response could not say that revoked records were left out; ask with 'TE: trailers' over HTTP/1.1, or have the service send uncompressed NDJSON or set a closing line");
+          "this response could not say that revoked records were left out; ask with 'TE: trailers' over HTTP/1.1, or have the service send an uncompressed body that is NDJSON or has a closing line");
     }
   }
 

@@ -32,6 +32,14 @@ record Drill(Process process, Path output) implements AutoCloseable {
     return summary;
   }
 
+  /** The same, and every receipt must complete with no component killed. */
+  static JsonNode runUnharmed(String name, Path out) throws IOException, InterruptedException {
+    JsonNode summary = run(name, out);
+    assertThat(summary.at("/revokes/complete")).isEqualTo(summary.at("/revokes/sent"));
+    assertThat(summary.at("/killed_at_deadline").asInt()).isZero();
+    return summary;
+  }
+
   static JsonNode summary(Path out) throws IOException {
     return new JsonMapper().readTree(out.resolve("summary.json").toFile());
   }

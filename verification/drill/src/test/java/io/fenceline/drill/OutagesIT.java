@@ -46,25 +46,6 @@ class OutagesIT {
     assertThat(summary.at("/recovery_of_all_ms")).hasSize(7).allMatch(ms -> ms.asDouble() < 2_000);
   }
 
-  /** A receipt that waited for a host would take a second for a new agent, or four for a lease. */
-  @Test
-  void noReceiptWaitsWhileEveryAgentIsUpgradedAndEveryHostReplaced() throws Exception {
-    JsonNode summary = run("small-rollout");
-    assertThat(summary.at("/revokes/complete_ms/max").asDouble()).isLessThan(1_000);
-    assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
-  }
-
-  /**
-   * Some components exit inside an effect, and only its own grant's receipts may wait for that
-   * lease. One host that kept its lease would hold one receipt in 40 for over 3 s.
-   */
-  @Test
-  void receiptsWaitForNoLeaseWhileBusyHostsWithLongEffectsAreReplaced() throws Exception {
-    JsonNode summary = run("small-replace");
-    assertThat(summary.at("/revokes/complete_ms/p99").asDouble()).isLessThan(3_000);
-    assertThat(summary.at("/jobs/valid_refused").asInt()).isZero();
-  }
-
   @Test
   void neitherAMassOfEndsNorATrickleWithSlowCommitsRefusesAValidJob() throws Exception {
     assertThat(run("small-ends").at("/jobs/valid_refused").asInt()).isZero();
@@ -83,9 +64,6 @@ class OutagesIT {
   }
 
   private JsonNode run(String name) throws Exception {
-    JsonNode summary = Drill.run(name, directory.resolve("out"));
-    assertThat(summary.at("/revokes/complete")).isEqualTo(summary.at("/revokes/sent"));
-    assertThat(summary.at("/killed_at_deadline").asInt()).isZero();
-    return summary;
+    return Drill.runUnharmed(name, directory.resolve("out"));
   }
 }

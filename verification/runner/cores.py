@@ -2,7 +2,7 @@
 
 A job is pinned to a few cores, since a JVM that sees them all starts threads for them all. Most
 jobs wait for much of their time, so they share theirs, up to a mean load that leaves room for
-bursts. A job that times the product shares with nobody (journal/test-runner.md).
+bursts. A job that times the product shares with nobody (journal/pinned-tests.md).
 """
 
 from collections.abc import Iterable

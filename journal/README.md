@@ -17,6 +17,9 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [end-dates](end-dates.md): The log itself revokes a grant at its end, and renews no lease while that is overdue.
 - [leases-and-ends](leases-and-ends.md): A renewal is void while an overdue end is not in the feed, and hosts hear of a mass before its receipts are made.
 - [feedback-loops](feedback-loops.md): What does more work when the system is slow, and how soon each recovers.
+- [holds](holds.md): A hold is a counter in its cell's spare bits, so cells still only rise.
+- [holds-in-the-history](holds-in-the-history.md): A hold can never pass for a revoke.
+- [crowds-and-locks](crowds-and-locks.md): The guard's own threads never wait behind its workers.
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
 
 ## The replicated log
@@ -109,6 +112,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [text-free-checks](text-free-checks.md): The planner refuses an owner's definer function, and a rerun leaves no advisory lock; what still reads text.
 - [updated-rows](updated-rows.md): An updated row stays under the tickets of all the data in it.
 - [kafka-deadline](kafka-deadline.md): The broker's timestamp check refuses a late send.
+- [encrypted-values](encrypted-values.md): A value is encrypted under its tickets, and a new Kafka topic holds only such values.
 - [export-sockets](export-sockets.md): A permit stays open until the send queue is empty, and an abort resets the connection.
 - [file-exports](file-exports.md): An exported file gets its name only under a permit.
 - [held-offsets](held-offsets.md): A job's offset waits for the tasks that its listener has handed off.
@@ -153,6 +157,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [missing-data](missing-data.md): The check learns to look for valid data and work that go missing, and its run on this release.
 - [users-stacks](users-stacks.md): Spring, Java and Python components, timed at their destinations.
 - [one-harness](one-harness.md): Tests, the drill and the demo share one proxy and one child process.
+- [pinned-tests](pinned-tests.md): Each test is pinned to a few cores, which it shares by its measured use.
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
 - [three-failures-in-ci](three-failures-in-ci.md): Tests that failed once in CI had found a slow redial and a deadlock in the product.
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.

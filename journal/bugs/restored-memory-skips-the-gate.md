@@ -30,9 +30,9 @@ themselves would race with the first vote, but no connection outlives a step bac
 in the mark and not in the process, so that a restart after the resume does not hide it. Stopping reuses the start gate,
 which never shuts again within a run.
 
-`docs/log-nodes.md` states the rest.
+The rest stays a known issue. Calling it a limit would have needed a new assumption in `docs/safety.md`, which is a weaker promise.
 
 ## Test
 
 `RestartMarkTest.aPeerThatSawItLaterKeepsItFromVoting`, which failed with the check taken out.
-`aNodeThatIsResumedFromAnOldImagePassesForPausedIfNoPeerSawItLater` asserts the limit.
+`aNodeThatIsResumedFromAnOldImageLosesNothing` is an expected failure.

@@ -290,11 +290,10 @@ class RestartMarkTest {
                 || stopped.trouble().contains("too few nodes can confirm"));
   }
 
-  /**
-   * The entry is lost, since the one node that is left saw nothing of the other after the image.
-   */
+  /** The one node that is left saw nothing of the other after the image. */
   @Test
-  void aNodeThatIsResumedFromAnOldImagePassesForPausedIfNoPeerSawItLater() throws Exception {
+  @KnownBug(name = "restored-memory-skips-the-gate", failsWith = "the entries beside an old image")
+  void aNodeThatIsResumedFromAnOldImageLosesNothing() throws Exception {
     try (TestCluster cluster = settled(3)) {
       Node resumed = cluster.nodes.get(0);
       Node lagging = cluster.nodes.get(1);
@@ -314,8 +313,14 @@ class RestartMarkTest {
       cluster.heal();
       resumed.start();
 
-      cluster.assertAgree(cluster.running(), cluster.commit(1));
-      assertThat(resumed.replica.texts()).doesNotContainAnyElementsOf(accepted);
+      // A node that waited would lose nothing.
+      await().until(() -> resumed.log.leader().isPresent() || resumed.trouble().contains("disk"));
+      if (resumed.log.leader().isPresent()) {
+        cluster.assertAgree(cluster.running(), cluster.commit(1));
+        assertThat(resumed.replica.texts())
+            .as("the entries beside an old image")
+            .containsAll(accepted);
+      }
     }
   }
 

@@ -26,7 +26,7 @@
     <module>host/agent</module>
     <module>clients/java</module>
     <module>clients/java/shaded</module>
-    <module>clients/cli</module>
+    <module>command</module>
     <module>integrations/data</module>
     <module>integrations/encryption</module>
     <module>integrations/cache</module>
@@ -41,7 +41,7 @@
     <module>integrations/spring/boot3</module>
     <module>integrations/spring/boot4</module>
     <module>integrations/spring/tests</module>
-    <module>examples/effects</module>
+    <module>host/guard/tests</module>
     <module>examples/pipeline</module>
     <module>examples/spring</module>
     <module>examples/consent/service</module>

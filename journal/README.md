@@ -177,12 +177,12 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 ## Old names
 
 Older entries name modules at the top level. `raft`, `log`, `history` and `api` are now under `server/`; `guard` and `agent` under `host/`; `base` and `protocol` under
-`common/`; and the test tools under `verification/`, where `audit` is now `blackbox`. `client` is `clients/java`. Entries also use the old class names below as plain words, such as
+`common/`; and the test tools under `verification/`, where `audit` is now `blackbox`. `client` is `clients/java`, and `cli` is `command`. Entries also use the old class names below as plain words, such as
 "the vault", "pulses" or "a parcel".
 
 | module | old name → new name |
 | --- | --- |
-| `clients/cli` | `Fleet` → `DemoCluster`, `Tally` → `RowReport` |
+| `command` | `Fleet` → `DemoCluster`, `Tally` → `RowReport` |
 | `clients/java` | `Connections` → `ConnectionPool`, `Link` → `NodeLink`, `Links` → `NodeSelector`, `Wire` → `ApiProtocol` |
 | `common/protocol` | `Latest` → `LruCache`, `Parcel` → `Chunk` |
 | `host/agent` | `ClockCheck` → `ClockRateCheck`, `Inbox` → `ChunkAssembler`, `Rehearsal` → removed, `Tenant` → `GuardState`, `Tenants` → `GuardSet`, `Vault` → `FdStore` |

@@ -145,7 +145,7 @@ A node starts about a quarter sooner with its ahead-of-time cache. Making the ca
 
 ## The guard
 
-`EffectsBench` in `examples/effects` runs empty effects on one hot grant, on a 32-core virtual machine. The table gives the range of three runs, each the median of five passes.
+`EffectsBench` in `host/guard/tests` runs empty effects on one hot grant, on a 32-core virtual machine. The table gives the range of three runs, each the median of five passes.
 
 | | one thread | rate of eight threads, against one |
 | --- | --- | --- |

@@ -104,7 +104,7 @@ Three log nodes shared one machine, at a **load average of 108 to 190.** Each fi
 
 ## The guard
 
-`EffectsBench` in `examples/effects` runs empty effects on one hot grant. The table gives the range of three runs at a load average of 40 to 61. They measured the guard's core at 8b9efdaa, **without the write gate.**
+`EffectsBench` in `host/guard/tests` runs empty effects on one hot grant. The table gives the range of three runs at a load average of 40 to 61. They measured the guard's core at 8b9efdaa, **without the write gate.**
 
 | | one thread | rate of eight threads, against one | one thread in 0.2.0 |
 | --- | --- | --- | --- |
@@ -118,7 +118,7 @@ That takes 0.6 µs even from C, and limits a process to about 0.7 million effect
 
 A receiver-enforced effect **without** its receiver's clock waits for the next lease. Over 60 permits that took 51 to 296 ms, with a median of 184. One thread gets about 4 a second, where 0.2.0 gave 750,000.
 
-`verification/runner/bench examples/effects InterceptionBench` gives the cost of the hooks and the gate. It ran in three JVMs each way at a **load average of 100 to 300,** so trust only the orders of magnitude.
+`verification/runner/bench host/guard/tests InterceptionBench` gives the cost of the hooks and the gate. It ran in three JVMs each way at a **load average of 100 to 300,** so trust only the orders of magnitude.
 
 | | `withoutInterception()` | by default |
 | --- | --- | --- |

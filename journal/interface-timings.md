@@ -4,7 +4,7 @@
 Most of them had been tested for what they allow, and not for what they cost. The aim was to find a cost that grows with the wrong thing.
 
 ## Method
-`SinksBench` (examples/effects), `StarterBench` (integrations/spring/tests), `Throughput` (examples/pipeline) and `verification/bench/commands.py`.
+`SinksBench` (host/guard/tests), `StarterBench` (integrations/spring/tests), `Throughput` (examples/pipeline) and `verification/bench/commands.py`.
 The OAuth row is from a throwaway loop in `OAuthIT`. **Each is one run on a shared 32-core machine with a load average of 50 to 110,** so only
 large ratios mean anything. † is from the journal entry named. Commands include about 0.8 s for the JVM's start.
 

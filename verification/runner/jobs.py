@@ -9,7 +9,7 @@ from pathlib import Path
 MACHINE = os.sched_getaffinity(0)
 TESTS = "/src/test/java/"
 NOT_SOURCE = {"target", "build", "node_modules", ".git"}
-GUARD = ("host/guard", "examples/effects")
+GUARD = ("host/guard", "host/guard/tests")
 # bin/test runs the models beside the build.
 MODELS = "verification/models/check"
 # A guard's gate stays in the test's JVM, where these go on writing. pom.xml has the same list.

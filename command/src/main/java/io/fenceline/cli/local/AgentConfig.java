@@ -30,16 +30,8 @@ public record AgentConfig(
     Path directory, List<String> logs, Path credential, Pace pace, List<String> feeders) {
   public static final String USUAL_DIRECTORY = "/run/fenceline";
 
-  /** The last two have no effect, and are accepted so that files which have them still open. */
   private static final List<String> KEYS =
-      List.of(
-          "directory",
-          "logs",
-          "credential",
-          "feeders",
-          "round_spacing_millis",
-          "relay",
-          "grace_millis");
+      List.of("directory", "logs", "credential", "feeders", "round_spacing_millis");
 
   public AgentConfig {
     logs = List.copyOf(logs);

@@ -19,8 +19,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 public final class AgentLink {
   public static final int VERSION = 5;
 
-  /** A log node still serves the agents of the two releases before its own. */
-  public static final int OLDEST_VERSION = 2;
+  /** A log node still serves the agents of the release before its own. */
+  public static final int OLDEST_VERSION = 4;
 
   /** An older agent would take a held cell for one that has been revoked very often. */
   public static final int FIRST_VERSION_OF_HOLDS = 5;

@@ -16,9 +16,4 @@ public record Pace(Duration roundSpacing) {
           "a round spacing of " + roundSpacing.toMillis() + " ms is outside 0 to 100 ms");
     }
   }
-
-  /** The grace has no effect: no report waits for a busy guard. */
-  public Pace(Duration roundSpacing, Duration unusedGrace) {
-    this(roundSpacing);
-  }
 }

@@ -49,7 +49,7 @@ final class CatchUp {
       done = true;
     } else if (!done && !asking && readIndex == UNKNOWN) {
       asking = true;
-      core.callAnyRelease(SYNC, this::answered);
+      core.call(SYNC, this::answered);
     }
   }
 

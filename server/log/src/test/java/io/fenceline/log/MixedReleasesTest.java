@@ -36,8 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** This release's node, n1, among nodes that may still run the one before. */
 class MixedReleasesTest {
-  /** That of release 0.3.0. */
-  private static final int OLD = 3;
+  /** That of release 0.4.0. */
+  private static final int OLD = 4;
 
   private static final Request HOLD = HoldsTest.holding("c", OneNode.target("p", "", "")).build();
   private static final Request UPGRADED = Request.newBuilder().setFleetUpgraded(true).build();
@@ -108,7 +108,8 @@ class MixedReleasesTest {
   }
 
   @Test
-  void anOlderLeaderIsSentOnlyWhatItReadsAlike() throws InvalidProtocolBufferException {
+  void aLeaderFromBeforeTheLastReleaseIsSentNoCallAndNothingOfAgents()
+      throws InvalidProtocolBufferException {
     int older = OLD - 1;
     node.leader = "n2";
     hear("n2", older);
@@ -117,7 +118,7 @@ class MixedReleasesTest {
     node.pass(1);
     node.connect("h1", 1, 1).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
     var reply = node.offer(OneNode.revoking("", OneNode.target("p", "", "")));
-    node.core.callAnyRelease(CatchUp.SYNC, _ -> {});
+    node.core.call(CatchUp.SYNC, _ -> {});
     node.pass(50);
 
     assertThat(reply.resultNow().getRejection().getReason()).contains("newer than its leader");
@@ -127,24 +128,13 @@ class MixedReleasesTest {
     }
     assertThat(messages)
         .allMatch(each -> each.getVersion() == older && each.getFromAgentsCount() == 0);
-    assertThat(messages.stream().filter(PeerMessage::hasCall))
-        .singleElement()
-        .matches(each -> each.getCall().getRequest().hasSync() && each.getSenderVersion() == older);
+    assertThat(messages).noneMatch(PeerMessage::hasCall);
   }
 
   @Test
-  void aLeaderOfTheLastReleaseIsPassedCallsWithoutTheirKeys()
-      throws InvalidProtocolBufferException {
-    node.leader = "n2";
-    hear("n2", OLD);
-    Request grant = OneNode.granting(OneNode.target("p", "a", "s"), 0);
-
-    var reply = node.offer(grant.toBuilder().setCallKey(ByteString.copyFromUtf8("key")).build());
-
-    assertThat(reply).isNotDone();
-    PeerMessage passed = PeerMessage.parseFrom(sent.getLast());
-    assertThat(passed.getCall().getRequest()).isEqualTo(grant);
-    assertThat(passed.getSenderVersion()).isEqualTo(OLD);
+  void anAgentFromBeforeTheLastReleaseIsRefused() {
+    assertThat(node.connectAs(3, "old", 1, 1).heard.getLast().getRefusal().getReason())
+        .contains("link version 3");
   }
 
   @Test
@@ -163,7 +153,7 @@ class MixedReleasesTest {
 
   /** The older nodes apply the next amendment, so a node that did not would fork the history. */
   @ParameterizedTest
-  @ValueSource(ints = {OLD, 4})
+  @ValueSource(ints = {3, OLD})
   void anOlderLeadersLeaveWithMembersLeftDoesNotEndTheIncarnation(int version) {
     Registry registry = node.ledger.registry();
     applyFromAgent(version, FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
@@ -177,7 +167,7 @@ class MixedReleasesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {OLD, 4})
+  @ValueSource(ints = {3, OLD})
   void anOlderLeadersWithdrawalCountsTowardsTheLimitOfSettings(int version) {
     Answer last = Answer.getDefaultInstance();
     for (int i = 0; i <= Limits.SETTINGS; i++) {
@@ -207,9 +197,9 @@ class MixedReleasesTest {
   }
 
   @Test
-  void aLeaderOfTheLastReleaseIsPassedNoRevokeWhoseConditionItWouldIgnore() {
+  void noLeaderIsPassedARevokeWhoseConditionItWouldIgnore() {
     node.leader = "n2";
-    hear("n2", OLD);
+    hear("n2", 3);
     Request.Builder single = OneNode.revoking("", OneNode.target("p", "", "")).toBuilder();
     single.getRevokeBuilder().setOnlyTicket("nothing");
     Request.Builder group = Request.newBuilder();

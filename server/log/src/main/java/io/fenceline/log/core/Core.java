@@ -225,7 +225,7 @@ public final class Core {
   /** Has the leader serve a call whose request has passed {@code Limits.check}. Replies once. */
   public void call(Call call, Consumer<Reply> reply) {
     noticeLeader(clock.bootNanos());
-    // An older leader's nodes would revoke whatever the condition, and whoever has used the key.
+    // An older leader's nodes would revoke whoever has used the key.
     boolean keyIsMisread =
         versions.isOlder(knownLeader) && !call.getRequest().getRevoke().getKeyOwner().isEmpty();
     if (versions.isOlder(knownLeader) && Requests.concernsHolds(call.getRequest())) {
@@ -233,39 +233,17 @@ public final class Core {
           Calls.rejected(
               Rejection.Kind.KIND_HOLDS_OFF,
               "nothing was done, since the leader's release knows neither holds nor bars"));
-    } else if (versions.lacksOnlyKeysAndGaps(knownLeader)
-        && !Requests.isConditional(call.getRequest())
-        && !keyIsMisread) {
-      callAnyRelease(withoutKey(call), answer -> reply.accept(withGaps(call, answer)));
     } else if (!versions.readsCallsAlike(knownLeader) || keyIsMisread) {
       reply.accept(
           Calls.unavailable(
               "this node is newer than its leader, " + knownLeader + ", so ask that"));
     } else {
-      callAnyRelease(call, reply);
+      passOn(call, reply);
     }
   }
 
-  /** An older leader would put the key into an entry, and only newer nodes would then heed it. */
-  private static Call withoutKey(Call call) {
-    return call.hasRequest()
-        ? call.toBuilder().setRequest(call.getRequest().toBuilder().clearCallKey()).build()
-        : call;
-  }
-
-  /** They change only when a cluster is founded, so this node's own are current. */
-  private Reply withGaps(Call call, Reply reply) {
-    return reply.hasAnswer() && (call.getRequest().hasSync() || call.getRequest().hasList())
-        ? reply.toBuilder()
-            .setAnswer(reply.getAnswer().toBuilder().clearGaps().addAllGaps(ledger.gaps()))
-            .build()
-        : reply;
-  }
-
-  /** The same for a call that every release reads alike. */
-  public void callAnyRelease(Call call, Consumer<Reply> reply) {
+  private void passOn(Call call, Consumer<Reply> reply) {
     long nowNanos = clock.bootNanos();
-    noticeLeader(nowNanos);
     if (knownLeader.isEmpty()) {
       reply.accept(Calls.unavailable(Calls.NO_LEADER));
     } else {

@@ -196,7 +196,7 @@ final class Leader {
       appRevokes.pass(
           request,
           () -> pacer.add(pending.weight(), () -> gatherer.add(request, pending.weight(), then)));
-    } else if (ledger.isUpgraded()) {
+    } else if (ledger.canAnswerReads()) {
       reads.add(request, then);
     } else {
       // Only an entry brings an earlier release's rows to the form that reads need.

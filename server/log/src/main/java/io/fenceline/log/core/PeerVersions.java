@@ -42,11 +42,6 @@ final class PeerVersions {
     return message.setVersion(version).setSenderVersion(sender).build();
   }
 
-  /** Release 0.3.0 reads every call alike, but for call keys, and its answers name no gaps. */
-  boolean lacksOnlyKeysAndGaps(String node) {
-    return versions.getOrDefault(node, Ledger.FORMAT_VERSION) == 3;
-  }
-
   /**
    * Version 5 changed what some entries do, and no call but one that names the owner of its key.
    */

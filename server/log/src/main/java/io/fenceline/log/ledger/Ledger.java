@@ -11,11 +11,9 @@ import io.fenceline.protocol.pb.CallRow;
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.Gap;
-import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.LogEntry;
-import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
@@ -83,7 +81,7 @@ public final class Ledger {
   private final EndDates ends;
   private final Grants grants;
   private final Revokes revokes;
-  private final Version1Requests version1;
+  private final Migration migration;
   private final IdempotencyKeys keys;
   private final CallKeys calls;
   private final Gaps gaps = new Gaps(head);
@@ -111,11 +109,6 @@ public final class Ledger {
       checkVersion("the snapshot", head.getVersion(), RowsVersion.forEntries(FORMAT_VERSION));
     }
     cells = new StoredCells(rows, head, stamps);
-    if (entryVersion() == 0) {
-      // The pages and the new version reach the store together, with the next entry.
-      cells.upgradeFromVersion1();
-      head.setVersion(RowsVersion.forEntries(1));
-    }
     for (int i = 0; i < head.getOpenCount(); i += 2) {
       open.add(positions(head.getOpen(i), head.getOpen(i + 1)));
     }
@@ -126,7 +119,7 @@ public final class Ledger {
     costs = new RequestCosts(rows);
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
     revokes = new Revokes(rows, epochs, apps, epochs.early(), recent);
-    version1 = new Version1Requests(rows, epochs, recent);
+
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
     calls =
         new CallKeys(new KeyGenerations(rows, Rows.CALL_KEY, retention.idempotencyKeys()), head);
@@ -138,6 +131,15 @@ public final class Ledger {
         new HoldRequests(
             rows, holds, new HeldCells(epochs, holds, recent), revokeRequests, ends, costs);
     registry = new Registry(rows, head, this::emit);
+    migration =
+        new Migration(
+            rows,
+            epochs,
+            costs,
+            revokeRequests,
+            registry,
+            this::calledThrough,
+            () -> commit(appliedIndex()));
   }
 
   /** The positions from first to last, in the half-open form that lets neighbours merge. */
@@ -192,50 +194,44 @@ public final class Ledger {
   public Answer apply(long index, LogEntry entry, ReadAhead ahead, boolean answered) {
     // The seals that complete a backup are in no log, and have index 0.
     checkState(index == 0 || !holds(index), "entry %s would be applied twice", index);
-    if (entry.getVersion() != 1 || (isUpgraded() && entry.hasRequest())) {
-      if (entry.getVersion() < 2 || entry.getVersion() > FORMAT_VERSION) {
-        checkVersion("a log entry", entry.getVersion(), FORMAT_VERSION);
-      }
-      upgradeFromVersion2();
-      if (entry.getVersion() > entryVersion()) {
-        head.setVersion(RowsVersion.forEntries(entry.getVersion()));
-        commit(head.getAppliedIndex());
-      }
-    }
     Answer.Builder answer = Answer.newBuilder();
+    if (!migration.intercepts(entry)) {
+      apply(entry, ahead, answer, answered);
+    }
+    // A renewal's whole effect is its place in the order.
+    if (entry.hasRenewals()) {
+      return answer.build();
+    }
+
+    commit(index);
+    return answer.setEvent(head.getEvent()).setIndex(index).build();
+  }
+
+  private void apply(LogEntry entry, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     switch (entry.getKindCase()) {
       case FOUND -> found(entry.getFound());
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> {
         registry.apply(entry.getRegistry());
-        stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
+        migration.registryChanged();
       }
-      case EXPIRY -> {
-        stamps.beginTagsIfDue(
-            entry.getExpiry().getOrdered(), registry.tables(), this::highestStamp);
-        ends.expire(entry.getExpiry());
-      }
+      case EXPIRY -> ends.expire(entry.getExpiry());
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
         TableRow table = registry.table(entry.getEvictTable());
         if (table != null) {
           registry.evict(table);
-          stamps.beginTagsUnlessWaiting(registry.tables(), this::highestStamp);
+          migration.registryChanged();
         }
       }
-      // A renewal's whole effect is its place in the order.
-      case RENEWALS -> {
-        return answer.build();
-      }
+      case RENEWALS -> {}
       case BEGIN_HOLDS -> holds.reach(HoldsStage.HOLDS_STAGE_ON);
       case KIND_NOT_SET -> throw new IllegalStateException("a log entry is of an unknown kind");
     }
-    commit(index);
-    return answer.setEvent(head.getEvent()).setIndex(index).build();
   }
 
-  /** Answers a read from the state as it is. Only once {@link #isUpgraded}. */
+  /** Answers a read from the state as it is. Only once it {@link #canAnswerReads}. */
   public Answer read(Request request) {
     Answer.Builder answer = Answer.newBuilder();
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
@@ -318,7 +314,7 @@ public final class Ledger {
 
   /** What hosts check tickets with. Only once {@link #founded}. */
   public Optional<TicketKey> ticketKey() {
-    return isUpgraded() && stamps.isTagging() ? Optional.of(stamps.key()) : Optional.empty();
+    return canAnswerReads() && stamps.isTagging() ? Optional.of(stamps.key()) : Optional.empty();
   }
 
   public EndDates endDates() {
@@ -345,7 +341,7 @@ public final class Ledger {
 
   /** The next roll call starts right after this position. */
   public long calledThrough() {
-    return isUpgraded() ? head.getCalledThrough() : firstOpen() - 1;
+    return canAnswerReads() ? head.getCalledThrough() : firstOpen() - 1;
   }
 
   public long openCount() {
@@ -389,34 +385,12 @@ public final class Ledger {
   }
 
   /** Whether the rows have left the form that entries of version 1 need. */
-  public boolean isUpgraded() {
+  public boolean canAnswerReads() {
     return entryVersion() > 1;
   }
 
-  /** Its rows are written by themselves, since the entry at hand may read them. */
-  private void upgradeFromVersion2() {
-    if (isUpgraded()) {
-      return;
-    }
-    head.setCalledThrough(calledThrough());
-    Version2Rows.upgrade(rows, epochs, costs);
-    if (founded()) {
-      stamps.deferTags();
-    }
-    // Only the last two clusters' numbers were kept.
-    int restores = head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE;
-    long byLast = restores > 0 ? positionsSkipped(cluster()) : 0;
-    long before = restores > 1 ? positionsSkipped(head.getFounded().getRestoredCluster()) : 0;
-    head.setVersion(RowsVersion.forEntries(2)).setSkippedPositions(byLast + before);
-    commit(head.getAppliedIndex());
-  }
-
-  private static long positionsSkipped(long restoredAs) {
+  static long positionsSkipped(long restoredAs) {
     return Receipt.IDS_SKIPPED_BY_RESTORE + Math.floorMod(restoredAs, POSITIONS_SPREAD_BY_RESTORE);
-  }
-
-  private int highestStamp() {
-    return Version2Rows.highestStamp(epochs);
   }
 
   private void found(Founded founded) {
@@ -446,7 +420,7 @@ public final class Ledger {
 
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
-    stamps.beginTagsIfDue(ordered.getOrdered(), registry.tables(), this::highestStamp);
+
     grants.noteRequest(ordered.getOrdered());
     gaps.noteRequest(ordered.getOrdered());
     Request request = ordered.getRequest();
@@ -482,16 +456,16 @@ public final class Ledger {
     try {
       switch (request.getKindCase()) {
         case GRANT ->
-            grant(
-                request.getGrant().getItemsList(), ordered.getOrdered(), outcome, answer, answered);
+            answer.addAllGrants(
+                grants.grant(
+                    request.getGrant().getItemsList(),
+                    ordered.getOrdered().getEarliestMicros(),
+                    outcome,
+                    answered));
         case REVOKE ->
             revokeRequests.apply(
-                request.getRevoke(),
-                ahead,
-                ordered.getOrdered(),
-                isUpgraded() ? null : version1,
-                answer,
-                answered);
+                request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);
+
         case GROUP ->
             revokeRequests.apply(request.getGroup(), ahead, ordered.getOrdered(), answer, answered);
         case SETTING -> settings.set(request.getSetting(), entryVersion());
@@ -513,20 +487,6 @@ public final class Ledger {
       calls.remember(request, outcome);
     } catch (Rejected e) {
       answer.setRejection(e.rejection());
-    }
-  }
-
-  private void grant(
-      List<GrantItem> items,
-      Moment ordered,
-      CallRow.Builder outcome,
-      Answer.Builder answer,
-      boolean answered)
-      throws Rejected {
-    if (isUpgraded()) {
-      answer.addAllGrants(grants.grant(items, ordered.getEarliestMicros(), outcome, answered));
-    } else {
-      version1.grant(items);
     }
   }
 
@@ -586,7 +546,7 @@ public final class Ledger {
     }
     rows.put(new byte[] {Rows.HEAD}, head.build());
     rows.commit();
-    stored = isUpgraded() ? asOf() : null;
+    stored = canAnswerReads() ? asOf() : null;
   }
 
   private ReadAhead.AsOf asOf() {

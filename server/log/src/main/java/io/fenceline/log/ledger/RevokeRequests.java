@@ -42,14 +42,12 @@ record RevokeRequests(
   /**
    * A single revoke or a batch, with one key for the whole.
    *
-   * @param version1 how to revoke if the entry is of that version
    * @param answered whether anyone waits for the answer
    */
   void apply(
       RevokeRequest request,
       ReadAhead ahead,
       Moment accepted,
-      @Nullable Version1Requests version1,
       Answer.Builder answer,
       boolean answered)
       throws Rejected {
@@ -72,16 +70,14 @@ record RevokeRequests(
     holds.requireRoomForApps(request.hasBar() ? targets.size() : 0);
     Revoked.Builder event = next(request.getRequester(), request.getRequested(), accepted);
     KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(event.getFirst());
-    if (version1 == null) {
-      List<RevokedItem> items = revokes.revoke(targets, ahead, accepted.getLatestMicros());
-      event.addAllItems(items);
-      answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
-      if (answered) {
-        answer.addAllStillLive(revokes.nearMisses().of(targets, answer.getTally(), ahead::patient));
-      }
-    } else {
-      event.addAllItems(version1.revoke(targets, accepted.getLatestMicros()));
+
+    List<RevokedItem> items = revokes.revoke(targets, ahead, accepted.getLatestMicros());
+    event.addAllItems(items);
+    answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
+    if (answered) {
+      answer.addAllStillLive(revokes.nearMisses().of(targets, answer.getTally(), ahead::patient));
     }
+
     if (key != null) {
       keys.remember(key, outcome);
     }

@@ -1,9 +1,16 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.base.Texts;
+import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.KeyRow;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
@@ -18,12 +25,26 @@ import java.util.stream.IntStream;
  * Tickets and signed receipts rest on the numbers and epochs that they gave out, so nothing here
  * may change: names count as they are spelled, and whatever is revoked gets a number.
  */
-record Version1Requests(Rows rows, Epochs epochs, RecentRevokes recent) {
+record Version1Requests(Rows rows, Epochs epochs, RevokeRequests revokes) {
   private static final int APPS = 1_000_000;
   private static final int GRANTS = 2_000_000_000;
   private static final int GRANTS_PER_PATIENT = 10_000;
 
-  void grant(List<GrantItem> items) throws Rejected {
+  /** Nobody waits for the answer, since such an entry is only ever replayed. */
+  void apply(OrderedRequest ordered) {
+    Request request = ordered.getRequest();
+    try {
+      if (request.hasGrant()) {
+        grant(request.getGrant().getItemsList());
+      } else {
+        revoke(request.getRevoke(), ordered.getOrdered());
+      }
+    } catch (Rejected _) {
+      // It changed nothing when it was first applied, either.
+    }
+  }
+
+  private void grant(List<GrantItem> items) throws Rejected {
     Patients patients = read(items.stream().map(GrantItem::getTarget).toList());
     for (int i = 0; i < items.size(); i++) {
       Target target = items.get(i).getTarget();
@@ -37,7 +58,20 @@ record Version1Requests(Rows rows, Epochs epochs, RecentRevokes recent) {
     patients.write();
   }
 
-  List<RevokedItem> revoke(List<Target> targets, long acceptedMicros) throws Rejected {
+  private void revoke(RevokeRequest request, Moment accepted) throws Rejected {
+    if (revokes.isRepeat(request)) {
+      return;
+    }
+    Revoked.Builder event = revokes.next(request.getRequester(), request.getRequested(), accepted);
+    event.addAllItems(revoke(request.getTargetsList(), accepted.getLatestMicros()));
+    HashedKey key = HashedKey.of(request.getRequester(), request);
+    if (key != null) {
+      revokes.keys().remember(key, KeyRow.newBuilder().setFirstPosition(event.getFirst()));
+    }
+    revokes.revoked().accept(event);
+  }
+
+  private List<RevokedItem> revoke(List<Target> targets, long acceptedMicros) throws Rejected {
     Patients patients = read(targets);
     Map<Patient, int[]> revokedWhole = new LinkedHashMap<>();
     List<RevokedItem> items = new ArrayList<>();
@@ -48,7 +82,7 @@ record Version1Requests(Rows rows, Epochs epochs, RecentRevokes recent) {
       if (target.getPatient().isEmpty()) {
         App app = findOrAdd(target.getApp());
         epochs.apps().revoke(app);
-        recent.change(-1 - app.number, app.cell);
+        revokes.recent().change(-1 - app.number, app.cell);
         item.setEpoch(app.cell).setKnown(app.granted);
       } else if (target.getApp().isEmpty()) {
         revokeWhole(patient, revokedWhole);
@@ -57,10 +91,10 @@ record Version1Requests(Rows rows, Epochs epochs, RecentRevokes recent) {
             IntStream.range(0, patient.size()).anyMatch(at -> patient.get(at).hasGrantedIn()));
       } else {
         GrantRow grant = patient.get(findOrAdd(patient, target));
-        recent.change(grant.getNumber(), epochs.cells().raise(grant.getNumber()));
+        revokes.recent().change(grant.getNumber(), epochs.cells().raise(grant.getNumber()));
         item.setEpoch(epochs.of(grant)).setKnown(grant.hasGrantedIn());
       }
-      recent.endRevoke(acceptedMicros);
+      revokes.recent().endRevoke(acceptedMicros);
       items.add(item.build());
     }
     revokedWhole.values().stream().flatMapToInt(Arrays::stream).forEach(epochs.cells()::store);
@@ -77,7 +111,7 @@ record Version1Requests(Rows rows, Epochs epochs, RecentRevokes recent) {
       revokedWhole.put(patient, numbers);
     }
     for (int number : numbers) {
-      recent.change(number, epochs.cells().raiseInMemory(number));
+      revokes.recent().change(number, epochs.cells().raiseInMemory(number));
     }
   }
 

@@ -20,7 +20,7 @@ refusal did not stop its text.
 receipt still waits for it. A lost lease counts like a revoke, since a host that is cut off hears of none.
 
 - A write to a declared destination throws. Integrations that guard a destination themselves, as for Tomcat's sockets
-  and an export's unnamed file, use `Gate.declareOwn`, or a 403 could not be sent.
+  and an export's unnamed file, use `Integration.declareOwn`, or a 403 could not be sent.
 - `LogHooks` takes a line on the calling thread, ahead of any queue, and logs a new one with the level, the call site and
   the exception's class. Editing the event would have left arguments, markers and the context map to find.
 - Fenceline's own lines pass unless they carry an exception. They are how an operator learns that a listener has paused.

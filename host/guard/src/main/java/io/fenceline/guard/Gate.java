@@ -31,14 +31,6 @@ public final class Gate {
   }
 
   /**
-   * For an integration that guards what goes to these destinations itself. As {@link #declare}, but
-   * the gate does not look at the tickets of the thread that writes.
-   */
-  public static void declareOwn(String... destinations) {
-    Declarations.INTEGRATIONS.add(List.of(destinations));
-  }
-
-  /**
    * Lets this thread's writes pass until the scope is closed, because they carry no patient data or
    * the caller holds a permit for them. It does not reach into a permit made current inside it.
    */

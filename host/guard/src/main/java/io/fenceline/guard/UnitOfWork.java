@@ -1,8 +1,8 @@
 package io.fenceline.guard;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.NestedPermit;
+import io.fenceline.guard.spi.ApplicationCode;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;

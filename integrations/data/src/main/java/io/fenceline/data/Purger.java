@@ -2,7 +2,7 @@ package io.fenceline.data;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.Collections;

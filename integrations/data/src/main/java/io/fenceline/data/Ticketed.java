@@ -5,7 +5,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
-import io.fenceline.guard.internal.core.OpenGuards;
+import io.fenceline.guard.spi.Integration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -214,7 +214,7 @@ public final class Ticketed<T> {
   /** The revoke that forbids a look at the value, or null if one is allowed now. */
   private @Nullable Refused refusal() {
     try {
-      Guard checker = guard != null ? guard : OpenGuards.forTicket(tickets.get(0));
+      Guard checker = guard != null ? guard : Integration.guardFor(tickets.get(0));
       if (checker != null && emptiedBy == null) {
         checker.check(tickets);
       }

@@ -2,7 +2,7 @@ package io.fenceline.export;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;

@@ -8,7 +8,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.linux.UnnamedFile;
+import io.fenceline.guard.spi.UnnamedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.FileAlreadyExistsException;

@@ -1,7 +1,7 @@
 package io.fenceline.export;
 
-import io.fenceline.guard.Gate;
-import io.fenceline.guard.internal.linux.UnnamedFile;
+import io.fenceline.guard.spi.Integration;
+import io.fenceline.guard.spi.UnnamedFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -17,7 +17,7 @@ final class PendingFile implements AutoCloseable {
 
   static {
     // Nobody can read these files until a permit of the export's own has named them.
-    Gate.declareOwn("code:" + PendingFile.class.getName());
+    Integration.declareOwn("code:" + PendingFile.class.getName());
   }
 
   private final Path target;

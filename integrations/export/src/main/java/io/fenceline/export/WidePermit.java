@@ -5,7 +5,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;

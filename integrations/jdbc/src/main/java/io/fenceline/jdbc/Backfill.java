@@ -1,6 +1,6 @@
 package io.fenceline.jdbc;
 
-import io.fenceline.guard.internal.intercept.CommitWindow;
+import io.fenceline.guard.spi.CommitWindow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;

@@ -1,7 +1,7 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
 import java.sql.SQLException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

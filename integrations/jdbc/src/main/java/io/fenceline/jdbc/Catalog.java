@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.internal.intercept.CommitWindow;
-import io.fenceline.guard.internal.intercept.Notifications;
+import io.fenceline.guard.spi.CommitWindow;
+import io.fenceline.guard.spi.Notifications;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -187,7 +187,8 @@ final class Catalog {
         Statement statement = driver.createStatement()) {
       ResultSet omission = statement.executeQuery("SELECT * FROM fenceline_guard.omissions()");
       while (omission.next()) {
-        Observing.refuse(Schema.refusal(omission.getString(1), omission.getString(2)));
+        SqlStates.refuseUnlessObserving(
+            Schema.refusal(omission.getString(1), omission.getString(2)));
       }
     }
   }

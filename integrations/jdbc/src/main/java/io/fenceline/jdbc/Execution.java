@@ -303,7 +303,7 @@ final class Execution implements StatementServer {
     Reports search = new Reports(null);
     search.add(send(first + "; SELECT fenceline_guard.report_lasting(?)", all).orThrow());
     if (search.lastingCall != null) {
-      Observing.refuse(StatementCheck.lastingCall(search.lastingCall));
+      SqlStates.refuseUnlessObserving(StatementCheck.lastingCall(search.lastingCall));
     }
   }
 

@@ -5,7 +5,7 @@ import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.intercept.CommitWindow;
+import io.fenceline.guard.spi.CommitWindow;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

@@ -5,7 +5,7 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.internal.intercept.CommitWindow;
+import io.fenceline.guard.spi.CommitWindow;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;

@@ -1,6 +1,7 @@
 package io.fenceline.jdbc;
 
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Observing;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import org.jspecify.annotations.Nullable;
@@ -55,5 +56,18 @@ public final class SqlStates {
     Stated(String message, String state, @Nullable Throwable cause) {
       super(message, state, cause);
     }
+  }
+
+  /** For a refusal that the library makes itself, and that a guard which observes only reports. */
+  static void refuseUnlessObserving(SQLException refusal) throws SQLException {
+    if (Observing.refuses(
+        "this, which passes only because the guard observes: " + refusal.getMessage(),
+        SqlStates::warn)) {
+      throw refusal;
+    }
+  }
+
+  static void warn(String text) {
+    System.getLogger(SqlStates.class.getPackageName()).log(System.Logger.Level.WARNING, text);
   }
 }

@@ -4,7 +4,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.internal.intercept.Notifications;
+import io.fenceline.guard.spi.Notifications;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;

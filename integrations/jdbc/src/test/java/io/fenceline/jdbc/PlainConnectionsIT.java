@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.internal.intercept.CommitWindow;
+import io.fenceline.guard.spi.CommitWindow;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.Threads;
 import io.fenceline.testkit.TestPostgres;

@@ -4,6 +4,7 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.export.FileExport;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Marker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,6 +1,7 @@
 package io.fenceline.sidecar;
 
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
+import io.fenceline.guard.spi.Marker;
 import java.time.Duration;
 import java.util.Map;
 import java.util.NoSuchElementException;

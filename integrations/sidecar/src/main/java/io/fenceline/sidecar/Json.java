@@ -2,6 +2,7 @@ package io.fenceline.sidecar;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.base.Ticket;
+import io.fenceline.guard.spi.Marker;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -11,6 +11,7 @@ import io.fenceline.export.HttpExport;
 import io.fenceline.export.Request;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Marker;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;

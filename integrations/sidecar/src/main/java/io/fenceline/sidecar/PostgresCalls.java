@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Marker;
 import io.fenceline.jdbc.RemoteCommit;
 import io.fenceline.jdbc.RemoteStatement;
 import io.fenceline.jdbc.SqlStates;

@@ -2,7 +2,8 @@ package io.fenceline.sidecar;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.fenceline.guard.internal.linux.DeathSignal;
+import io.fenceline.guard.spi.Lifeline;
+import io.fenceline.guard.spi.Marker;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -18,10 +19,8 @@ final class Worker {
 
   private final Path proc;
   private final String startTime;
-  private final Runnable kill;
-  private final Runnable release;
   private final @Nullable Marker marker;
-  private final @Nullable Lifeline lifeline;
+  private final Lifeline lifeline;
 
   /**
    * Ties the process to this one. It must have made the request itself, or anybody could have the
@@ -30,9 +29,9 @@ final class Worker {
    * @param tied whether the process will have its marker deliver the signal
    */
   Worker(long pid, Caller caller, @Nullable Marker marker, boolean tied) {
-    if (!DeathSignal.isSure()) {
-      throw new IllegalArgumentException(
-          "a permit with a 'pid' is refused, as " + DeathSignal.NEEDS);
+    String obstacle = Lifeline.obstacle();
+    if (obstacle != null) {
+      throw new IllegalArgumentException("a permit with a 'pid' is refused, as " + obstacle);
     }
     proc = Path.of("/proc", Long.toString(pid));
     try {
@@ -43,16 +42,7 @@ final class Worker {
       if (pid == ProcessHandle.current().pid() || !(lends || holds(caller.socket()))) {
         throw new IOException("it does not hold this connection");
       }
-      if (tied && marker != null) {
-        lifeline = new Lifeline(marker, lends);
-        kill = lifeline::cut;
-        release = lifeline::release;
-      } else {
-        lifeline = null;
-        var signal = new DeathSignal(pid);
-        kill = signal::kill;
-        release = signal::release;
-      }
+      lifeline = tied && marker != null ? Lifeline.through(marker, lends) : Lifeline.to(pid);
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "'pid' must be the calling process, in the sidecar's PID namespace and of its user: "
@@ -77,20 +67,20 @@ final class Worker {
 
   /** The pipe that it must open in its marker's place, if any. */
   @Nullable Marker lent() {
-    return lifeline == null ? null : lifeline.lent();
+    return lifeline.lent();
   }
 
   /** Whether it has long shown no use of its permit, though it is not known to be done. */
   boolean hasForsaken() {
-    return lifeline != null && lifeline.isForsaken();
+    return lifeline.isForsaken();
   }
 
   void kill() {
-    kill.run();
+    lifeline.cut();
   }
 
   void release() {
-    release.run();
+    lifeline.release();
   }
 
   private String[] stat() throws IOException {

@@ -1,20 +1,20 @@
 package io.fenceline.testkit;
 
-import io.fenceline.guard.Gate;
+import io.fenceline.guard.spi.Integration;
 import io.fenceline.harness.FreePorts;
 import java.nio.file.Path;
 
 /** Declares the servers that a test runs beside a guard, whose writes are not the component's. */
 final class Fixtures {
   static {
-    Gate.declareOwn("code:io.fenceline.harness.", "code:io.fenceline.testkit.");
+    Integration.declareOwn("code:io.fenceline.harness.", "code:io.fenceline.testkit.");
   }
 
   private Fixtures() {}
 
   /** A directory for log nodes. Each also keeps its restart mark outside it. */
   static Path forLog(Path directory) {
-    Gate.declareOwn("file:" + directory, "code:io.fenceline.raft.");
+    Integration.declareOwn("file:" + directory, "code:io.fenceline.raft.");
     return directory;
   }
 
@@ -24,7 +24,7 @@ final class Fixtures {
   }
 
   static int declared(int port) {
-    Gate.declareOwn("listener:" + port, "address:127.0.0.1:" + port);
+    Integration.declareOwn("listener:" + port, "address:127.0.0.1:" + port);
     return port;
   }
 }

@@ -7,13 +7,13 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.gate.Destination;
 import io.fenceline.guard.internal.gate.Output;
-import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.ChildInputs;
-import io.fenceline.guard.internal.linux.Daemons;
 import io.fenceline.guard.internal.linux.DeathSignal;
 import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.EarlyPipeEnd;
 import io.fenceline.guard.internal.linux.SystemCalls;
+import io.fenceline.guard.spi.Daemons;
+import io.fenceline.guard.spi.Observing;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -24,8 +24,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -101,9 +99,6 @@ public final class GuardedProcess {
    * locks, which Linux does not enforce, so that is set to this plus the pipe's inode as a mark.
    */
   private static final long FIRST_MARK = 1L << 40;
-
-  private static final int MAX_SAID = 100;
-  private static final Set<String> SAID = ConcurrentHashMap.newKeySet();
 
   private final Permit permit;
   private final long mark;
@@ -214,29 +209,20 @@ public final class GuardedProcess {
   }
 
   private static void refuse(String why) throws IOException {
-    if (!isObserving()) {
+    if (Observing.refuses("this: " + why, Observing.STANDARD_ERROR)) {
       throw new IOException(why);
     }
-    sayOnce("once the gate enforces, " + why);
-  }
-
-  private static boolean isObserving() {
-    return WriteGate.isOn() && !WriteGate.isEnforcing();
   }
 
   private static void sayOnce(String text) {
-    if (SAID.size() < MAX_SAID && SAID.add(text)) {
-      try (Permit.Scope own = Permit.outside()) {
-        System.err.println("fenceline: " + text);
-      }
-    }
+    Observing.reportOnce(text, Observing.STANDARD_ERROR);
   }
 
   private List<String> launcherOf(String program) {
     if (new Output(new Destination.Program(program)).isFree()) {
       return List.of();
     }
-    if (isObserving()) {
+    if (Observing.isOn()) {
       sayOnce("started %s. Once the gate enforces, %s.".formatted(program, ChildNetwork.RULE));
       return List.of();
     }

@@ -3,7 +3,7 @@ package io.fenceline.guard.sink;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.intercept.Interception;
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;

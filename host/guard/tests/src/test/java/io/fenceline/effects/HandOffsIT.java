@@ -14,7 +14,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.internal.core.ApplicationCode;
+import io.fenceline.guard.spi.ApplicationCode;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.netty.util.concurrent.DefaultEventExecutor;

@@ -3,7 +3,7 @@ package io.fenceline.effects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.util.concurrent.MoreExecutors;
-import io.fenceline.guard.internal.core.ApplicationCode;
+import io.fenceline.guard.spi.ApplicationCode;
 import io.netty.bootstrap.Bootstrap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,7 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.spi.Integration;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -136,7 +136,7 @@ final class Acknowledgments {
     }
     call.acknowledging();
     // A revoked task's thread is being interrupted, and the container's queue would refuse it.
-    try (Permit.Scope calm = OpenEffect.uninterrupted()) {
+    try (Permit.Scope calm = Integration.uninterrupted()) {
       target().acknowledge();
     }
     return turn.end();

@@ -1,7 +1,8 @@
 package io.fenceline.spring;
 
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.core.ApplicationCode;
+import io.fenceline.guard.spi.ApplicationCode;
+import io.fenceline.guard.spi.Observing;
 import java.io.Serializable;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -9,6 +10,7 @@ import java.lang.reflect.Modifier;
 import java.sql.SQLException;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import org.apache.commons.logging.LogFactory;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.springframework.kafka.listener.BatchListenerFailedException;
@@ -93,8 +95,9 @@ final class BlankFailures {
     // A handler may choose by it, so its owner must hear that it is blank.
     return (value instanceof Boolean || value instanceof Enum)
         && (isLibrarys(field, value)
-            || !Observing.refuses(
-                WITHHELD.formatted(field.getDeclaringClass().getName(), field.getName())));
+            || !Observing.refusesAloud(
+                WITHHELD.formatted(field.getDeclaringClass().getName(), field.getName()),
+                LogFactory.getLog(BlankFailures.class)::warn));
   }
 
   private static boolean isNumber(Object value) {

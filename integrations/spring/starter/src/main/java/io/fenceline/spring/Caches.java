@@ -1,6 +1,6 @@
 package io.fenceline.spring;
 
-import io.fenceline.guard.internal.intercept.MapperCaches;
+import io.fenceline.guard.spi.Integration;
 import java.util.Collection;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -54,7 +54,7 @@ final class Caches implements BeanPostProcessor {
   /** MyBatis answers from a mapper's cache with no statement, so nothing would check the hit. */
   static void requireNoMapperCaches(ListableBeanFactory beans, Set<String> unguarded)
       throws ReflectiveOperationException {
-    MapperCaches.keep(unguarded);
+    Integration.keepCaches(unguarded);
     Class<?> type = ClassUtils.forName(MYBATIS, Caches.class.getClassLoader());
     for (Object sessions : beans.getBeansOfType(type).values()) {
       var settings = new BeanWrapperImpl(type.getMethod("getConfiguration").invoke(sessions));

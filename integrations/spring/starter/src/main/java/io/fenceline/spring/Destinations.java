@@ -2,6 +2,7 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.spi.Integration;
 import jakarta.servlet.ServletContext;
 import java.io.File;
 import java.net.URI;
@@ -62,7 +63,7 @@ final class Destinations {
     static void declare(ServletContext context, Environment environment) {
       String location = environment.getProperty("spring.servlet.multipart.location", "");
       var spool = ((File) context.getAttribute(ServletContext.TEMPDIR)).toPath().resolve(location);
-      Gate.declareOwn(
+      Integration.declareOwn(
           "code:org.apache.tomcat.util.net.",
           "code:org.apache.catalina.valves.AccessLogValve",
           "file:" + spool.resolve("upload_*.tmp"));

@@ -2,7 +2,7 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
-import io.fenceline.guard.internal.core.ApplicationCode;
+import io.fenceline.guard.spi.ApplicationCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Supplier;

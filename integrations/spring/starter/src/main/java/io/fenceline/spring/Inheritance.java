@@ -6,11 +6,13 @@ import static java.util.stream.Collectors.toSet;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.spi.Observing;
 import io.fenceline.spring.Principal.Kind;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,7 @@ final class Inheritance {
             + ", which may hold data that its reader sent and would outlive that reader's grant: call"
             + " carry(Work.current().tickets()) on it, or Work.current().readerAddsNothing() if it"
             + " holds none";
-    if (Observing.refuses(why)) {
+    if (Observing.refusesAloud(why, LogFactory.getLog(Inheritance.class)::warn)) {
       throw new Unknown("refused " + why);
     }
   }

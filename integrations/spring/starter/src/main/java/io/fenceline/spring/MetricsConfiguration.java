@@ -4,7 +4,7 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Lease;
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.core.Counts;
+import io.fenceline.guard.spi.Counts;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;

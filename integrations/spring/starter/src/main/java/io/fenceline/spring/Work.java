@@ -5,9 +5,8 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.internal.core.NestedPermit;
-import io.fenceline.guard.internal.core.Origin;
-import io.fenceline.guard.internal.core.TaskOwner;
+import io.fenceline.guard.spi.Integration;
+import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -65,7 +64,7 @@ public final class Work {
   /** All that it may read, if its results can reach an effect that has no work around it. */
   private volatile @Nullable Set<Ticket> readable;
 
-  private final @Nullable Origin originAtStart = Origin.withoutOwner();
+  private final @Nullable Object originAtStart = Integration.unownedTask();
 
   /** The last task of such an effect that came to run inside it, as a future's stage can. */
   private volatile @Nullable Permit guest;
@@ -257,9 +256,7 @@ public final class Work {
 
   /** The work that handed this thread its effect, or null. */
   static @Nullable Work behindEffect() {
-    return Permit.current() instanceof NestedPermit permit && permit.owner() instanceof Owner owner
-        ? owner.work()
-        : null;
+    return TaskOwner.of(Permit.current()) instanceof Owner owner ? owner.work() : null;
   }
 
   /** Advice that makes a call with no work and no permit, for an object that serves everyone. */
@@ -753,7 +750,7 @@ public final class Work {
   }
 
   private void noteGuest(Permit effect) {
-    Origin origin = Origin.withoutOwner();
+    Object origin = Integration.unownedTask();
     if (origin != null
         && !origin.equals(originAtStart)
         && role != Role.RECURRING

@@ -2,7 +2,7 @@ package io.fenceline.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.guard.internal.core.ApplicationCode;
+import io.fenceline.guard.spi.ApplicationCode;
 import io.fenceline.spring.clinic.OutOfRange;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,7 +1,7 @@
 package io.fenceline.guard.internal.core;
 
 import io.fenceline.guard.Permit;
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

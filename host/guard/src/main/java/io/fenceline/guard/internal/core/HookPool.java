@@ -1,6 +1,6 @@
 package io.fenceline.guard.internal.core;
 
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.Daemons;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;

@@ -1,6 +1,7 @@
 package io.fenceline.guard.internal.core;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.spi.TaskOwner;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 

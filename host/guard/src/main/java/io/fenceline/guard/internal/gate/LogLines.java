@@ -1,8 +1,8 @@
 package io.fenceline.guard.internal.gate;
 
 import io.fenceline.guard.Refused;
-import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.NestedPermit;
+import io.fenceline.guard.spi.ApplicationCode;
 import java.lang.StackWalker.StackFrame;
 import org.jspecify.annotations.Nullable;
 

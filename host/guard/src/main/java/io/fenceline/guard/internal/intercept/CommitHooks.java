@@ -10,6 +10,8 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.spi.CommitWindow;
+import io.fenceline.guard.spi.Notifications;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * What an effect leaves in a PostgreSQL transaction or a statement's batch lands only when that is
  * committed or sent. So that call is made an effect, under the tickets of all that went into it.
  */
-final class CommitHooks {
+public final class CommitHooks {
   /** By the connection's executor for a transaction, and by statement for a batch. */
   private static final WeakIdentityMap<Pending> PENDING = new WeakIdentityMap<>();
 
@@ -323,7 +325,7 @@ final class CommitHooks {
         && Set.copyOf(effect.tickets()).containsAll(pending.tickets());
   }
 
-  static Object executorOf(Connection connection) throws ReflectiveOperationException {
+  public static Object executorOf(Connection connection) throws ReflectiveOperationException {
     return EXECUTOR.get(connection.getClass()).invoke(connection);
   }
 

@@ -2,8 +2,8 @@ package io.fenceline.guard.internal.intercept;
 
 import static java.util.Objects.requireNonNull;
 
-import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.gate.Callers;
+import io.fenceline.guard.spi.ApplicationCode;
 import java.io.FileDescriptor;
 import java.io.OutputStream;
 import java.io.Writer;

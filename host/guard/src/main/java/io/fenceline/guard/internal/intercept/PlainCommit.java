@@ -12,6 +12,7 @@ import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.gate.Destination;
 import io.fenceline.guard.internal.gate.Output;
 import io.fenceline.guard.internal.gate.WriteGate;
+import io.fenceline.guard.spi.CommitWindow;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.lang.reflect.Field;

@@ -1,7 +1,7 @@
 package io.fenceline.guard.internal.intercept;
 
-import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.gate.Callers;
+import io.fenceline.guard.spi.ApplicationCode;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayWriter;
 import java.io.FileDescriptor;

@@ -2,7 +2,8 @@ package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.core.OpenEffect;
-import io.fenceline.guard.internal.linux.Daemons;
+import io.fenceline.guard.spi.CommitWindow;
+import io.fenceline.guard.spi.Daemons;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;

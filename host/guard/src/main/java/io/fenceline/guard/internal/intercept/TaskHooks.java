@@ -2,12 +2,11 @@ package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.guard.internal.core.ApplicationCode;
 import io.fenceline.guard.internal.core.OpenEffect;
-import io.fenceline.guard.internal.core.TaskOwner;
 import io.fenceline.guard.internal.gate.Callers;
-import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.sink.HandOff;
+import io.fenceline.guard.spi.ApplicationCode;
+import io.fenceline.guard.spi.TaskOwner;
 import java.lang.StackWalker.StackFrame;
 import java.lang.reflect.Field;
 import java.util.Collection;
@@ -159,7 +158,7 @@ final class TaskHooks {
         isWrapper(type) && unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask();
     return (isAnsweredFor || ApplicationCode.mayContain(type))
         && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())))
-        && (isAnsweredFor || ApplicationCode.ownsTask(type, WriteGate.isObserving()));
+        && (isAnsweredFor || ApplicationCode.ownsTask(type));
   }
 
   /** One of the JDK's adapters, or another Java agent such as a tracer, may have wrapped it. */
@@ -208,7 +207,7 @@ final class TaskHooks {
             && ApplicationCode.organisation(effect.getPackageName())
                 .equals(ApplicationCode.organisation(task.getPackageName()));
     return (isBesideEffect && !ApplicationCode.isListedLibrary(task))
-        || (isFramed && ApplicationCode.ownsTask(task, WriteGate.isObserving()));
+        || (isFramed && ApplicationCode.ownsTask(task));
   }
 
   private static boolean isWrapper(Class<?> task) {

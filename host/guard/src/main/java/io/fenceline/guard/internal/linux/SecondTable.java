@@ -1,5 +1,7 @@
 package io.fenceline.guard.internal.linux;
 
+import io.fenceline.guard.spi.Daemons;
+
 /**
  * Descriptors that close as soon as this process is killed. Its ordinary ones close only when its
  * last thread has ended, which is never while one is stuck in the kernel, and the last thread first

@@ -1,5 +1,6 @@
 package io.fenceline.guard.internal.linux;
 
+import io.fenceline.guard.spi.Daemons;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.Cleaner;

@@ -1,6 +1,6 @@
 package io.fenceline.guard.internal.core;
 
-import static io.fenceline.guard.internal.core.ApplicationCode.organisation;
+import static io.fenceline.guard.spi.ApplicationCode.organisation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;

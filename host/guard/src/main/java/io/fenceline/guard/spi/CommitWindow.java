@@ -1,6 +1,7 @@
-package io.fenceline.guard.internal.intercept;
+package io.fenceline.guard.spi;
 
 import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.internal.intercept.CommitHooks;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;

@@ -1,4 +1,4 @@
-package io.fenceline.guard.internal.core;
+package io.fenceline.guard.spi;
 
 import io.fenceline.guard.Refused;
 import java.util.concurrent.atomic.LongAdder;

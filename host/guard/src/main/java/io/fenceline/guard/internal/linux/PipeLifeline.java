@@ -1,9 +1,8 @@
-package io.fenceline.sidecar;
+package io.fenceline.guard.internal.linux;
 
-import io.fenceline.guard.internal.linux.Daemons;
-import io.fenceline.guard.internal.linux.Descriptor;
-import io.fenceline.guard.internal.linux.EarlyPipeEnd;
-import io.fenceline.guard.internal.linux.SystemCalls;
+import io.fenceline.guard.spi.Daemons;
+import io.fenceline.guard.spi.Lifeline;
+import io.fenceline.guard.spi.Marker;
 import java.io.IOException;
 import java.nio.file.Files;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A worker that is not dumpable, as after {@code setuid}, hides its descriptors. It is lent a
  * pipe of this process's instead, which it opens in its marker's place.
  */
-final class Lifeline {
+public final class PipeLifeline implements Lifeline {
   private static final long LOOK_NANOS = 100_000_000;
   private static final int FILE_TYPE = 0170000;
   private static final int PIPE = 0010000;
@@ -27,7 +26,7 @@ final class Lifeline {
   private final @Nullable Marker lent;
   private final long madeNanos = System.nanoTime();
 
-  Lifeline(Marker marker, boolean lends) throws IOException {
+  public PipeLifeline(Marker marker, boolean lends) throws IOException {
     if (marker.pid() <= 1 || !SystemCalls.canSignal(marker.pid())) {
       throw new IOException("it must be this user's, and not PID 1");
     }
@@ -56,23 +55,25 @@ final class Lifeline {
     return ((int) Files.getAttribute(found.path(), "unix:mode") & FILE_TYPE) == PIPE;
   }
 
-  /** Where the worker finds the pipe, if it is lent one. */
-  @Nullable Marker lent() {
+  @Override
+  public @Nullable Marker lent() {
     return lent;
   }
 
-  /** Whether a lent pipe's worker has finished or never came. It may still come, until a cut. */
-  synchronized boolean isForsaken() {
+  @Override
+  public synchronized boolean isForsaken() {
     return lent != null && System.nanoTime() - madeNanos > LOAN_NANOS && !end.hasReader();
   }
 
   /** Kills the worker if it is in its write, and otherwise keeps it from starting that. */
-  synchronized void cut() {
+  @Override
+  public synchronized void cut() {
     end.close();
   }
 
   /** A child that was forked meanwhile has the marker too, and must first let go of it. */
-  synchronized void release() {
+  @Override
+  public synchronized void release() {
     if (end.hasReader()) {
       Daemons.schedule(this::release, LOOK_NANOS);
     } else {

@@ -1,4 +1,4 @@
-package io.fenceline.guard.internal.intercept;
+package io.fenceline.guard.spi;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -108,7 +108,7 @@ public final class Notifications {
   }
 
   /** For a statement that says so itself, or whose text is not known. */
-  synchronized void expect() {
+  public synchronized void expect() {
     isExpected = true;
   }
 

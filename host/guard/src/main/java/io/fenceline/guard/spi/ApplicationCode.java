@@ -1,4 +1,4 @@
-package io.fenceline.guard.internal.core;
+package io.fenceline.guard.spi;
 
 import java.security.CodeSource;
 import java.util.List;
@@ -44,7 +44,6 @@ public final class ApplicationCode {
   private static final Map<String, Boolean> PACKAGES = new ConcurrentHashMap<>();
 
   private static final Set<Jar> JARS = ConcurrentHashMap.newKeySet();
-  private static final Set<String> REPORTED = ConcurrentHashMap.newKeySet();
 
   private static final ClassValue<Jar> JAR_OF =
       new ClassValue<>() {
@@ -139,17 +138,15 @@ public final class ApplicationCode {
    *
    * @throws IllegalStateException if nothing says whose the class is, unless the gate only observes
    */
-  public static boolean ownsTask(Class<?> type, boolean isObserving) {
+  public static boolean ownsTask(Class<?> type) {
     if (contains(type)) {
       return true;
     } else if (!mayContain(type)) {
       return false;
     }
     String what = UNKNOWN_TASK.formatted(type.getPackageName());
-    if (!isObserving) {
+    if (Observing.refuses(what, Observing.STANDARD_ERROR)) {
       throw new IllegalStateException("the guard refused " + what);
-    } else if (REPORTED.add(what)) {
-      System.err.println("fenceline: would refuse " + what);
     }
     return true;
   }

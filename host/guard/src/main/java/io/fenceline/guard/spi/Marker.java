@@ -1,4 +1,4 @@
-package io.fenceline.sidecar;
+package io.fenceline.guard.spi;
 
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -15,8 +15,8 @@ import java.nio.file.Path;
  *
  * <p>A marker that cannot be seen is neither open nor closed.
  */
-record Marker(long pid, int descriptor, long inode) {
-  boolean isOpen() {
+public record Marker(long pid, int descriptor, long inode) {
+  public boolean isOpen() {
     try {
       return isInPlace();
     } catch (IOException unseen) {
@@ -24,7 +24,7 @@ record Marker(long pid, int descriptor, long inode) {
     }
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     try {
       if (isInPlace()) {
         return false;
@@ -39,7 +39,7 @@ record Marker(long pid, int descriptor, long inode) {
   }
 
   /** Whether its process lets nobody see its descriptors. */
-  boolean isHidden() throws IOException {
+  public boolean isHidden() throws IOException {
     try {
       Files.readSymbolicLink(path());
       return false;
@@ -60,7 +60,7 @@ record Marker(long pid, int descriptor, long inode) {
     return (long) Files.getAttribute(link, "unix:ino") == inode;
   }
 
-  Path path() {
+  public Path path() {
     return descriptors().resolve(Integer.toString(descriptor));
   }
 

@@ -1,8 +1,9 @@
-package io.fenceline.guard.internal.core;
+package io.fenceline.guard.spi;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.core.NestedPermit;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,13 @@ public interface TaskOwner {
     } finally {
       atEnd.run();
     }
+  }
+
+  /** The owner of that permit, or of the nearest around it that has one. */
+  static @Nullable TaskOwner of(@Nullable Permit permit) {
+    return permit instanceof NestedPermit nested && nested.owner() instanceof TaskOwner owner
+        ? owner
+        : null;
   }
 
   /** Calls {@link #taskGiven} on the current permit's owner, if it has one. */

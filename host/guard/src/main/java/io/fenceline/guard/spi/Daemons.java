@@ -1,4 +1,4 @@
-package io.fenceline.guard.internal.linux;
+package io.fenceline.guard.spi;
 
 import io.fenceline.guard.Permit;
 import java.util.PriorityQueue;

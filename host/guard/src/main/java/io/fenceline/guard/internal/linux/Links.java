@@ -7,21 +7,16 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 
-/** A file that no directory lists until it is linked, and that goes with its process till then. */
-public final class UnnamedFile implements AutoCloseable {
+/** Makes a file that has no name, and gives it one later. */
+public final class Links {
   private static final int AT_FDCWD = -100;
   private static final int AT_SYMLINK_FOLLOW = 0x400;
   private static final int O_RDWR = 2;
   private static final int O_TMPFILE = 0x400000 | (Linux.isArm() ? 0x4000 : 0x10000);
 
-  private final Descriptor descriptor;
+  private Links() {}
 
-  private UnnamedFile(Descriptor descriptor) {
-    this.descriptor = descriptor;
-  }
-
-  /** One for this user alone. */
-  public static UnnamedFile in(Path directory) throws IOException {
+  public static Descriptor openUnlinked(Path directory) throws IOException {
     try (NativeBuffer name = NativeBuffer.of(directory.toString())) {
       int flags = O_TMPFILE | O_RDWR | Descriptor.O_CLOEXEC;
       long result = Linux.OPENAT.call(AT_FDCWD, name.address(), flags, 0600);
@@ -31,18 +26,12 @@ public final class UnnamedFile implements AutoCloseable {
             "cannot make a file without a name in %s. It needs free space on a file system with O_TMPFILE, such as a local ext4 or XFS volume, as a crash would leave any other file behind"
                 .formatted(directory));
       }
-      return new UnnamedFile(new Descriptor((int) result));
+      return new Descriptor((int) result);
     }
   }
 
-  /** A name by which this process opens it. */
-  public Path path() {
-    return descriptor.path();
-  }
-
-  /** Gives it a name, which must be free. */
-  public void link(Path target) throws IOException {
-    try (NativeBuffer from = NativeBuffer.of(path().toString());
+  public static void link(Path open, Path target) throws IOException {
+    try (NativeBuffer from = NativeBuffer.of(open.toString());
         NativeBuffer to = NativeBuffer.of(target.toString())) {
       if (Linux.LINKAT.call(AT_FDCWD, from.address(), AT_FDCWD, to.address(), AT_SYMLINK_FOLLOW, 0)
           != 0) {
@@ -51,10 +40,5 @@ public final class UnnamedFile implements AutoCloseable {
             : new IOException("cannot create " + target + "; check its directory and free space");
       }
     }
-  }
-
-  @Override
-  public void close() {
-    descriptor.close();
   }
 }

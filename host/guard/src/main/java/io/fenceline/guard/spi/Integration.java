@@ -1,0 +1,50 @@
+package io.fenceline.guard.spi;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.core.OpenGuards;
+import io.fenceline.guard.internal.core.Origin;
+import io.fenceline.guard.internal.gate.Declarations;
+import io.fenceline.guard.internal.intercept.MapperCaches;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What an integration tells this JVM's guards, and asks of them. */
+public final class Integration {
+  private Integration() {}
+
+  /**
+   * For destinations that the integration guards itself. As {@link Gate#declare}, but the gate does
+   * not look at the tickets of the thread that writes.
+   */
+  public static void declareOwn(String... destinations) {
+    Declarations.INTEGRATIONS.add(List.of(destinations));
+  }
+
+  /** Leaves the caches of these MyBatis namespaces on, since they hold no patient's data. */
+  public static void keepCaches(Collection<String> names) {
+    MapperCaches.keep(names);
+  }
+
+  /** An open guard that may be of the ticket's cluster, and if possible has a lease, or null. */
+  public static @Nullable Guard guardFor(Ticket ticket) {
+    return OpenGuards.forTicket(ticket);
+  }
+
+  /** Keeps an abort from interrupting this thread until the scope is closed. */
+  public static Permit.Scope uninterrupted() {
+    return OpenEffect.uninterrupted();
+  }
+
+  /**
+   * What tells this thread's task from all others, if no {@link TaskOwner} hears of what it reads.
+   * It is null otherwise.
+   */
+  public static @Nullable Object unownedTask() {
+    return Origin.withoutOwner();
+  }
+}

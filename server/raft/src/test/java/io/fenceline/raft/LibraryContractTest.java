@@ -3,6 +3,8 @@ package io.fenceline.raft;
 import static io.fenceline.raft.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.ReplicatorGroup;
+import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
@@ -10,6 +12,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
+import com.google.common.reflect.Reflection;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import io.fenceline.raft.ScriptedPeers.Call;
@@ -20,10 +23,12 @@ import io.fenceline.raft.jraft.OutboundRpc;
 import io.fenceline.raft.transport.PeerTimings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.lang.reflect.Field;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import javax.management.ObjectName;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +124,32 @@ class LibraryContractTest {
         .failsWithin(SOON)
         .withThrowableThat()
         .withMessageContaining("being removed");
+  }
+
+  /** The adding thread is held up, as on a busy machine, before it listens for the newcomer. */
+  @Test
+  void aNewcomerThatCatchesUpAtOnceIsAdded() throws ReflectiveOperationException {
+    peers.lead();
+    Field field = NodeImpl.class.getDeclaredField("replicatorGroup");
+    field.setAccessible(true);
+    Object replicators = field.get(jraft.node());
+    field.set(
+        jraft.node(),
+        Reflection.newProxy(
+            ReplicatorGroup.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("waitCaughtUp")) {
+                Thread.sleep(200);
+              }
+              return method.invoke(replicators, arguments);
+            }));
+    Member newcomer = new Member("n6", "no:6");
+
+    await()
+        .ignoreExceptionsMatching(e -> e.getCause() instanceof JRaftNode.BusyException)
+        .untilAsserted(() -> jraft.add(newcomer).get(20, TimeUnit.SECONDS));
+
+    assertThat(jraft.membership().current()).contains(newcomer);
   }
 
   private boolean isForARead(Call call) {

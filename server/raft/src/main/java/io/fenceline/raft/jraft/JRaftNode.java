@@ -175,10 +175,15 @@ public final class JRaftNode {
   /**
    * The library drops a newcomer that is silent for an election timeout, which makes no allowance
    * for one distant node. So a leader's is longer meanwhile. Its lease is timed apart from that.
+   *
+   * <p>The library also begins to send before it listens for the newcomer to catch up. In an idle
+   * log it would wait for ever for one that had been quicker than that.
    */
   public CompletableFuture<Void> add(Member member) {
     adding.incrementAndGet();
-    return await("add " + member, done -> node.addPeer(member.peerId(), done))
+    return await(
+            "add " + member,
+            done -> RaftClient.sendingAfter(() -> node.addPeer(member.peerId(), done)))
         .whenComplete((_, _) -> adding.decrementAndGet());
   }
 

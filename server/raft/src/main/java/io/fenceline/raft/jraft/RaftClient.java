@@ -10,6 +10,8 @@ import com.alipay.sofa.jraft.rpc.RpcClient;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
 import io.fenceline.raft.group.Member;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,19 @@ final class RaftClient implements RpcClient {
     }
   }
 
+  private static final ScopedValue<List<Runnable>> HELD_BACK = ScopedValue.newInstance();
+
   private @Nullable Outbound outbound;
+
+  /** Runs a call into the library, and only then sends what it asked for on this thread. */
+  static void sendingAfter(Runnable call) {
+    List<Runnable> sends = new ArrayList<>();
+    try {
+      ScopedValue.where(HELD_BACK, sends).run(call);
+    } finally {
+      sends.forEach(Runnable::run);
+    }
+  }
 
   @Override
   public boolean init(RpcOptions options) {
@@ -55,7 +69,14 @@ final class RaftClient implements RpcClient {
       InvokeContext context,
       InvokeCallback callback,
       long timeoutMillis) {
-    Objects.requireNonNull(outbound).call(Member.of(to), request, callback, timeoutMillis);
+    Runnable send =
+        () ->
+            Objects.requireNonNull(outbound).call(Member.of(to), request, callback, timeoutMillis);
+    if (HELD_BACK.isBound()) {
+      HELD_BACK.get().add(send);
+    } else {
+      send.run();
+    }
   }
 
   @Override

@@ -170,7 +170,9 @@ public final class Authority {
   }
 
   private Identity newIdentity(Credential.Role role, String name) {
-    return new Identity(role, name, ids(certificate).issue(() -> newSerial().toString(16)));
+    // The longest serial number that RFC 5280 allows, which is 40 hex digits.
+    String random = new BigInteger(159, RANDOM).setBit(158).toString(16);
+    return new Identity(role, name, ids(certificate).from(random));
   }
 
   private static BigInteger newSerial() {

@@ -7,20 +7,20 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class CheckedIdsTest {
-  /** Four check digits alone would let about five of these slips pass. */
+  private static final HexFormat HEX = HexFormat.of();
+
+  /** Four check digits would let about ten of these slips pass. */
   @Test
   void noWrongDigitAndNoSwapOfNeighboursPasses() {
     CheckedIds ids = new CheckedIds("issuer");
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 1_500; i++) {
-      String id = ids.issue(() -> HexFormat.of().toHexDigits(random.nextLong()));
-      long number = HexFormat.fromHexDigitsToLong(id);
+      String id = ids.from(HEX.toHexDigits(random.nextLong()) + HEX.toHexDigits(random.nextLong()));
       assertThat(ids.includes(id)).isTrue();
-      for (int shift = 0; shift < Long.SIZE; shift += 4) {
-        for (long change = 1; change < 16; change++) {
-          assertThat(ids.includes(HexFormat.of().toHexDigits(number ^ (change << shift))))
-              .as(id)
-              .isFalse();
+      for (int at = 0; at < id.length(); at++) {
+        for (int digit = 0; digit < 16; digit++) {
+          String slip = id.substring(0, at) + HEX.toLowHexDigit(digit) + id.substring(at + 1);
+          assertThat(ids.includes(slip)).as(id).isEqualTo(slip.equals(id));
         }
       }
       for (int at = 1; at < id.length(); at++) {

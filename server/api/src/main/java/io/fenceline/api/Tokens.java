@@ -70,7 +70,7 @@ public final class Tokens {
     if (roles.isEmpty()) {
       throw new IllegalArgumentException("a token needs at least one role");
     }
-    return make(ids.issue(() -> randomHex(8)), name, roles, now, lifetime);
+    return make(ids.from(randomHex(16)), name, roles, now, lifetime);
   }
 
   /** The same token with a later end, once half of its life is over. Until then, itself. */

@@ -808,17 +808,17 @@ paths:
     put:
       operationId: withdraw
       summary: Withdraw a token or a credential for good
-      description: An id that is not known to be the cluster's gets 404. It is barred all the same, since the ids of release 0.2.0 are known only once the log has a record of them.
+      description: An id that is not known to be the cluster's gets 404. It is barred all the same, since the ids of releases up to 0.4.0 are known only once the log has a record of them.
       security: [token: [admin]]
       parameters:
-        - { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{16}|[0-9a-f]{24})$" } }
+        - { name: id, in: path, required: true, schema: { type: string, pattern: "^([0-9a-f]{8}){2,5}$" } }
       responses:
         "200": { $ref: "#/components/responses/Done" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/tokens:
     get:
       operationId: tokenEnds
-      summary: When the tokens end that were renewed, or are from release 0.2.0 or earlier and in use
+      summary: When the tokens end that were renewed, or are from release 0.4.0 or earlier and in use
       security: [token: [admin]]
       responses:
         "200":

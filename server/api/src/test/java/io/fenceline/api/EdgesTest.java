@@ -1,5 +1,7 @@
 package io.fenceline.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.hash.Hashing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -134,14 +136,13 @@ class EdgesTest extends OnThreeNodes {
   }
 
   @Test
-  @KnownBug(
-      name = "mistyped-withdrawal-passes",
-      failsWith = "the answer for an id that was never issued")
   void anIdThatWasNeverIssuedIsNotCalledWithdrawn() throws Exception {
-    String slip =
-        NodeKeys.read(cluster.files.config("n1").keys()).tokens().ids().from("0123456789abcdef");
+    // It has the four check digits of release 0.4.0, as one slip in 65,536 does.
+    String issuer = NodeKeys.read(cluster.files.config("n1").keys()).tokens().ids().issuer();
+    String body = "0123456789ab";
+    String slip = body + Hashing.sha256().hashString(issuer + body, UTF_8).toString().substring(0, 4);
 
-    assertThat(http.send("PUT", "/v1/withdrawals/" + slip, "").status())
+assertThat(http.send("PUT", "/v1/withdrawals/" + slip, "").status())
         .as("the answer for an id that was never issued")
         .isEqualTo(404);
   }

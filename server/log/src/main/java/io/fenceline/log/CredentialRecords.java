@@ -20,10 +20,10 @@ import java.util.stream.Stream;
 
 /** The {@link CredentialRecord}s among the replicated settings. Any thread may call. */
 public final class CredentialRecords {
-  /** The other half is kept for the rest, which under older leaders includes withdrawals. */
+  /** The records of what ended long ago are dropped to stay below this. Others have no limit. */
   public static final int MOST_SETTINGS = Limits.SETTINGS / 2;
 
-  /** A whole fleet may be new to the log at once, and must not crowd out revokes. */
+/** A whole fleet may be new to the log at once, and must not crowd out revokes. */
   private static final int MOST_WRITES = 32;
 
   private static final Duration COPY_NOTED_EVERY = Duration.ofHours(1);
@@ -62,7 +62,7 @@ public final class CredentialRecords {
         : Optional.empty();
   }
 
-  /** Completes once old records have been dropped, if the room for new ones is running out. */
+  /** Completes once old records have been dropped, if there are many. */
   public CompletableFuture<Void> makeRoom() {
     return pruner.prune();
   }
@@ -151,7 +151,7 @@ public final class CredentialRecords {
     return Optional.ofNullable(service.settings().get(copyPrefix + id)).map(Instant::parse);
   }
 
-  /** By id, the latest end of each token that was renewed, or whose id has no check digits. */
+  /** By id, the latest end of each token that was renewed, or whose id has too few check digits. */
   public Map<String, String> tokenEnds() {
     return service.settings().entrySet().stream()
         .filter(setting -> setting.getKey().startsWith(tokenEndPrefix))
@@ -170,29 +170,17 @@ public final class CredentialRecords {
     write(tokenEndPrefix + id, ends.toString(), () -> tokenEnd(id).map(ends::isAfter).orElse(true));
   }
 
-  /** The request that records a token's new end, unless the settings are full. */
-  public Optional<Request.Builder> extendToken(String id, Instant ends) {
-    String key = tokenEndPrefix + id;
-    return hasRoomFor(key)
-        ? Optional.of(Request.newBuilder().setSetting(setting(key, ends.toString())))
-        : Optional.empty();
-  }
-
-  boolean hasRoomFor(CertificateTerms host) {
-    return hasRoomFor(prefix + host.identity().id());
-  }
-
-  private boolean hasRoomFor(String key) {
+  /** The request that records a token's new end. */
+  public Request.Builder extendToken(String id, Instant ends) {
     var _ = makeRoom();
-    return service.limitedSettings() < MOST_SETTINGS || service.settings().containsKey(key);
+    return Request.newBuilder().setSetting(setting(tokenEndPrefix + id, ends.toString()));
   }
 
-  private void write(String key, String value, BooleanSupplier needed) {
+private void write(String key, String value, BooleanSupplier needed) {
     if (!needed.getAsBoolean()) {
       return;
     }
-    if (hasRoomFor(key)
-        && service.agreedTime().isPresent()
+    var _ = makeRoom(); if (service.agreedTime().isPresent()
         && writing.size() < MOST_WRITES
         && writing.add(key)) {
       Request request = Request.newBuilder().setSetting(setting(key, value)).build();

@@ -79,7 +79,7 @@ final class HostAdmission {
   Admission judgeChild(CertificateTerms host) {
     return switch (verdict(host)) {
       case SERVE ->
-          isRecorded(host) && isNews(host) && records.hasRoomFor(host)
+          isRecorded(host) && isNews(host) 
               ? Admission.VISIT
               : Admission.SERVE;
       case RENEW -> Admission.VISIT;

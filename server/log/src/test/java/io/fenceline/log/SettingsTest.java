@@ -18,6 +18,13 @@ class SettingsTest extends OnOneNode {
     assertThat(set("archive", "/a,/b").hasRejection()).as("another setting is refused").isFalse();
   }
 
+  @Test
+  void recordsOfCredentialsHaveNoLimit() {
+    for (int i = 0; i <= Limits.SETTINGS; i++) {
+      assertThat(set("credential.a." + i, "record").hasRejection()).isFalse();
+    }
+  }
+
   private Answer withdraw(String id) {
     return set(LogNode.WITHDRAWN + id, "admin");
   }

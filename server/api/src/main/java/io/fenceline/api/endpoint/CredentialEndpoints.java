@@ -73,14 +73,12 @@ public record CredentialEndpoints(
   private Future<Reply> renewToken(ApiCall call) {
     Token token = keys.tokens().renew(call.token(), now());
     Reply reply = describe(token);
-    return records
-        .extendToken(token.id(), token.ends())
-        .filter(_ -> !token.equals(call.token()))
-        .map(request -> log.submit(call, request).map(reply))
-        .orElseGet(() -> Future.succeededFuture(reply));
+    return token.equals(call.token())
+        ? Future.succeededFuture(reply)
+        : log.submit(call, records.extendToken(token.id(), token.ends())).map(reply);
   }
 
-  private Future<Reply> tokenEnds(ApiCall call) {
+private Future<Reply> tokenEnds(ApiCall call) {
     return catchUp(call)
         .compose(_ -> call.offload(workers, () -> Reply.json(Map.of("ends", records.tokenEnds()))));
   }
@@ -88,10 +86,10 @@ public record CredentialEndpoints(
   /** An unknown id is barred too, since it may be an old one that was never used. */
   private Future<Reply> withdraw(ApiCall call) {
     String id = call.variable();
-    if (!id.matches("[0-9a-f]{16}|[0-9a-f]{24}")) {
-      throw INVALID.because("a token's id is 16 lower-case hex digits, and a credential's is 24");
+    if (!id.matches("([0-9a-f]{8}){2,5}")) {
+      throw INVALID.because("a token's id is 32 lower-case hex digits, and a credential's is 40; those from before release 0.5.0 have 16 and 24");
     }
-    SettingRequest.Builder setting =
+SettingRequest.Builder setting =
         SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + id).setValue(call.token().name());
     return log.submit(call, Request.newBuilder().setSetting(setting))
         .compose(_ -> isIssued(id) ? Future.succeededFuture() : catchUp(call))
@@ -102,14 +100,14 @@ public record CredentialEndpoints(
           LOG.atWarn().addKeyValue("by", call.token()).log("Barred the unknown id {}", id);
           throw NOT_FOUND.because(
               "the cluster has no record of that id. If it is mistyped, the one that you meant"
-                  + " still works. It is barred all the same, in case release 0.2.0 or an earlier"
+                  + " still works. It is barred all the same, in case release 0.4.0 or an earlier"
                   + " one issued it");
         });
   }
 
   private boolean isIssued(String id) {
     CheckedIds ids =
-        id.length() == 16 ? keys.tokens().ids() : Authority.ids(keys.credential().authority());
+        id.length() == 32 ? keys.tokens().ids() : Authority.ids(keys.credential().authority());
     return ids.includes(id) || records.find(id).isPresent() || records.tokenEnd(id).isPresent();
   }
 
@@ -160,9 +158,6 @@ public record CredentialEndpoints(
   private Future<Reply> enrol(ApiCall call, PublicKey key) {
     Identity host =
         new Identity(Credential.Role.HOST, call.token().name(), ENROLLED + call.token().id());
-    if (log.service().limitedSettings() >= CredentialRecords.MOST_SETTINGS) {
-      throw NOT_DONE.because("the log holds as many records of credentials as it can");
-    }
     Instant now = now();
     String digest = CertificateTerms.digest(key);
     CredentialRecord record =

@@ -42,7 +42,7 @@ public record Access(Tokens tokens, Service service, CredentialReport report) {
   void check(Endpoint endpoint, Token token) {
     allow(endpoint, token);
     service.agreedTime().ifPresent(now -> report.sawInUse(token, now));
-    // Nothing else tells the log of a token from 0.2.0, or of its renewals under that release.
+    // Nothing else tells the log of a token whose id does not prove that it was issued.
     if (!tokens.ids().includes(token.id())) {
       report.records().keepTokenEnd(token.id(), token.ends());
     }

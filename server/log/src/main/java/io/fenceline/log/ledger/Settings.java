@@ -10,10 +10,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The cluster's replicated settings, such as withdrawals. All are kept in memory. */
 final class Settings {
-  /** Older entries count withdrawals towards the limit, as the releases that wrote them did. */
-  private static final int FIRST_VERSION_OF_FREE_WITHDRAWALS = 5;
+  /** Older entries have a limit, as the releases that wrote them did. */
+  private static final int FIRST_VERSION_WITHOUT_LIMIT = 5;
 
-  private final Rows rows;
+private final Rows rows;
   private final Map<String, String> values = new ConcurrentHashMap<>();
   private final AtomicInteger withdrawals = new AtomicInteger();
 
@@ -48,7 +48,7 @@ final class Settings {
       boolean had = values.remove(setting.getKey()) != null;
       withdrawals.addAndGet(had && isWithdrawal(setting.getKey()) ? -1 : 0);
       rows.delete(key);
-    } else if (values.containsKey(setting.getKey()) || hasRoomFor(setting.getKey(), entryVersion)) {
+    } else if (values.containsKey(setting.getKey()) || entryVersion >= FIRST_VERSION_WITHOUT_LIMIT || values.size() < Limits.SETTINGS) {
       boolean had = values.put(setting.getKey(), setting.getValue()) != null;
       withdrawals.addAndGet(!had && isWithdrawal(setting.getKey()) ? 1 : 0);
       rows.put(key, setting);
@@ -59,9 +59,4 @@ final class Settings {
     view = Collections.unmodifiableMap(values);
   }
 
-  private boolean hasRoomFor(String key, int entryVersion) {
-    return entryVersion < FIRST_VERSION_OF_FREE_WITHDRAWALS
-        ? values.size() < Limits.SETTINGS
-        : isWithdrawal(key) || values.size() - withdrawals() < Limits.SETTINGS;
-  }
 }

@@ -1,7 +1,6 @@
 package io.fenceline.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.hash.Hashing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,10 +8,10 @@ import static org.awaitility.Awaitility.await;
 
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.AppenderBase;
+import com.google.common.hash.Hashing;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.Targets;
-import io.fenceline.harness.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -140,9 +139,10 @@ class EdgesTest extends OnThreeNodes {
     // It has the four check digits of release 0.4.0, as one slip in 65,536 does.
     String issuer = NodeKeys.read(cluster.files.config("n1").keys()).tokens().ids().issuer();
     String body = "0123456789ab";
-    String slip = body + Hashing.sha256().hashString(issuer + body, UTF_8).toString().substring(0, 4);
+    String slip =
+        body + Hashing.sha256().hashString(issuer + body, UTF_8).toString().substring(0, 4);
 
-assertThat(http.send("PUT", "/v1/withdrawals/" + slip, "").status())
+    assertThat(http.send("PUT", "/v1/withdrawals/" + slip, "").status())
         .as("the answer for an id that was never issued")
         .isEqualTo(404);
   }

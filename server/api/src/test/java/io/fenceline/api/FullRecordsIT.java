@@ -89,9 +89,22 @@ class FullRecordsIT {
       Agent back = cluster.startAgent("resting", resting);
       await().atMost(Cluster.START).until(() -> back.status().leaseMillisLeft() > 0);
 
-      fill(log, i -> records.claim(new CredentialRecord("kept" + i, CredentialRecord.HOST, "host" + i, lately, 0, "key")));
-      String last = cluster.client(cluster.files.profile()).inviteHost("last", Duration.ofHours(1)).join().token();
-      assertThat(cluster.client(cluster.files.profile().withToken(last)).enrol(HostCertificates.newKeys().getPublic()))
+      fill(
+          log,
+          i ->
+              records.claim(
+                  new CredentialRecord(
+                      "kept" + i, CredentialRecord.HOST, "host" + i, lately, 0, "key")));
+      String last =
+          cluster
+              .client(cluster.files.profile())
+              .inviteHost("last", Duration.ofHours(1))
+              .join()
+              .token();
+      assertThat(
+              cluster
+                  .client(cluster.files.profile().withToken(last))
+                  .enrol(HostCertificates.newKeys().getPublic()))
           .as("a host enrols although no record is old enough to drop")
           .succeedsWithin(Cluster.START);
     }

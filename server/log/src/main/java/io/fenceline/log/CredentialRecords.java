@@ -1,6 +1,5 @@
 package io.fenceline.log;
 
-import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
@@ -23,7 +22,7 @@ public final class CredentialRecords {
   /** The records of what ended long ago are dropped to stay below this. Others have no limit. */
   public static final int MOST_SETTINGS = Limits.SETTINGS / 2;
 
-/** A whole fleet may be new to the log at once, and must not crowd out revokes. */
+  /** A whole fleet may be new to the log at once, and must not crowd out revokes. */
   private static final int MOST_WRITES = 32;
 
   private static final Duration COPY_NOTED_EVERY = Duration.ofHours(1);
@@ -176,13 +175,12 @@ public final class CredentialRecords {
     return Request.newBuilder().setSetting(setting(tokenEndPrefix + id, ends.toString()));
   }
 
-private void write(String key, String value, BooleanSupplier needed) {
+  private void write(String key, String value, BooleanSupplier needed) {
     if (!needed.getAsBoolean()) {
       return;
     }
-    var _ = makeRoom(); if (service.agreedTime().isPresent()
-        && writing.size() < MOST_WRITES
-        && writing.add(key)) {
+    var _ = makeRoom();
+    if (service.agreedTime().isPresent() && writing.size() < MOST_WRITES && writing.add(key)) {
       Request request = Request.newBuilder().setSetting(setting(key, value)).build();
       var _ =
           service

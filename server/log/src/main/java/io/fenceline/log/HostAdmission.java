@@ -78,10 +78,7 @@ final class HostAdmission {
    */
   Admission judgeChild(CertificateTerms host) {
     return switch (verdict(host)) {
-      case SERVE ->
-          isRecorded(host) && isNews(host) 
-              ? Admission.VISIT
-              : Admission.SERVE;
+      case SERVE -> isRecorded(host) && isNews(host) ? Admission.VISIT : Admission.SERVE;
       case RENEW -> Admission.VISIT;
       case EXPIRED -> Admission.ONLY_VISIT;
       default -> Admission.REFUSE;

@@ -9,7 +9,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Drops the records of hosts and tokens that ended long ago, once there are many records. It drops no withdrawal. Any thread may call.
+ * Drops the records of hosts and tokens that ended long ago, once there are many records. It drops
+ * no withdrawal. Any thread may call.
  *
  * <p>An expired host can renew, and only its record keeps a copy of a replaced key from doing so
  * too. So the log first notes that it drops records. From then on, a certificate that is as old as

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
@@ -33,12 +34,20 @@ final class RocksStore implements Store, AutoCloseable {
 
   private final BloomFilter filter = new BloomFilter(10);
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
+  private final CompressionOptions compression = new CompressionOptions().setLevel(1);
   private final WriteBatch batch = new WriteBatch();
   private final Options options =
       new Options()
           .setCreateIfMissing(true)
           .setAvoidFlushDuringShutdown(true)
-          .setCompressionType(CompressionType.NO_COMPRESSION)
+          // The first levels are small, and are soon written again. The last type is for all
+          // others.
+          .setCompressionPerLevel(
+              List.of(
+                  CompressionType.NO_COMPRESSION,
+                  CompressionType.NO_COMPRESSION,
+                  CompressionType.ZSTD_COMPRESSION))
+          .setCompressionOptions(compression)
           // Each snapshot adds a small file that spans all keys, to be merged with the first level.
           .setMaxBytesForLevelBase(32L << 20)
           .setTargetFileSizeBase(16L << 20)
@@ -137,6 +146,7 @@ final class RocksStore implements Store, AutoCloseable {
     batch.close();
     unlogged.close();
     filter.close();
+    compression.close();
   }
 
   /** Neighbouring keys go into the memtable faster, and only a key's last change needs to go in. */

@@ -318,7 +318,27 @@ final class WorkingState implements AutoCloseable {
   }
 
   private Ledger openLedger() {
-    return new Ledger(writes, this::record, Ledger.Retention.DEFAULT);
+    RocksStore own = store;
+    return new Ledger(
+        writes,
+        this::record,
+        Ledger.Retention.DEFAULT,
+        task -> readers.execute(() -> runIfOpen(own, task)));
+  }
+
+  /** A ledger's task may get its turn after a snapshot has replaced that ledger's store. */
+  private void runIfOpen(RocksStore needed, Runnable task) {
+    long stamp = open.tryReadLock();
+    if (stamp == 0) {
+      return;
+    }
+    try {
+      if (!closed && store.equals(needed)) {
+        task.run();
+      }
+    } finally {
+      open.unlockRead(stamp);
+    }
   }
 
   private void record(Event event) {

@@ -202,14 +202,14 @@ class EndDatesTest extends OnOneNode {
 
   @Test
   void aLeaseWaitsUntilAMassIsInTheFeedButNotForItsRevokes() {
-    OneNode.Agent agent = overdueMass(200_000);
+    OneNode.Agent agent = overdueMass(400_000);
     for (int request = 1; request <= 5; request++) {
       agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(request)));
     }
     assertThat(leasePositions(agent)).hasSizeBetween(1, 4).allMatch(position -> position < 50_000);
-    assertThat(cellsAt(agent, leasePositions(agent).getFirst())).hasSize(200_000);
-    node.pass(500);
-    assertThat(revoked()).hasSize(200_000).doesNotHaveDuplicates();
+    assertThat(cellsAt(agent, leasePositions(agent).getFirst())).hasSize(400_000);
+    node.pass(1_000);
+    assertThat(revoked()).hasSize(400_000).doesNotHaveDuplicates();
     assertHasTheLedgersCells(agent);
   }
 
@@ -502,7 +502,6 @@ class EndDatesTest extends OnOneNode {
   }
 
   @Test
-  @KnownBug(name = "mass-of-ends-pauses-work", failsWith = "the ends that a renewal waits for")
   void oneEntryTellsTheHostsOfAWholeMass() {
     grantAMass(70_000);
     passUntil(499);
@@ -514,6 +513,26 @@ class EndDatesTest extends OnOneNode {
     assertThat(node.ledger.endDates().fedBeforeMicros())
         .as("the ends that a renewal waits for")
         .isGreaterThan(500_000);
+  }
+
+  @Test
+  void aMassIsAnnouncedWithFewRevokesAndAHostThatLagsKeepsItsPlace() throws IOException {
+    node.close();
+    node = new OneNode(directory.resolve("small ring"), 1 << 17);
+    node.elect();
+    OneNode.Agent agent = overdueMass(250_000);
+    agent.writable = false;
+    node.commits = false;
+    node.pass(10);
+
+    node.passOneEntry();
+
+    assertThat(node.ledger.endDates().fedBeforeMicros()).isGreaterThan(1_000_000);
+    assertThat(node.ledger.position()).isLessThan(6_000);
+    agent.writable = true;
+    node.pass(200);
+    assertThat(agent.heard(ToAgent::hasFeed, ToAgent::getFeed).getLast().getThrough())
+        .isEqualTo(node.ledger.position());
   }
 
   @Test

@@ -81,6 +81,15 @@ class ReadAheadTest extends OnOneNode {
   }
 
   @Test
+  void aGrantThatWasReadEarlyLosesToARevokeMeanwhile() {
+    LogEntry grant = entry(granting(LABS, 0));
+    ReadAhead ahead = node.ledger.readAhead(grant);
+    node.revoke(target("p1", "", ""));
+
+    assertThat(node.ledger.apply(1_000, grant, ahead, true).getGrants(0).getTicket()).isEmpty();
+  }
+
+  @Test
   void whatWasReadBeforeASnapshotWasLoadedIsReadAgain() throws IOException {
     node.grant(LABS, 0);
     node.grant(OTHER, 0);

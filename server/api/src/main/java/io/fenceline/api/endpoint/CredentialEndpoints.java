@@ -4,7 +4,6 @@ import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.api.http.Problems.valid;
 import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.INVALID;
-import static io.fenceline.client.Problem.Kind.NOT_DONE;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
 import static java.util.Comparator.comparing;
@@ -78,7 +77,7 @@ public record CredentialEndpoints(
         : log.submit(call, records.extendToken(token.id(), token.ends())).map(reply);
   }
 
-private Future<Reply> tokenEnds(ApiCall call) {
+  private Future<Reply> tokenEnds(ApiCall call) {
     return catchUp(call)
         .compose(_ -> call.offload(workers, () -> Reply.json(Map.of("ends", records.tokenEnds()))));
   }
@@ -87,9 +86,10 @@ private Future<Reply> tokenEnds(ApiCall call) {
   private Future<Reply> withdraw(ApiCall call) {
     String id = call.variable();
     if (!id.matches("([0-9a-f]{8}){2,5}")) {
-      throw INVALID.because("a token's id is 32 lower-case hex digits, and a credential's is 40; those from before release 0.5.0 have 16 and 24");
+      throw INVALID.because(
+          "a token's id is 32 lower-case hex digits, and a credential's is 40; those from before release 0.5.0 have 16 and 24");
     }
-SettingRequest.Builder setting =
+    SettingRequest.Builder setting =
         SettingRequest.newBuilder().setKey(LogNode.WITHDRAWN + id).setValue(call.token().name());
     return log.submit(call, Request.newBuilder().setSetting(setting))
         .compose(_ -> isIssued(id) ? Future.succeededFuture() : catchUp(call))

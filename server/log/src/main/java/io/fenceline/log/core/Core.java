@@ -266,6 +266,7 @@ public final class Core {
       forwarder.flush(nowNanos);
     }
     if (ledger.founded()) {
+      ledger.endDates().readAhead(clock.wallMicros());
       agents.feeds().step(nowNanos);
       agents.flush();
     }

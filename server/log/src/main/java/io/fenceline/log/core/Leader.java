@@ -357,12 +357,12 @@ final class Leader {
 
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
-    boolean revokes = Requests.revokes(entry.getRequest().getRequest());
+    boolean reads = ReadAhead.serves(entry.getRequest().getRequest());
     boolean fedByFollowers =
         (Requests.isFed(entry.getRequest().getRequest()) || entry.hasExpiry())
             && Placement.usesFollowers(hosts.all().size());
     CompletableFuture<ReadAhead> ahead =
-        revokes ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
+        reads ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
     log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));
   }
 }

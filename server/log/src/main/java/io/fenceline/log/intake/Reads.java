@@ -1,12 +1,18 @@
 package io.fenceline.log.intake;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.ReplicatedLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * meanwhile share the next.
  */
 public final class Reads {
+  private static final long PATIENCE_MILLIS = 100;
+
   private record Read(Request request, Consumer<@Nullable Answer> then) {}
 
   private final ReplicatedLog log;
@@ -39,8 +47,22 @@ public final class Reads {
   public void step() {
     if (inRound == 0 && !waiting.isEmpty()) {
       inRound = waiting.size();
-      var _ = log.readIndex().whenComplete((_, cause) -> thread.execute(() -> end(cause == null)));
+      var _ =
+          CompletableFuture.allOf(log.readIndex(), warm())
+              .whenComplete((_, cause) -> thread.execute(() -> end(cause == null)));
     }
+  }
+
+  /** If the disk fails or hangs, the core's thread goes on and meets that, where it is noticed. */
+  private CompletableFuture<?> warm() {
+    List<Target> targets = new ArrayList<>();
+    waiting.forEach(read -> targets.addAll(Requests.targets(read.request())));
+    return targets.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : ledger
+            .warm(targets)
+            .handle((_, _) -> true)
+            .completeOnTimeout(true, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Ends the term. A snapshot may replace the ledger after this. */

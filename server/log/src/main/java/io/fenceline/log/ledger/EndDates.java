@@ -14,11 +14,11 @@ import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 
 /**
@@ -43,24 +43,27 @@ public final class EndDates {
   /** How many further batches one entry announces. With its own, they fit one message of a feed. */
   private static final int ANNOUNCED_BATCHES = 12;
 
+  /** How many such messages one entry fills. Older entries fill one. */
+  private static final int ANNOUNCING_ROUNDS = 3;
+
+  /** The ends that are revoked with each further message, which needs a revoke to carry it. */
+  private static final int CARRIERS = 100;
+
+  private static final int FIRST_VERSION_OF_ROUNDS = 5;
+
   static final Rejection STILL_ENDING =
       Requests.rejection(
           Rejection.Kind.KIND_OVERLOADED, "a grant has ended, and its revoke is still being made");
-
-  private static final byte[] FIRST = key(0, 0);
-  private static final byte[] LAST = key(Long.MAX_VALUE, 0);
 
   private final Rows rows;
   private final Epochs epochs;
   private final RequestCosts costs;
   private final RevokeRequests revokes;
 
-  /** No stored end has a lower key. Starting here spares the store a walk over deleted rows. */
-  private byte[] next = FIRST;
+  private final StoredEnds stored;
 
-  private boolean nextIsStored;
-
-  EndDates(Rows rows, Epochs epochs, RequestCosts costs, RevokeRequests revokes) {
+  EndDates(Rows rows, Epochs epochs, RequestCosts costs, RevokeRequests revokes, Executor readers) {
+    this.stored = new StoredEnds(rows, readers);
     this.rows = rows;
     this.epochs = epochs;
     this.costs = costs;
@@ -69,7 +72,12 @@ public final class EndDates {
 
   /** The earliest stored end, or the largest number if there is none. */
   public long nextMicros() {
-    return micros(first());
+    return stored.first().micros();
+  }
+
+  /** Has the ends that come soon read into memory. Call it often, between entries. */
+  public void readAhead(long nowMicros) {
+    stored.readAhead(nowMicros);
   }
 
   /** An announced end is due whatever the time is now said to be. */
@@ -79,26 +87,25 @@ public final class EndDates {
 
   /** The feed has told hosts of every end before this time. */
   public long fedBeforeMicros() {
-    return Math.max(nextMicros(), micros(announcedBelow()));
+    return Math.max(nextMicros(), announcedBelow().micros());
   }
 
   /** Whether some ends have been announced and not yet revoked. */
   public boolean hasAnnounced() {
-    return Arrays.compareUnsigned(first(), announcedBelow()) < 0;
+    return stored.first().isBefore(announcedBelow());
   }
 
   /** Whether hosts have been told that this live grant has ended. */
   boolean isAnnounced(GrantRow grant) {
     return grant.getEndsMicros() != 0
-        && Arrays.compareUnsigned(key(grant.getEndsMicros(), grant.getNumber()), announcedBelow())
-            < 0;
+        && End.place(grant.getEndsMicros(), grant.getNumber()).isBefore(announcedBelow());
   }
 
   /** Call before a grant request changes anything. It turns down one that meets announced ends. */
   void admit(LongStream presentAndAskedEnds) throws Rejected {
     if (!hasAnnounced()) {
       epochs.head().clearAnnouncedBelow();
-    } else if (presentAndAskedEnds.anyMatch(end -> hasPassed(end, micros(announcedBelow())))) {
+    } else if (presentAndAskedEnds.anyMatch(end -> hasPassed(end, announcedBelow().micros()))) {
       throw new Rejected(STILL_ENDING.getKind(), STILL_ENDING.getReason());
     }
   }
@@ -120,34 +127,59 @@ public final class EndDates {
     if (!isNew && !earlier && !extended) {
       return;
     }
-    // Older entries must leave the rows that release 0.2.0 did, or nodes would differ.
-    boolean exact = RowsVersion.entries(epochs.head()) >= GrantedEpochs.FIRST_ENTRY_VERSION;
-    if (exact && current != 0) {
-      delete(key(current, grant.getNumber()));
+    if (isExact() && current != 0) {
+      stored.delete(End.place(current, grant.getNumber()));
     }
     patient.endAt(place, asked);
     if (asked != 0) {
-      Ending.Builder ending =
-          Ending.newBuilder()
-              .setTarget(item.getTarget())
-              .setGrant(grant.getNumber())
-              .setEndsMicros(asked);
-      if (exact && epochs.find(patient, item.getTarget()).size() == 1) {
-        ending.setRow(grant.toBuilder().clearScope().clearGrantedRuns().setEndsMicros(asked));
-      }
-      byte[] key = key(asked, grant.getNumber());
-      rows.put(key, ending.build());
-      next = Arrays.compareUnsigned(key, next) < 0 ? key : next;
+      store(patient, patient.get(place), item.getTarget());
     }
   }
 
+  /** Stores the end that a live grant has. */
+  void store(Patient patient, GrantRow grant, Target target) {
+    Ending.Builder builder =
+        Ending.newBuilder()
+            .setTarget(target)
+            .setGrant(grant.getNumber())
+            .setEndsMicros(grant.getEndsMicros());
+    if (isExact() && epochs.find(patient, target).size() == 1) {
+      builder.setRow(grant.toBuilder().clearScope().clearGrantedRuns());
+    }
+    Ending ending = builder.build();
+    boolean packed =
+        rows.arePacked() && ending.hasRow() && appName(grant.getApp()).equals(target.getApp());
+    stored.put(End.of(ending, packed ? PackedRows.ending(ending) : ending.toByteArray()));
+  }
+
+  /** Older entries must leave the rows that release 0.2.0 did, or nodes would differ. */
+  private boolean isExact() {
+    return RowsVersion.entries(epochs.head()) >= GrantedEpochs.FIRST_ENTRY_VERSION;
+  }
+
+  /** Leases wait for the announcement of a mass, so until that is done, few revokes are made. */
   void expire(Expiry expiry) {
     if (expiry.getEndingsCount() > 0) {
-      revoke(expiry.getEndingsList(), expiry.getOrdered(), FIRST);
+      revoke(expiry.getEndingsList(), expiry.getOrdered(), End.FIRST);
     } else if (hasDue(expiry.getPassedMicros())) {
-      byte[] below = orAnnounced(key(expiry.getPassedMicros() + 1, 0));
-      revoke(takeBatch(below), expiry.getOrdered(), below);
+      End below = End.place(expiry.getPassedMicros() + 1, 0).orLater(announcedBelow());
+      boolean inRounds = RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_ROUNDS;
+      int most = inRounds && hasAnnounced() && canAnnounce(below, BATCH) ? CARRIERS : BATCH;
+      revoke(takeBatch(below, most), expiry.getOrdered(), below);
+      for (int round = 1; inRounds && round < ANNOUNCING_ROUNDS && canAnnounce(below, 1); round++) {
+        revoke(takeBatch(below, CARRIERS), expiry.getOrdered(), below);
+      }
     }
+  }
+
+  /** Whether so many ends wait for their announcement, and a few revokes could carry it. */
+  private boolean canAnnounce(End below, int count) {
+    if (!announcedBelow().isBefore(below)
+        || stored.first(below, CARRIERS).stream().noneMatch(this::isLive)) {
+      return false;
+    }
+    List<End> waiting = stored.between(announcedBelow(), below, count);
+    return waiting.size() == count && waiting.stream().allMatch(End::hasRow);
   }
 
   /** A whole app's grants end without a change of their cells, so announced ends go first. */
@@ -158,13 +190,13 @@ public final class EndDates {
   /** Call before a request to revoke. */
   void revokeAnnouncedBefore(List<Target> targets, Moment ordered) {
     while (mustRevokeAnnouncedBefore(targets)) {
-      revoke(takeBatch(announcedBelow()), ordered, FIRST);
+      revoke(takeBatch(announcedBelow(), BATCH), ordered, End.FIRST);
     }
   }
 
   /** Drops the ends, and revokes the grants that are live and still have them. */
-  private void revoke(List<Ending> stored, Moment ordered, byte[] announceBelow) {
-    List<Ending> endings = withRows(stored);
+  private void revoke(List<Ending> taken, Moment ordered, End announceBelow) {
+    List<Ending> endings = withRows(taken);
     List<Target> targets = Lists.transform(endings, Ending::getTarget);
     ReadAhead known = ReadAhead.of(endings);
     Patients patients = new Patients(rows, targets, known, Patient::read);
@@ -172,13 +204,15 @@ public final class EndDates {
     List<Integer> due = new ArrayList<>();
     for (int i = 0; i < endings.size(); i++) {
       Ending ending = endings.get(i);
-      delete(key(ending));
+      stored.delete(End.place(ending.getEndsMicros(), ending.getGrant()));
       List<GrantRow> grants =
           ending.hasRow()
               ? List.of(ending.getRow())
               : Lists.transform(epochs.find(patients.of(i), targets.get(i)), patients.of(i)::get);
       for (GrantRow grant : grants) {
-        if (isLiveUntil(ending, grant) && (ending.hasRow() || seen.add(grant.getNumber()))) {
+        if (End.isOf(ending, grant)
+            && epochs.isLive(grant)
+            && (ending.hasRow() || seen.add(grant.getNumber()))) {
           due.add(i);
         }
       }
@@ -196,60 +230,66 @@ public final class EndDates {
   }
 
   /** Changes of cells are fed with the next revoke, so they are made only if one follows. */
-  private void announce(byte[] below, boolean revokeFollows) {
-    byte[] from = orAnnounced(next);
-    for (int i = 0; i < ANNOUNCED_BATCHES && Arrays.compareUnsigned(from, below) < 0; i++) {
-      List<Ending> endings = parse(rows.range(from, below, BATCH));
-      boolean read =
-          !endings.stream().allMatch(Ending::hasRow)
-              && RequestCosts.excess(ANNOUNCED_BATCHES * loadOfReading(endings)) == null;
-      for (Ending ending : read ? withRows(endings) : endings) {
-        boolean live = isLiveUntil(ending, ending.getRow());
-        if (!ending.hasRow() || (live && !revokeFollows)) {
-          epochs.head().setAnnouncedBelow(ByteString.copyFrom(key(ending)));
+  private void announce(End below, boolean revokeFollows) {
+    End from = announcedBelow();
+    for (int i = 0; i < ANNOUNCED_BATCHES && from.isBefore(below); i++) {
+      List<End> ends = stored.between(from, below, BATCH);
+      for (End end : withRowsIfCheap(ends)) {
+        boolean live = isLive(end);
+        if (!end.hasRow() || (live && !revokeFollows)) {
+          setAnnouncedBelow(end);
           return;
         } else if (live) {
-          int grant = ending.getGrant();
+          int grant = end.grant();
           revokes.recent().announce(grant, epochs.stamps().raised(epochs.cells().get(grant)));
         }
       }
-      from = endings.size() < BATCH ? below : keyAfter(endings.getLast());
-      epochs.head().setAnnouncedBelow(ByteString.copyFrom(from));
+      from = ends.size() < BATCH ? below : ends.getLast().next();
+      setAnnouncedBelow(from);
     }
   }
 
-  private boolean isLiveUntil(Ending ending, GrantRow grant) {
-    return grant.getEndsMicros() == ending.getEndsMicros() && epochs.isLive(grant);
+  private boolean isLive(End end) {
+    return end.hasRow() && end.liveAt() == epochs.counted(end.grant(), end.app());
+  }
+
+  private List<End> withRowsIfCheap(List<End> ends) {
+    if (ends.stream().allMatch(End::hasRow)) {
+      return ends;
+    }
+    List<Ending> endings = unpack(ends);
+    return RequestCosts.excess(ANNOUNCED_BATCHES * loadOfReading(endings)) != null
+        ? ends
+        : withRows(endings).stream().map(ending -> End.of(ending, ending.toByteArray())).toList();
   }
 
   /** Reads the rows that release 0.2.0 did not store, but for grants with several spellings. */
-  private List<Ending> withRows(List<Ending> stored) {
-    List<Target> targets = Lists.transform(stored, Ending::getTarget);
-    Patients patients = new Patients(rows, targets, ReadAhead.of(stored), Patient::read);
-    List<Ending> endings = new ArrayList<>(stored);
-    for (int i = 0; i < stored.size(); i++) {
+  private List<Ending> withRows(List<Ending> taken) {
+    List<Target> targets = Lists.transform(taken, Ending::getTarget);
+    Patients patients = new Patients(rows, targets, ReadAhead.of(taken), Patient::read);
+    List<Ending> endings = new ArrayList<>(taken);
+    for (int i = 0; i < taken.size(); i++) {
       List<Integer> places =
-          stored.get(i).hasRow() ? List.of() : epochs.find(patients.of(i), targets.get(i));
+          taken.get(i).hasRow() ? List.of() : epochs.find(patients.of(i), targets.get(i));
       if (places.size() == 1) {
         endings.set(
-            i, stored.get(i).toBuilder().setRow(patients.of(i).get(places.getFirst())).build());
+            i, taken.get(i).toBuilder().setRow(patients.of(i).get(places.getFirst())).build());
       }
     }
     return endings;
   }
 
-  /** The first ends below that key, and no more than one request could bear. There must be one. */
-  private List<Ending> takeBatch(byte[] below) {
-    List<byte[]> found = rows.range(next, below, BATCH);
-    while (found.stream().mapToInt(row -> row.length).sum() > Limits.REQUEST_BYTES) {
-      found = found.subList(0, found.size() / 2);
+  /**
+   * The first ends before that place, and no more than one request could bear. There must be one.
+   */
+  private List<Ending> takeBatch(End below, int most) {
+    List<Ending> batch = unpack(stored.first(below, most));
+    while (batch.stream().mapToInt(Ending::getSerializedSize).sum() > Limits.REQUEST_BYTES) {
+      batch = batch.subList(0, batch.size() / 2);
     }
-    List<Ending> batch = parse(found);
     while (batch.size() > 1 && RequestCosts.excess(loadOfReading(batch)) != null) {
       batch = batch.subList(0, batch.size() / 2);
     }
-    next = keyAfter(batch.getLast());
-    nextIsStored = false;
     return batch;
   }
 
@@ -259,49 +299,22 @@ public final class EndDates {
     return costs.of(Request.newBuilder().setRevoke(toRead).build(), Map.of());
   }
 
-  private static List<Ending> parse(List<byte[]> found) {
-    return (found.size() == BATCH ? found.parallelStream() : found.stream())
-        .map(row -> Rows.parse(Ending.parser(), row))
+  private List<Ending> unpack(List<End> ends) {
+    return ends.stream()
+        .map(end -> PackedRows.ending(end.micros(), end.grant(), end.stored(), this::appName))
         .toList();
   }
 
-  /** Not after this entry has stored or deleted an end, other than by taking a batch. */
-  private byte[] first() {
-    if (!nextIsStored) {
-      List<Ending> first = parse(rows.range(next, LAST, 1));
-      next = first.isEmpty() ? LAST : key(first.getFirst());
-      nextIsStored = true;
-    }
-    return next;
+  private String appName(int number) {
+    return epochs.apps().get(number).name;
   }
 
-  private byte[] orAnnounced(byte[] key) {
-    return Arrays.compareUnsigned(key, announcedBelow()) < 0 ? announcedBelow() : key;
-  }
-
-  private byte[] announcedBelow() {
+  private End announcedBelow() {
     ByteString key = epochs.head().getAnnouncedBelow();
-    return key.isEmpty() ? FIRST : key.toByteArray();
+    return key.isEmpty() ? End.FIRST : End.place(ByteBuffer.wrap(key.toByteArray()));
   }
 
-  private void delete(byte[] key) {
-    rows.delete(key);
-    nextIsStored &= !Arrays.equals(key, next);
-  }
-
-  private static long micros(byte[] key) {
-    return ByteBuffer.wrap(key).getLong(1);
-  }
-
-  private static byte[] keyAfter(Ending ending) {
-    return key(ending.getEndsMicros(), ending.getGrant() + 1);
-  }
-
-  private static byte[] key(Ending ending) {
-    return key(ending.getEndsMicros(), ending.getGrant());
-  }
-
-  private static byte[] key(long micros, int grant) {
-    return ByteBuffer.allocate(13).put(Rows.END_DATE).putLong(micros).putInt(grant).array();
+  private void setAnnouncedBelow(End place) {
+    epochs.head().setAnnouncedBelow(ByteString.copyFrom(place.key()));
   }
 }

@@ -15,6 +15,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Epochs(
     HeadRow.Builder head, Apps apps, StoredCells cells, EarlyRevokes early, TicketMaker stamps) {
+  /** In place of the number of a grant that has ended and given its number up. */
+  static final int NO_NUMBER = -1;
+
+  static boolean hasNumber(GrantRow grant) {
+    return grant.getNumber() != NO_NUMBER;
+  }
+
   /** The places in the patient's row of the grants that a target covers. */
   List<Integer> find(Patient patient, Target target) {
     return patient.find(target, apps.named(target.getApp()));
@@ -22,8 +29,18 @@ record Epochs(
 
   int of(GrantRow grant) {
 
-    int own = grant.getBase() + stamps.revokes(cells.get(grant.getNumber()));
-    return head.getEpochFloor() + own + apps.wholeRevokes(apps.get(grant.getApp()));
+    return uncounted(grant) + counted(grant.getNumber(), grant.getApp());
+  }
+
+  /** The part of a grant's epoch that only its row knows. */
+  static int uncounted(GrantRow grant) {
+    return grant.getBase() + grant.getOffset();
+  }
+
+  /** The rest of it, which is in memory and only rises. */
+  int counted(int number, int app) {
+    int own = number == NO_NUMBER ? 0 : stamps.revokes(cells.get(number));
+    return head.getEpochFloor() + own + apps.wholeRevokes(apps.get(app));
   }
 
   /** The epoch of a grant that is at these places. With several spellings, the highest counts. */

@@ -130,10 +130,14 @@ final class Grants {
 
   /** Returns each item's state if {@code answered}, and otherwise nothing. */
   List<GrantState> grant(
-      List<GrantItem> items, long nowMicros, CallRow.Builder outcome, boolean answered)
+      List<GrantItem> items,
+      ReadAhead ahead,
+      long nowMicros,
+      CallRow.Builder outcome,
+      boolean answered)
       throws Rejected {
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
-    Patients patients = new Patients(rows, targets);
+    Patients patients = new Patients(rows, targets, ahead, Patient::read);
     checkRoom(patients, targets);
     ends.admit(
         IntStream.range(0, items.size())

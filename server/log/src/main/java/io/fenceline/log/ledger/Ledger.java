@@ -24,11 +24,14 @@ import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.protocol.pb.Tally;
+import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +73,7 @@ public final class Ledger {
   private static final int FIRST_VERSION_OF_HOLDS = 5;
 
   private final Rows rows;
+  private final Executor readers;
   private final HeadRow.Builder head = HeadRow.newBuilder().setVersion(RowsVersion.forEntries(1));
   private final TicketMaker stamps = new TicketMaker(head);
   private final Consumer<Event> history;
@@ -102,7 +106,13 @@ public final class Ledger {
    * @param history gets each event before the store holds its entry
    */
   public Ledger(Store store, Consumer<Event> history, Retention retention) {
-    this.rows = new Rows(store);
+    this(store, history, retention, Runnable::run);
+  }
+
+  /** The same, with other threads that read the store ahead of this one. */
+  public Ledger(Store store, Consumer<Event> history, Retention retention, Executor readers) {
+    this.rows = new Rows(store, head);
+    this.readers = readers;
     this.history = history;
     rows.scan(Rows.HEAD, HeadRow.parser(), head::mergeFrom);
     if (entryVersion() > FORMAT_VERSION) {
@@ -125,7 +135,7 @@ public final class Ledger {
         new CallKeys(new KeyGenerations(rows, Rows.CALL_KEY, retention.idempotencyKeys()), head);
     holds = new OpenHolds(rows, head);
     revokeRequests = new RevokeRequests(keys, revokes, recent, holds, this::revoked);
-    ends = new EndDates(rows, epochs, costs, revokeRequests);
+    ends = new EndDates(rows, epochs, costs, revokeRequests, readers);
     grants = new Grants(rows, epochs, costs, ends, holds);
     holdRequests =
         new HoldRequests(
@@ -181,9 +191,18 @@ public final class Ledger {
   public ReadAhead readAhead(LogEntry entry) {
     ReadAhead.AsOf asOf = stored;
     Request request = entry.getRequest().getRequest();
-    return asOf == null || !Requests.revokes(request)
+    return asOf == null || !ReadAhead.serves(request)
         ? ReadAhead.NONE
-        : ReadAhead.of(request, rows, apps, costs, keys, asOf);
+        : ReadAhead.of(request, rows, apps, costs, keys, calls, asOf);
+  }
+
+  /** Has other threads bring these patients' rows from the disk into the kernel's cache. */
+  public CompletableFuture<?> warm(List<Target> targets) {
+    return CompletableFuture.runAsync(
+        () ->
+            targets.stream().map(Target::getPatient).distinct().toList().parallelStream()
+                .forEach(patient -> rows.get(Rows.key(Rows.PATIENT, patient))),
+        readers);
   }
 
   /**
@@ -459,6 +478,7 @@ public final class Ledger {
             answer.addAllGrants(
                 grants.grant(
                     request.getGrant().getItemsList(),
+                    ahead,
                     ordered.getOrdered().getEarliestMicros(),
                     outcome,
                     answered));
@@ -550,6 +570,7 @@ public final class Ledger {
   }
 
   private ReadAhead.AsOf asOf() {
-    return new ReadAhead.AsOf(rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests());
+    return new ReadAhead.AsOf(
+        rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests(), head.getKeyedCalls());
   }
 }

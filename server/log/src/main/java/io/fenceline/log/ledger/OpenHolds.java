@@ -69,7 +69,7 @@ public final class OpenHolds {
   List<Hold> from(long id, int most) {
     byte[] first = key(Rows.OPEN_HOLD, Math.max(id, leastId));
     return rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), most).stream()
-        .map(row -> Rows.parse(Hold.parser(), row))
+        .map(row -> Rows.parse(Hold.parser(), row.value()))
         .toList();
   }
 

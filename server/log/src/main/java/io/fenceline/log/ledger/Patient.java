@@ -77,16 +77,18 @@ final class Patient {
     return changed;
   }
 
-  Store.Put row() {
-    PatientRow row =
+  Store.Put row(boolean packed) {
+    PatientRow.Builder row =
         PatientRow.newBuilder()
             .setRevokes(revokes)
-            .addAllGrants(grants)
             .setEarlyRevokes(earlyRevokes)
             .setCanonical(canonical)
-            .addAllHolds(holds == null ? List.of() : holds.all())
-            .build();
-    return new Store.Put(key(), row.toByteArray());
+            .addAllHolds(holds == null ? List.of() : holds.all());
+    return new Store.Put(
+        key(),
+        packed && canonical
+            ? PackedRows.patient(row, grants)
+            : row.addAllGrants(grants).build().toByteArray());
   }
 
   int revokes() {
@@ -237,9 +239,7 @@ final class Patient {
 
   private PatientRow stored(Rows rows) {
     byte[] stored = rows.get(key());
-    return stored == null
-        ? PatientRow.getDefaultInstance()
-        : Rows.parse(PatientRow.parser(), stored);
+    return stored == null ? PatientRow.getDefaultInstance() : PackedRows.patient(stored);
   }
 
   private void take(PatientRow row, boolean respell) {

@@ -64,7 +64,7 @@ final class Patients {
     if (distinct.stream().anyMatch(Patient::changed)) {
       stream(distinct, PARALLEL_WRITES_ABOVE)
           .filter(Patient::changed)
-          .map(Patient::row)
+          .map(patient -> patient.row(rows.arePacked()))
           .toList()
           .forEach(rows::add);
     }

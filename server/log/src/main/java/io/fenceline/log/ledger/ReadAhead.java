@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a revoke's grants or patients, and its keys, read while it commits or while earlier
+ * The rows of a request's grants or patients, and its keys, read while it commits or while earlier
  * entries are still applied. Whatever it lacks is read when the entry's turn comes.
  *
  * <p>Apart from its end date, only one part of a grant's row can change, the epoch in which it was
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * row, which is right unless it has been written since.
  */
 public final class ReadAhead {
-  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(null, 0, 0, 0));
+  public static final ReadAhead NONE = new ReadAhead(0, new AsOf(null, 0, 0, 0, 0));
 
   /** Items that one thread reads in a row. For fewer, waking it costs as much as the reads. */
   private static final int SLICE = 16;
@@ -37,7 +37,8 @@ public final class ReadAhead {
    * @param rows what was read. Loading a snapshot makes another, whose counts begin anew.
    * @param grantedAgain see {@link Grants#grantedAgain}
    */
-  record AsOf(@Nullable Rows rows, long commits, long grantedAgain, long keyedRequests) {}
+  record AsOf(
+      @Nullable Rows rows, long commits, long grantedAgain, long keyedRequests, long keyedCalls) {}
 
   private final @Nullable GrantRow[] grants;
   private final @Nullable Patient[] patients;
@@ -60,9 +61,23 @@ public final class ReadAhead {
     return ahead;
   }
 
+  public static boolean serves(Request request) {
+    return Requests.revokes(request) || request.hasGrant();
+  }
+
   /** Reads the rows, but for large ones, which a request may name many times. */
   static ReadAhead of(
-      Request request, Rows rows, Apps apps, RequestCosts costs, IdempotencyKeys keys, AsOf asOf) {
+      Request request,
+      Rows rows,
+      Apps apps,
+      RequestCosts costs,
+      IdempotencyKeys keys,
+      CallKeys calls,
+      AsOf asOf) {
+    if (!request.getCallKey().isEmpty()) {
+      // It is read again in its turn, but then from the kernel's cache.
+      calls.generations().get(request.getCallKey().toByteArray(), asOf.keyedCalls());
+    }
     List<Target> targets = Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
     IntStream.range(0, Math.ceilDiv(targets.size(), SLICE))
@@ -70,7 +85,11 @@ public final class ReadAhead {
         .forEach(slice -> {
           for (int i = slice * SLICE; i < Math.min(targets.size(), (slice + 1) * SLICE); i++) {
             if (!costs.mayBeLarge(targets.get(i).getPatient())) {
-              ahead.read(i, targets.get(i), rows, apps);
+              if (request.hasGrant()) {
+                ahead.readToGrant(i, targets, rows);
+              } else {
+                ahead.read(i, targets.get(i), rows, apps);
+              }
             }
             if (request.hasGroup()) {
               RevokeGroup group = request.getGroup();
@@ -137,6 +156,16 @@ public final class ReadAhead {
   private void readKey(int item, @Nullable HashedKey key, IdempotencyKeys keys) {
     if (key != null && keys.stored(key, asOf.keyedRequests()) == null) {
       unusedKeys[item] = key;
+    }
+  }
+
+  /** Only a patient's first item is asked for the row, and its others usually follow that one. */
+  private void readToGrant(int item, List<Target> targets, Rows rows) {
+    String name = targets.get(item).getPatient();
+    if (item == 0 || !name.equals(targets.get(item - 1).getPatient())) {
+      Patient patient = new Patient(name);
+      patient.read(rows);
+      patients[item] = patient;
     }
   }
 

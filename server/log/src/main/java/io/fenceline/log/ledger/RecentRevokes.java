@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import com.google.common.primitives.Ints;
 import io.fenceline.base.CellValues;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.ChangeRun;
@@ -8,16 +9,30 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
 
-/** The latest revokes as changes of cells, in rings of fixed size. The feed is read from here. */
+/**
+ * The latest revokes as changes of cells, in rings. The feed is read from here.
+ *
+ * <p>A mass of ends is announced faster than hosts can take it, and no whole table can be sent
+ * meanwhile. So the ring of changes grows for a mass, and a host that lags still finds its place.
+ */
 public final class RecentRevokes {
   private static final int CHANGES_PER_MESSAGE = 1 << 16;
+
+  private static final int MOST_GROWTH = 8;
 
   private final int capacity;
   private final long[] digests;
   private final long[] changesThrough;
-  private final int[] cells;
-  private final int[] epochs;
+  private int[] cells;
+  private int[] epochs;
   private final BitSet announced = new BitSet();
+
+  /** The changes that had left the ring when it last grew. */
+  private long lostChanges;
+
+  /** Roughly, how many announced changes have yet to be repeated by their revokes. */
+  private int unrepeated;
+
   private long start;
   private long position;
   private long digest;
@@ -52,7 +67,7 @@ public final class RecentRevokes {
     return after >= start
         && after <= position
         && position - after < capacity
-        && changesAfter(after) <= capacity;
+        && changesAfter(after) <= Math.min(cells.length, changes - lostChanges);
   }
 
   /** Whether this history is known to differ from the one that had that digest there. */
@@ -88,12 +103,12 @@ public final class RecentRevokes {
     long change = changesThrough[slot(after)];
     for (long revoke = after + 1; revoke <= through; revoke++) {
       for (; change < changesThrough[slot(revoke)]; change++) {
-        if (announced.get(slot(change))) {
+        if (announced.get(place(change))) {
           markAnnounced(feed, feed.getCellsCount());
         }
         feed.addOffsets((int) (revoke - after))
-            .addCells(cells[slot(change)])
-            .addEpochs(epochs[slot(change)]);
+            .addCells(cells[place(change)])
+            .addEpochs(epochs[place(change)]);
       }
     }
     return feed;
@@ -103,8 +118,8 @@ public final class RecentRevokes {
   public void forEachCellOf(long revoke, IntConsumer action) {
     long end = changesThrough[slot(revoke)];
     for (long change = changesThrough[slot(revoke - 1)]; change < end; change++) {
-      if (!announced.get(slot(change))) {
-        action.accept(cells[slot(change)]);
+      if (!announced.get(place(change))) {
+        action.accept(cells[place(change)]);
       }
     }
   }
@@ -122,7 +137,7 @@ public final class RecentRevokes {
   public Feed.Builder packed(long after, long through) {
     long first = changesThrough[slot(after)];
     long[] sorted = new long[(int) (changesThrough[slot(through)] - first)];
-    Arrays.setAll(sorted, i -> (long) cells[slot(first + i)] << 32 | epochs[slot(first + i)]);
+    Arrays.setAll(sorted, i -> (long) cells[place(first + i)] << 32 | epochs[place(first + i)]);
     Arrays.sort(sorted);
     CellPacker packer = new CellPacker();
     int latest = 0;
@@ -142,18 +157,32 @@ public final class RecentRevokes {
 
   /** Adds a change to the revoke that {@link #endRevoke} will close. */
   void change(int cell, int epoch) {
+    unrepeated = Math.max(0, unrepeated - 1);
     add(cell, epoch, false);
   }
 
   /** Adds another grant's change, which that revoke only carries, and a later one will repeat. */
   void announce(int cell, int epoch) {
+    if (++unrepeated > cells.length / 2 && cells.length < MOST_GROWTH * capacity) {
+      grow();
+    }
     add(cell, epoch, true);
   }
 
+  /** Each change's new place is its old one in either half, so both halves get a copy. */
+  private void grow() {
+    int length = cells.length;
+    lostChanges = Math.max(lostChanges, changes - length);
+    cells = Ints.concat(cells, cells);
+    epochs = Ints.concat(epochs, epochs);
+    announced.get(0, length).stream().forEach(place -> announced.set(length + place));
+  }
+
   private void add(int cell, int epoch, boolean isAnnounced) {
-    announced.set(slot(changes), isAnnounced);
-    cells[slot(changes)] = cell;
-    epochs[slot(changes)] = epoch;
+    int place = place(changes);
+    announced.set(place, isAnnounced);
+    cells[place] = cell;
+    epochs[place] = epoch;
     changes++;
     mix(((long) cell << 32) | epoch);
   }
@@ -180,5 +209,9 @@ public final class RecentRevokes {
 
   private int slot(long index) {
     return (int) (index % capacity);
+  }
+
+  private int place(long change) {
+    return (int) (change % cells.length);
   }
 }

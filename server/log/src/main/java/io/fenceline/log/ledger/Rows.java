@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.fenceline.protocol.pb.HeadRow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,19 +35,26 @@ final class Rows {
   static final byte END_DATE = 'x';
 
   /** Many more than rows are in flight. A row that shares one with another is only read again. */
-  private static final int BUCKETS = 1 << 16;
+  private static final int BUCKETS = 1 << 18;
 
   /** For each bucket of patients' keys, the count of commits once it had last been written. */
   private final long[] patientWritten = new long[BUCKETS];
 
   private long commits;
   private final Store store;
+  private final HeadRow.Builder head;
   private final Spellings spellings;
   private final List<Store.Change> changes = new ArrayList<>();
 
-  Rows(Store store) {
+  Rows(Store store, HeadRow.Builder head) {
+    this.head = head;
     this.store = store;
     spellings = new Spellings(store);
+  }
+
+  /** Rows keep their older form for as long as a node of an older release may be sent them. */
+  boolean arePacked() {
+    return RowsVersion.entries(head) >= PackedRows.FIRST_ENTRY_VERSION;
   }
 
   Spellings spellings() {
@@ -91,8 +99,8 @@ final class Rows {
             visitor.accept(new String(key, 1, key.length - 1, UTF_8), parse(parser, row)));
   }
 
-  List<byte[]> range(byte[] from, byte[] to, int most) {
-    return store.range(from, to, most).stream().map(Store.Put::value).toList();
+  List<Store.Put> range(byte[] from, byte[] to, int most) {
+    return store.range(from, to, most);
   }
 
   void put(byte[] key, MessageLite row) {

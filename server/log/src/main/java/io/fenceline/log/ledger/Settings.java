@@ -13,7 +13,7 @@ final class Settings {
   /** Older entries have a limit, as the releases that wrote them did. */
   private static final int FIRST_VERSION_WITHOUT_LIMIT = 5;
 
-private final Rows rows;
+  private final Rows rows;
   private final Map<String, String> values = new ConcurrentHashMap<>();
   private final AtomicInteger withdrawals = new AtomicInteger();
 
@@ -48,7 +48,9 @@ private final Rows rows;
       boolean had = values.remove(setting.getKey()) != null;
       withdrawals.addAndGet(had && isWithdrawal(setting.getKey()) ? -1 : 0);
       rows.delete(key);
-    } else if (values.containsKey(setting.getKey()) || entryVersion >= FIRST_VERSION_WITHOUT_LIMIT || values.size() < Limits.SETTINGS) {
+    } else if (values.containsKey(setting.getKey())
+        || entryVersion >= FIRST_VERSION_WITHOUT_LIMIT
+        || values.size() < Limits.SETTINGS) {
       boolean had = values.put(setting.getKey(), setting.getValue()) != null;
       withdrawals.addAndGet(!had && isWithdrawal(setting.getKey()) ? 1 : 0);
       rows.put(key, setting);
@@ -58,5 +60,4 @@ private final Rows rows;
     }
     view = Collections.unmodifiableMap(values);
   }
-
 }

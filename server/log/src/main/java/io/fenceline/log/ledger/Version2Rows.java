@@ -46,7 +46,7 @@ final class Version2Rows {
         });
     for (Patient patient : moved.values()) {
       costs.record(patient);
-      rows.add(patient.row());
+      rows.add(patient.row(false));
     }
   }
 

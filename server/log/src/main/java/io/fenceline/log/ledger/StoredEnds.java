@@ -1,0 +1,134 @@
+package io.fenceline.log.ledger;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stored ends in order of time, with the earliest of them in memory. Another thread reads them
+ * a minute ahead, so the ledger's thread neither searches the store nor waits for it, even for a
+ * mass. Only speed depends on that: whatever is not in memory is read when it is asked for.
+ *
+ * <p>Invariant: {@link #early} holds exactly the stored ends before {@link #bound}, with the
+ * changes of the entry at hand. Later ends show those changes only once the entry has committed.
+ */
+final class StoredEnds {
+  private static final int READ_AT_ONCE = 5_000;
+  private static final long AHEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  /** An end takes about 160 bytes, and all together may take a sixth of the heap. */
+  private static final long MOST = Runtime.getRuntime().maxMemory() / 1_000;
+
+  private record Change(End end, boolean stored) {}
+
+  /** The ends from the bound on. They may or may not show the changes since the read began. */
+  private record Reading(CompletableFuture<List<End>> ends, List<Change> since) {}
+
+  private final Rows rows;
+  private final Executor readers;
+  private final NavigableSet<End> early = new TreeSet<>(End.ORDER);
+  private End bound = End.FIRST;
+  private long wantedUntilMicros;
+  private @Nullable Reading reading;
+
+  StoredEnds(Rows rows, Executor readers) {
+    this.rows = rows;
+    this.readers = readers;
+  }
+
+  void put(End end) {
+    rows.add(new Store.Put(end.key(), end.stored()));
+    note(new Change(end, true));
+    if (early.size() > 2 * READ_AT_ONCE
+        && (early.size() > MOST || early.last().micros() > wantedUntilMicros)) {
+      moveBound(early.removeLast());
+    }
+  }
+
+  void delete(End end) {
+    rows.delete(end.key());
+    note(new Change(end, false));
+  }
+
+  /** The earliest end, or {@link End#LAST}. */
+  End first() {
+    if (early.isEmpty() && bound.isBefore(End.LAST)) {
+      take(read(bound));
+    }
+    return early.isEmpty() ? End.LAST : early.first();
+  }
+
+  /** The earliest ends before a place. If they are deleted, that shows at once. */
+  List<End> first(End below, int most) {
+    while (early.size() < most && bound.isBefore(below)) {
+      take(read(bound));
+    }
+    return between(End.FIRST, below, most);
+  }
+
+  List<End> between(End from, End below, int most) {
+    List<End> found = new ArrayList<>();
+    for (End end : early.tailSet(from, true)) {
+      if (found.size() == most || !end.isBefore(below)) {
+        return found;
+      }
+      found.add(end);
+    }
+    if (found.size() < most && bound.isBefore(below)) {
+      found.addAll(read(from.orLater(bound), below, most - found.size()));
+    }
+    return found;
+  }
+
+  /** Call it often, between entries. The time may be wrong. */
+  void readAhead(long nowMicros) {
+    wantedUntilMicros = nowMicros + AHEAD_MICROS;
+    Reading last = reading;
+    if (last != null && last.ends().isDone()) {
+      // A read that failed is made again here, so that it stops the node as any other would.
+      take(last.ends().isCompletedExceptionally() ? read(bound) : last.ends().join());
+      last.since().forEach(this::note);
+    }
+    boolean wanted =
+        early.size() < READ_AT_ONCE || (bound.micros() <= wantedUntilMicros && early.size() < MOST);
+    if (reading == null && wanted && bound.isBefore(End.LAST)) {
+      End from = bound;
+      reading =
+          new Reading(CompletableFuture.supplyAsync(() -> read(from), readers), new ArrayList<>());
+    }
+  }
+
+  private void note(Change change) {
+    if (change.end().isBefore(bound)) {
+      early.remove(change.end());
+      if (change.stored()) {
+        early.add(change.end());
+      }
+    } else if (reading != null) {
+      reading.since().add(change);
+    }
+  }
+
+  private void take(List<End> fromBound) {
+    early.addAll(fromBound);
+    moveBound(fromBound.size() < READ_AT_ONCE ? End.LAST : fromBound.getLast().next());
+  }
+
+  private void moveBound(End to) {
+    bound = to;
+    reading = null;
+  }
+
+  private List<End> read(End from) {
+    return read(from, End.LAST, READ_AT_ONCE);
+  }
+
+  private List<End> read(End from, End below, int most) {
+    return rows.range(from.key(), below.key(), most).stream().map(End::of).toList();
+  }
+}

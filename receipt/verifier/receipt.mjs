@@ -84,14 +84,20 @@ function verifyRollCall(bytes, r, trust) {
 /** @param {string} file */
 export const rollCallOf = (file) => `${file.replace(/\.json$/, '')}.roll-call`;
 
-/** @param {any} r @param {any[]} declared @returns {string} how many components are lacking, if any */
-function checkAbsent(r, declared) {
+/**
+ * Checks `absent`, and the format, which says how they are counted.
+ * @param {any} r @param {any[]} declared @param {number} ofLeaves their highest version
+ * @returns {string} how many components are lacking, if any
+ */
+function checkAbsent(r, declared, ofLeaves) {
   const unmet = shortfalls(declared, r.components);
-  const components = unmet.reduce((sum, each) => sum + each.declared.count - each.registered, 0);
+  const [byName, byKind] = ['name', 'kind'].map((by) =>
+    unmet.reduce((sum, each) => sum + (each.declared[by] ? each.declared.count - each.registered : 0), 0));
+  const mayOverlap = byName > 0 && byKind > 0;
+  check(r.format === ofLeaves || (mayOverlap && r.format === 4), 'format was changed');
+  const [components, bound] = r.format < 4 ? [byName + byKind, 'up to '] : [Math.max(byName, byKind), 'at least '];
   same(r.absent, components ? { components, declarations: unmet.slice(0, ABSENT_LIMIT) } : undefined, 'absent');
-  // One that is declared by name and by kind is counted twice.
-  const mayRepeat = unmet.some((each) => each.declared.name) && unmet.some((each) => each.declared.kind);
-  return components ? `${mayRepeat ? 'up to ' : ''}${components}` : '';
+  return components ? `${mayOverlap ? bound : ''}${components}` : '';
 }
 
 /** @param {string} file its name @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */
@@ -112,7 +118,7 @@ export function verifyReceipt(file, bytes, trust) {
   checkLeaf(log, proof.revoke_leaf, revoke, 'the revoke');
   checkLeaf(log, proof.registry_leaf, registry, 'the list of components');
   checkLeaf(log, proof.seal_leaf, seal, 'the seal');
-  check(r.format === Math.max(revoke[0], registry[0], seal[0]), 'format was changed');
+  const lacking = checkAbsent(r, proof.declared ?? [], Math.max(revoke[0], registry[0], seal[0]));
   check(proof.seal.first <= r.id && r.id <= proof.seal.last, 'the seal is for other revokes');
   checkOutcomes(r, proof.seal);
   const work = checkOpenWork(r, proof.seal.open_work ?? []);
@@ -123,7 +129,6 @@ export function verifyReceipt(file, bytes, trust) {
   check(micros(r.last_stale) === (sealed < deadline ? sealed : deadline), 'last_stale was changed');
   const ended = 'ended' in r && revokes(r) ? `; live grants ended: ${r.ended}` : '';
   const restored = r.restored ? '; closed after a restore' : '';
-  const lacking = checkAbsent(r, proof.declared ?? []);
   const absent = lacking ? `; declared components absent: ${lacking}` : '';
   const beside = rollCallOf(file);
   const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';

@@ -7,14 +7,17 @@ import java.util.List;
 /**
  * The declared components that are not registered. No receipt can speak for them.
  *
- * @param components the sum of what the declarations lack. Nobody knows the kind of a component
- *     that is absent, so one that is declared by name and by kind counts twice.
+ * @param components the fewest that would have to register to meet every declaration: what the
+ *     names lack, or what the kinds lack if that is more. A receipt before format 4 has the sum of
+ *     the two.
  * @param declarations those that are not met, in their own order. A receipt has up to {@link
  *     #LIMIT}.
  */
 @Json
 public record Absent(int components, List<Shortfall> declarations) {
   public static final int LIMIT = 32;
+
+  static final int FIRST_FORMAT_COUNTING_ONCE = 4;
 
   /** A declaration, and the smaller number of components that match it. */
   @Json
@@ -32,15 +35,23 @@ public record Absent(int components, List<Shortfall> declarations) {
     declarations = List.copyOf(requireNonNull(declarations, "declarations is missing"));
   }
 
-  /** The number for a reader, which says so if some may have been counted twice. */
+  /** The number for a reader. Nobody knows whether an absent name is of a kind that is lacking. */
   public String inWords() {
-    long byName = declarations.stream().filter(each -> each.declared().kind().isEmpty()).count();
-    boolean exact = !isAbridged() && (byName == 0 || byName == declarations.size());
-    return (exact ? "" : "up to ") + Wording.number(components);
+    return (isOfOneSort() ? "" : "at least ") + Wording.number(components);
   }
 
-  /** Whether the limit cut the list short. */
-  public boolean isAbridged() {
-    return declarations.stream().mapToInt(Shortfall::lacking).sum() < components;
+  /** The same where the number is the sum, as in a receipt before format 4. */
+  String sumInWords() {
+    return (isOfOneSort() ? "" : "up to ") + Wording.number(components);
+  }
+
+  private boolean isOfOneSort() {
+    long byName = declarations.stream().filter(each -> each.declared().kind().isEmpty()).count();
+    return !mayBeAbridged() && (byName == 0 || byName == declarations.size());
+  }
+
+  /** Whether the list is as long as the limit allows. */
+  boolean mayBeAbridged() {
+    return declarations.size() == LIMIT;
   }
 }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,9 @@ final class Declarations {
   /** As a receipt has it, or null if all are met. */
   final @Nullable Absent absent;
 
+  /** The same with the sum of what names and kinds lack, as a receipt before format 4 has it. */
+  final @Nullable Absent summed;
+
   private final Map<String, Integer> places;
   private final int[] registered;
 
@@ -29,7 +33,8 @@ final class Declarations {
     this.hash = hash;
     this.places = places;
     this.registered = registered;
-    this.absent = absent(Absent.LIMIT);
+    this.absent = absent(Absent.LIMIT, Math::max);
+    this.summed = absent(Absent.LIMIT, Integer::sum);
   }
 
   /** With no member yet. */
@@ -58,18 +63,24 @@ final class Declarations {
     return new Declarations(list, hash, places, next);
   }
 
-  @Nullable Absent absent(int limit) {
-    int lacking = 0;
+  @Nullable Absent absent(int limit, IntBinaryOperator combine) {
+    int byName = 0;
+    int byKind = 0;
     List<Absent.Shortfall> unmet = new ArrayList<>();
     for (int i = 0; i < registered.length; i++) {
       if (registered[i] < list.get(i).count()) {
-        lacking += list.get(i).count() - registered[i];
+        int lacking = list.get(i).count() - registered[i];
+        if (list.get(i).kind().isEmpty()) {
+          byName += lacking;
+        } else {
+          byKind += lacking;
+        }
         if (unmet.size() < limit) {
           unmet.add(new Absent.Shortfall(list.get(i), registered[i]));
         }
       }
     }
-    return lacking == 0 ? null : new Absent(lacking, unmet);
+    return unmet.isEmpty() ? null : new Absent(combine.applyAsInt(byName, byKind), unmet);
   }
 
   private void count(Member member, int change, int[] counts) {

@@ -10,7 +10,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Derives each component's outcome from the exceptions, for the log and the verifier alike.
@@ -34,17 +33,17 @@ public record Outcomes(
       List<Component> fenced,
       List<ExpiredHost> expiredHosts,
       List<OpenWork> openWork,
-      @Nullable Absent absent) {
+      Roster roster) {
     /** Nothing is known yet about any of its components. */
     public static Summary allPending(Roster roster) {
       int total = roster.size();
       return new Summary(
-          roster.format(),
+          roster.receiptFormat(),
           new Counts(total, 0, 0, total, 0),
           List.of(),
           List.of(),
           List.of(),
-          roster.absent());
+          roster);
     }
   }
 
@@ -100,12 +99,12 @@ public record Outcomes(
     int others = roster.size() - stopped - awaited;
     int blocked = othersBlocked ? others : 0;
     return new Summary(
-        !openWork.isEmpty() ? 3 : othersBlocked ? 2 : roster.format(),
+        Math.max(!openWork.isEmpty() ? 3 : othersBlocked ? 2 : 1, roster.receiptFormat()),
         new Counts(roster.size(), others - blocked, stopped + blocked, awaited, blocked),
         limited(named, Receipt.LIST_LIMIT),
         limited(hosts, Receipt.HOST_LIMIT),
         OpenWork.of(roster, openWork).limit(Receipt.LIST_LIMIT).toList(),
-        roster.absent());
+        roster);
   }
 
   private Component component(Member member) {

@@ -120,8 +120,9 @@ public record Receipt(
       @Nullable Moment completed,
       @Nullable Boolean restored,
       Outcomes.Summary summary) {
+    int format = Math.max(Math.max(revoke.format(), restored == null ? 1 : 2), summary.format());
     return new Receipt(
-        Math.max(Math.max(revoke.format(), restored == null ? 1 : 2), summary.format()),
+        format,
         revoke.cluster(),
         revoke.id(),
         completed == null ? State.PENDING : State.COMPLETE,
@@ -143,7 +144,7 @@ public record Receipt(
         summary.fenced(),
         summary.expiredHosts(),
         summary.openWork(),
-        summary.absent(),
+        summary.roster().absentIn(format),
         null,
         null);
   }

@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ public final class Roster {
   private static final Comparator<Member> BY_NUMBER = Comparator.comparingInt(Member::number);
 
   public static final Roster EMPTY =
-      new Roster(Collections.nCopies(BUCKETS, new Bucket(Map.of())), 0, Declarations.NONE);
+      new Roster(Collections.nCopies(BUCKETS, new Bucket(Map.of())), 0, Declarations.NONE, false);
 
   private static final class Bucket {
     final Map<Integer, Member> members;
@@ -39,9 +40,11 @@ public final class Roster {
   private final List<Bucket> buckets;
   private final int size;
   private final Declarations declarations;
+  private final boolean countsOnce;
   private volatile @Nullable List<ExpiredHost> tables;
 
-  private Roster(List<Bucket> buckets, int size, Declarations declarations) {
+  private Roster(List<Bucket> buckets, int size, Declarations declarations, boolean countsOnce) {
+    this.countsOnce = countsOnce;
     this.declarations = declarations;
     this.buckets = buckets;
     this.size = size;
@@ -71,7 +74,8 @@ public final class Roster {
     return new Roster(
         next,
         next.stream().mapToInt(bucket -> bucket.members.size()).sum(),
-        declarations.with(joined, gone));
+        declarations.with(joined, gone),
+        countsOnce);
   }
 
   /**
@@ -82,11 +86,35 @@ public final class Roster {
   public Roster declaring(List<Declaration> declared) {
     return declared.equals(declared())
         ? this
-        : new Roster(buckets, size, Declarations.of(declared).with(members(), List.of()));
+        : new Roster(
+            buckets, size, Declarations.of(declared).with(members(), List.of()), countsOnce);
+  }
+
+  /**
+   * This roster, with receipts that take format 4 where an earlier one could count an absent
+   * component twice. Those under the declarations of earlier releases must stay as they were.
+   */
+  public Roster countingOnce(boolean once) {
+    return once == countsOnce ? this : new Roster(buckets, size, declarations, once);
+  }
+
+  public boolean countsOnce() {
+    return countsOnce;
   }
 
   public List<Declaration> declared() {
     return declarations.list;
+  }
+
+  @Nullable Absent absentIn(int receiptFormat) {
+    return receiptFormat < Absent.FIRST_FORMAT_COUNTING_ONCE ? declarations.summed : absent();
+  }
+
+  /** The least format of its receipts. */
+  int receiptFormat() {
+    return countsOnce && !Objects.equals(absent(), declarations.summed)
+        ? Absent.FIRST_FORMAT_COUNTING_ONCE
+        : format();
   }
 
   /** As a receipt lists them, or null if every declaration is met. */
@@ -96,7 +124,7 @@ public final class Roster {
 
   /** The same with no limit on the list. */
   public @Nullable Absent allAbsent() {
-    return absent() == null ? null : declarations.absent(Declaration.LIMIT);
+    return absent() == null ? null : declarations.absent(Declaration.LIMIT, Math::max);
   }
 
   /**

@@ -145,7 +145,9 @@ public final class Verifier {
     Checkpoint log = openExactly(proof.signed());
     Revoke revoke = claimed.revoke();
     Roster roster =
-        Roster.of(components).declaring(proof.declared() == null ? List.of() : proof.declared());
+        Roster.of(components)
+            .declaring(proof.declared() == null ? List.of() : proof.declared())
+            .countingOnce(claimed.format() >= Absent.FIRST_FORMAT_COUNTING_ONCE);
     Seal seal = proof.seal();
     byte[] salt = Encodings.fromBase64(proof.salt(), Leaves.SALT_BYTES, "the salt");
     requireLeaf(log, proof.revokeLeaf(), Leaves.revoke(revoke, salt), "the revoke as stated");

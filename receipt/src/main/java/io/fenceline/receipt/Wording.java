@@ -239,17 +239,22 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     return r.absent() == null
         ? ""
         : " Declared components that were not registered, and that this receipt cannot speak for: %s."
-            .formatted(r.absent().inWords());
+            .formatted(
+                r.format() < Absent.FIRST_FORMAT_COUNTING_ONCE
+                    ? r.absent().sumInWords()
+                    : r.absent().inWords());
   }
 
   /** The full form has every declaration, so there the list is whole. */
   private static Table absent(Receipt r) {
     Absent absent = r.absent();
+    boolean cut = absent != null && absent.mayBeAbridged();
     if (absent != null
         && r.components() != null
         && r.proof() != null
         && r.proof().declared() != null) {
       absent = Roster.of(r.components()).declaring(r.proof().declared()).allAbsent();
+      cut = false;
     }
     List<List<String>> rows = new ArrayList<>();
     if (absent != null) {
@@ -262,8 +267,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
                 "" + each.registered(),
                 declared.owner()));
       }
-      if (absent.isAbridged()) {
-        rows.add(List.of("(more in the full receipt)", "", "", ""));
+      if (cut) {
+        rows.add(List.of("(perhaps more in the full receipt)", "", "", ""));
       }
     }
     return new Table(ABSENT, List.of("declared", "must be", "registered", "owner"), rows);

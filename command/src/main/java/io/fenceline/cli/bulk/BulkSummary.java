@@ -57,7 +57,7 @@ public record BulkSummary(
                   mostFenced);
       if (mostAbsent > 0) {
         text +=
-            "Declared components that were ABSENT, and that the receipts cannot speak for: up to %,d.\n"
+            "Declared components that were ABSENT, and that the receipts cannot speak for: as many as %,d.\n"
                 .formatted(mostAbsent);
       }
       return fromEarlierRun == 0

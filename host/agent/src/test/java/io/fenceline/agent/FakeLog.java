@@ -62,6 +62,7 @@ public final class FakeLog {
   private boolean leasing = true;
   private boolean clockAtFault;
   private boolean needsHolds;
+  private List<Integer> stillOpen = List.of();
 
   public FakeLog(Clock clock, int leaseMillis, int grants) {
     this.clock = clock;
@@ -123,6 +124,7 @@ public final class FakeLog {
         members.put(component, member.setJoinedAt(position).build());
       }
       incarnation = amend.getLeave() ? 0 : incarnation;
+      stillOpen = amend.getStillOpenList();
       rosterVersion++;
     }
     sendRoster(from);
@@ -212,7 +214,8 @@ public final class FakeLog {
           : Outcome.BLOCKED_AT_HOST;
     }
     if (incarnation == 0 && revoke > report.getThrough()) {
-      return Outcome.LEASE_EXPIRED; // The agent has given its lease back.
+      // The agent has given its lease back.
+      return stillOpen.contains(cellOf(revoke)) ? Outcome.PENDING : Outcome.LEASE_EXPIRED;
     }
     for (Laggard laggard : report.getLaggardsList()) {
       if (laggard.getComponent() == component && laggard.getHeldList().contains(revoke)) {
@@ -238,6 +241,13 @@ public final class FakeLog {
     }
     boolean known = departures.containsKey(component) || revoke <= report.getAcknowledgedThrough();
     return known ? Outcome.ACKNOWLEDGED : receipt;
+  }
+
+  private int cellOf(long revoke) {
+    return feeds.stream()
+        .flatMap(feed -> feed.getCellsList().stream())
+        .toList()
+        .get((int) revoke - 1);
   }
 
   private static Outcome of(Cause cause) {

@@ -1426,7 +1426,9 @@ components:
       properties:
         components:
           type: integer
-          description: The sum of what the declarations lack, so one that is declared by name and by kind counts twice.
+          description: |
+            The fewest that would have to register to meet every declaration. A receipt before format 4 has the sum of
+            what the declarations lack.
         declarations:
           description: Those that are not met. A receipt and the status have the first 32.
           type: array

@@ -313,7 +313,8 @@ final class EventRecorder {
             tree.size(),
             Events.joined(change),
             change.getLeftList(),
-            Events.declared(change));
+            Events.declared(change),
+            change.getDeclared().getCountedOnce());
     registry = RegistryVersion.of(change.getVersion(), registry.roster(), List.of(link));
     addRegistryLeaf(sink);
     registryChainWeight +=

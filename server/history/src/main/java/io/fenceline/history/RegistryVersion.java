@@ -14,15 +14,18 @@ record RegistryVersion(long version, long leaf, Roster roster) {
    * A stored step to one version: from the version before, or from nothing if it is whole.
    *
    * @param declared all declarations, if this step changes them
+   * @param countedOnce with those, as in {@link Roster#countingOnce}
    */
   record Link(
       boolean whole,
       long leaf,
       List<Member> joined,
       List<Integer> left,
-      @Nullable List<Declaration> declared) {
+      @Nullable List<Declaration> declared,
+      boolean countedOnce) {
     private static final int WHOLE = 1;
     private static final int DECLARES = 2;
+    private static final int COUNTED_ONCE = 4;
 
     static Link unpack(Unpacker in) {
       int flags = in.integer();
@@ -41,11 +44,16 @@ record RegistryVersion(long version, long leaf, Roster roster) {
           in.list(in::integer),
           (flags & DECLARES) == 0
               ? null
-              : in.list(() -> new Declaration(in.text(), in.text(), in.text(), in.integer())));
+              : in.list(() -> new Declaration(in.text(), in.text(), in.text(), in.integer())),
+          (flags & COUNTED_ONCE) != 0);
     }
 
     Packer pack(Packer out) {
-      out.number((whole ? WHOLE : 0) | (declared == null ? 0 : DECLARES)).number(leaf);
+      out.number(
+              (whole ? WHOLE : 0)
+                  | (declared == null ? 0 : DECLARES)
+                  | (countedOnce ? COUNTED_ONCE : 0))
+          .number(leaf);
       out.list(
           joined,
           m ->
@@ -71,10 +79,13 @@ record RegistryVersion(long version, long leaf, Roster roster) {
             links.stream().flatMap(link -> link.joined().stream()).toList(),
             links.stream().flatMap(link -> link.left().stream()).toList());
     List<Declaration> declared = roster.declared();
+    boolean once = roster.countsOnce();
     for (Link link : links) {
       declared = requireNonNullElse(link.declared(), declared);
+      once = link.declared() == null ? once : link.countedOnce();
     }
-    return new RegistryVersion(version, links.getLast().leaf(), roster.declaring(declared));
+    return new RegistryVersion(
+        version, links.getLast().leaf(), roster.declaring(declared).countingOnce(once));
   }
 
   Link whole() {
@@ -83,6 +94,7 @@ record RegistryVersion(long version, long leaf, Roster roster) {
         leaf,
         roster.members(),
         List.of(),
-        roster.declared().isEmpty() ? null : roster.declared());
+        roster.declared().isEmpty() ? null : roster.declared(),
+        roster.countsOnce());
   }
 }

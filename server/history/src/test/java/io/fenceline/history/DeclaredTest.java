@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Declaration;
 import io.fenceline.receipt.Absent;
 import io.fenceline.receipt.Receipt;
@@ -87,7 +86,9 @@ class DeclaredTest extends Nodes {
 
   @Test
   void aComponentThatIsDeclaredByNameAndByKindIsNotSaidToBeTwo() throws Exception {
-    incident.declare(kind("cache", 1), Declaration.newBuilder().setName("the-cache").setCount(1));
+    // As release 0.4.0 recorded them. Such receipts must never change.
+    incident.declare(
+        false, kind("cache", 1), Declaration.newBuilder().setName("the-cache").setCount(1));
     long id = sealedRevoke();
     Receipt receipt = open("n1", script).full(id, SIGNER).orElseThrow();
     Files.write(temp.resolve("r.json"), ReceiptJson.write(receipt));
@@ -97,7 +98,6 @@ class DeclaredTest extends Nodes {
   }
 
   @Test
-  @KnownBug(name = "absent-component-counts-twice", failsWith = "the signed number")
   void norIsItCountedTwiceInTheSignedNumber() throws Exception {
     incident.declare(kind("cache", 1), Declaration.newBuilder().setName("the-cache").setCount(1));
     long id = sealedRevoke();
@@ -107,6 +107,14 @@ class DeclaredTest extends Nodes {
         .extracting(Absent::components)
         .as("the signed number")
         .isEqualTo(1);
+    String good = new String(ReceiptJson.write(receipt), UTF_8);
+    Files.writeString(temp.resolve("r.json"), good);
+    assertThat(VERIFIER.verify(good.getBytes(UTF_8))).isEqualTo(receipt);
+    assertThat(ReceiptText.render(receipt).replaceAll("\\s+", " ")).contains("for: at least 1.");
+    assertThat(SecondVerifier.run(temp, "r.json")).contains("components absent: at least 1");
+    assertThatBothRefuse(good.replace("\"format\":4", "\"format\":2"));
+    assertThatBothRefuse(
+        good.replace("\"absent\":{\"components\":1", "\"absent\":{\"components\":2"));
   }
 
   @Test
@@ -129,11 +137,15 @@ class DeclaredTest extends Nodes {
             good.replace("\"registered\":1", "\"registered\":0"),
             good.replace("\"case\":\"c-1\",", ""),
             good.replace("c-1", "c-2"))) {
-      assertThatThrownBy(() -> VERIFIER.verify(forged.getBytes(UTF_8)))
-          .isInstanceOf(VerificationException.class);
-      Files.writeString(temp.resolve("r.json"), forged);
-      assertThat(SecondVerifier.run(temp, "r.json")).startsWith("REFUSED");
+      assertThatBothRefuse(forged);
     }
+  }
+
+  private void assertThatBothRefuse(String forged) throws Exception {
+    assertThatThrownBy(() -> VERIFIER.verify(forged.getBytes(UTF_8)))
+        .isInstanceOf(VerificationException.class);
+    Files.writeString(temp.resolve("r.json"), forged);
+    assertThat(SecondVerifier.run(temp, "r.json")).startsWith("REFUSED");
   }
 
   private long sealedRevoke() {

@@ -90,7 +90,11 @@ record Incident(Script script) {
   }
 
   void declare(Declaration.Builder... declared) {
-    Declared.Builder all = Declared.newBuilder();
+    declare(true, declared);
+  }
+
+  void declare(boolean countedOnce, Declaration.Builder... declared) {
+    Declared.Builder all = Declared.newBuilder().setCountedOnce(countedOnce);
     Stream.of(declared).forEach(all::addDeclarations);
     add(
         Event.newBuilder()

@@ -22,6 +22,7 @@ import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.StoppedWork;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -106,6 +107,58 @@ class SealsTest extends OnOneNode {
                 .setStoppedMicros(heardMicros)
                 .setKilledMicros(heardMicros)
                 .build());
+  }
+
+  @Test
+  void workWhoseCellsWereLeftOutIsNamedNowhereAndItsHostCountsAsSilent() {
+    var a = host("a", 1);
+    node.revoke(LABS, NOTES, OTHER);
+    FromAgent.Builder message = report(3, roster(a).getVersion());
+    message
+        .getReportBuilder()
+        .addOpenWorkBuilder()
+        .setComponent(1)
+        .setFirst(1)
+        .setLast(2)
+        .setCellsOmitted(true);
+    a.say(message);
+
+    assertThat(node.sealOf(3).orElseThrow().getExpiredTablesList()).isEmpty();
+    assertThatOnlyTheLeaseSeals(2);
+  }
+
+  @Test
+  void soDoesItForRevokesWhoseCellsTheLeaderHasForgotten() throws IOException {
+    node.close();
+    node = new OneNode(directory.resolve("forgetful"), 8);
+    node.elect();
+    var a = host("a", 1);
+    node.grant(LABS, 0);
+    node.grant(OTHER, 0);
+    for (int i = 0; i < 11; i++) {
+      node.revoke(OTHER);
+    }
+    long own = node.revoke(LABS);
+    FromAgent.Builder message = report(own, roster(a).getVersion());
+    message
+        .getReportBuilder()
+        .addOpenWorkBuilder()
+        .setComponent(1)
+        .setFirst(1)
+        .setLast(own)
+        .addCells(0);
+    a.say(message);
+
+    assertThat(node.sealOf(own).orElseThrow().getOpenWorkList()).hasSize(1);
+    assertThat(node.sealOf(own - 1).orElseThrow().getOpenWorkList()).isEmpty();
+    assertThatOnlyTheLeaseSeals(1);
+  }
+
+  private void assertThatOnlyTheLeaseSeals(long position) {
+    assertThat(node.sealOf(position)).isEmpty();
+    node.pass(FENCE_WAIT_MILLIS);
+    assertThat(node.sealOf(position).orElseThrow().getOpenWorkList()).isEmpty();
+    assertThat(node.sealOf(position).orElseThrow().getExpiredTablesList()).containsExactly(1);
   }
 
   private OneNode.Agent successor(String name, long generation) {

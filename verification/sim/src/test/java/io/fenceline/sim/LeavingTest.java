@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent that is told to stop gives its lease back, but only once nothing can land. */
 class LeavingTest {
@@ -124,8 +126,48 @@ class LeavingTest {
     scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS);
     agent.stopFor(300 * MILLIS);
     scene.time.pass(1_100 * MILLIS);
-    assertThat(scene.keepTrying(12 * SECONDS)).containsOnly(Outcome.STARTED);
+    assertThat(scene.keepTrying(4_200 * MILLIS)).containsOnly(Outcome.STARTED);
+    assertThat(scene.keepTrying(800 * MILLIS))
+        .as("while no agent runs, jobs wait as after any orderly stop")
+        .containsOnly(Outcome.STARTED, Outcome.NOT_YET);
+    assertThat(scene.keepTrying(7 * SECONDS)).containsOnly(Outcome.STARTED);
     assertThat(agent.program.alive()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongEffectThatIsLeftBehindHoldsOnlyItsOwnReceipt(boolean agentFollows) {
+    scene.grant(Scene.OTHER);
+    scene.attempt(scene.worker, scene.job, Effect.Kind.DIRECT, 20 * SECONDS);
+    agent.stopFor(agentFollows ? 1_500 * MILLIS : FOR_GOOD);
+    assertThatNoReceiptWaitsFor(5_500 * MILLIS);
+    assertThatItGaveItsLeaseBack(2);
+
+    Receipt own = scene.revoke(Scene.GRANT);
+    assertThatNoReceiptWaitsFor(SECONDS);
+    assertThat(own.complete()).isFalse();
+    scene.time.pass(SECONDS);
+    assertThat(own.complete()).isEqualTo(agentFollows);
+    assertThatNoReceiptWaitsFor(2_500 * MILLIS);
+    assertThat(own.complete()).isTrue();
+  }
+
+  @Test
+  void norDoesALogThatIsRestartedForgetIt() {
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS);
+    agent.stopFor(FOR_GOOD);
+    scene.time.pass(5_500 * MILLIS);
+    Receipt own = scene.revoke(Scene.GRANT);
+    scene.time.pass(50 * MILLIS);
+    scene.world.consensus.nodes.forEach(node -> node.run().save());
+    scene.time.pass(50 * MILLIS);
+    scene.restartLog(100 * MILLIS);
+    scene.time.pass(1_500 * MILLIS);
+
+    assertThatNoReceiptWaitsFor(500 * MILLIS);
+    assertThat(own.complete()).isFalse();
+    scene.time.pass(4 * SECONDS);
+    assertThat(own.complete()).isTrue();
   }
 
   @Test

@@ -30,7 +30,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +61,9 @@ final class GuardSet {
   /** More than a host can have guards, so that one revoke's work always fits. */
   private static final int MAX_WORK_LISTED = 20_000;
 
+  /** Keeps the entry in which an agent leaves beside open effects under 500 KB. */
+  private static final int MAX_CELLS_LEFT_OPEN = 80_000;
+
   private final TableWriter table;
   private final Slots slots;
   private final AgentLease lease;
@@ -75,6 +81,7 @@ final class GuardSet {
   private int deadlineKills;
   private long lastKillNanos;
   private boolean recalled;
+  private boolean recallIsFinal;
 
   GuardSet(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
     this.table = table;
@@ -169,7 +176,7 @@ final class GuardSet {
       }
     }
     if (offered && recalled) {
-      table.recallLeases();
+      table.recallLeases(recallIsFinal);
     } else if (offered) {
       table.raiseLeaseSerial();
     }
@@ -178,15 +185,19 @@ final class GuardSet {
 
   /**
    * No effect starts from now until {@link #resumeLeases}. Those that are open are still renewed.
+   *
+   * @param isFinal not even inside an effect that is open
    */
-  void recallLeases(long nowNanos) throws DamagedFileException {
+  void recallLeases(boolean isFinal, long nowNanos) throws DamagedFileException {
     recalled = true;
-    table.recallLeases();
+    recallIsFinal = isFinal;
+    table.recallLeases(isFinal);
     byId.values().forEach(guard -> guard.recalled(nowNanos));
   }
 
   void resumeLeases(long nowNanos) throws DamagedFileException {
     recalled = false;
+    recallIsFinal = false;
     table.raiseLeaseSerial();
     wakeAll(nowNanos);
   }
@@ -196,10 +207,30 @@ final class GuardSet {
     return byId.values().stream().allMatch(guard -> guard.isDrained(limits));
   }
 
-  /** Gives the host's lease back. Only while leases are recalled and all are drained. */
+  /**
+   * The cells on which the members that are not drained have effects open, if those can be told.
+   */
+  Optional<Set<Integer>> openCells() {
+    Set<Integer> cells = new TreeSet<>();
+    for (GuardState guard : byId.values()) {
+      if (!guard.isDrained(limits)
+          && (!guard.addOpenCells(cells) || cells.size() > MAX_CELLS_LEFT_OPEN)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(cells);
+  }
+
+  /** Gives the host's lease back, or asks for nothing if that is not safe. Only during a recall. */
   Amend lastAmendment(long rosterVersion) {
-    Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion).setLeave(true);
-    StaleCells.Room room = new StaleCells.Room();
+    assert recalled : "leaving while effects may start";
+    Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion);
+    Optional<Set<Integer>> open = recallIsFinal || areDrained() ? openCells() : Optional.empty();
+    if (open.isEmpty()) {
+      return amend.build();
+    }
+    amend.setLeave(true).addAllStillOpen(open.get());
+    StaleCells.Room room = new StaleCells.Room(StaleCells.MOST);
     for (GuardState guard : byId.values()) {
       Departure departure = guard.departureOnRecall(limits, room);
       if (departure != null) {
@@ -328,8 +359,13 @@ final class GuardSet {
     long through = table.position();
     long acknowledged = through;
     List<OpenWork> work = new ArrayList<>();
+    StaleCells.Room cellRoom = new StaleCells.Room(StaleCells.MOST);
+    StaleCells.Room roomForNews = new StaleCells.Room(StaleCells.MOST_OF_STOPPED_WORK);
     for (GuardState guard : byId.values()) {
-      guard.work().addUnsealed(work, sealedThrough);
+      // If it ran into its deadline instead, its receipts have waited for the lease already.
+      boolean isNews =
+          guard.work().hasNews(limits.nowNanos()) && !guard.isAwaited(table.position());
+      guard.work().addUnsealed(work, sealedThrough, isNews ? roomForNews : cellRoom);
       through = Math.min(through, guard.reportableThrough());
       acknowledged = Math.min(acknowledged, guard.acknowledgedThrough(limits));
     }
@@ -340,8 +376,7 @@ final class GuardSet {
       work = work.subList(0, MAX_WORK_LISTED);
     }
     Report.Builder report = Report.newBuilder().setThrough(through).setRosterVersion(rosterVersion);
-    StaleCells.Room cellRoom = new StaleCells.Room();
-    report.addAllOpenWork(WorkRecord.fit(work, cellRoom));
+    report.addAllOpenWork(work);
     assert acknowledged <= table.position() && through <= table.position()
         : "reported beyond the table";
     int room = MAX_HELD_LISTED;
@@ -362,7 +397,7 @@ final class GuardSet {
   /** Who should leave the roster and, if {@code enrol} is set, who should enter it. */
   Amend amendment(long rosterVersion, boolean enrol) {
     Amend.Builder amend = Amend.newBuilder().setRosterVersion(rosterVersion);
-    StaleCells.Room room = new StaleCells.Room();
+    StaleCells.Room room = new StaleCells.Room(StaleCells.MOST);
     for (var guards = byId.values().iterator(); guards.hasNext(); ) {
       GuardState guard = guards.next();
       Departure departure = guard.departure(limits, room);

@@ -9,6 +9,8 @@ import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.LinkTimings;
+import io.fenceline.guard.internal.shm.SlotLayout;
+import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Departure;
@@ -18,6 +20,7 @@ import io.fenceline.protocol.pb.Member;
 import io.fenceline.protocol.pb.Silence;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One guard, as its agent sees it. */
@@ -320,8 +323,11 @@ final class GuardState {
     Laggard.Builder laggard = Laggard.newBuilder();
     if (held.holdsAll()) {
       laggard.setHoldsAllAfter(held.allAfter());
-      if (cellRoom.takes(holds.staleCells().size())) {
-        laggard.addAllCells(holds.staleCells());
+      StaleCells.Listing stale = holds.staleCells();
+      if (stale.omitted() || !cellRoom.takes(stale.cells().size())) {
+        laggard.setCellsOmitted(true);
+      } else {
+        laggard.addAllCells(stale.cells());
       }
     }
     return laggard
@@ -388,9 +394,29 @@ final class GuardState {
     return member == null || isLeaseOut(limits) || (found != null && !draining);
   }
 
-  /** Only if it is drained, and leases are still recalled. One that lives stays a member. */
+  /**
+   * Adds the cells of its open effects.
+   *
+   * @return false if a final recall would not keep it to those
+   */
+  boolean addOpenCells(Set<Integer> cells) {
+    return withSlot(slot -> {
+      for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
+        AgentSlot.Entry entry = slot.entry(i);
+        if (entry != null) {
+          cells.add(entry.grant());
+          cells.add(TableLayout.appCell(entry.app()));
+        }
+      }
+      return slot.isComplete()
+          && slot.heedsFinalRecalls()
+          && !cells.contains(SlotLayout.EVERY_GRANT);
+    });
+  }
+
+  /** Only while leases are recalled. One that lives, or is not drained, stays a member. */
   @Nullable Departure departureOnRecall(Limits limits, StaleCells.Room room) {
-    if (isLive()) {
+    if (isLive() || !isDrained(limits)) {
       return null;
     }
     return departure(isFinished(limits) ? cause(limits) : Cause.CAUSE_LEASE_EXPIRED, room);
@@ -445,7 +471,7 @@ final class GuardState {
 
   private boolean withSlot(Scan scan) {
     try {
-      return found != null && scan.findsStale(found.slot());
+      return found != null && scan.test(found.slot());
     } catch (DamagedFileException e) {
       remove();
       return false;
@@ -453,7 +479,7 @@ final class GuardState {
   }
 
   private interface Scan {
-    boolean findsStale(AgentSlot slot) throws DamagedFileException;
+    boolean test(AgentSlot slot) throws DamagedFileException;
   }
 
   /**

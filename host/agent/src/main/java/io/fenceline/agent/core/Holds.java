@@ -46,7 +46,7 @@ final class Holds {
   }
 
   /** Revokes that are held no longer, and the cells that narrow them down, if any must. */
-  record Stopped(RangeSet<Long> revokes, List<Integer> cells) {}
+  record Stopped(RangeSet<Long> revokes, StaleCells.Listing listing) {}
 
   /** The stale tickets on a cell, in a range of entries. An open ticket never changes its entry. */
   private static final class Span {
@@ -252,8 +252,8 @@ final class Holds {
     marks = holds.isEmpty() ? new int[0] : marks;
   }
 
-  /** The cells that tell which revokes concern a hold of them all. Empty if any may. */
-  List<Integer> staleCells() {
+  /** The cells that tell which revokes concern a hold of them all. */
+  StaleCells.Listing staleCells() {
     return staleCells.list();
   }
 
@@ -281,7 +281,7 @@ final class Holds {
     }
     ended.clear();
     takenLapsedNanos = lapsedNanos;
-    List<Integer> cells = stopped != null && heldAll ? staleCells() : List.of();
+    StaleCells.Listing cells = stopped != null && heldAll ? staleCells() : StaleCells.Listing.ANY;
     if (holds.isEmpty()) {
       staleCells.clear();
       heldAll = false;

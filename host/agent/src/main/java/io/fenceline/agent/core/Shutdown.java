@@ -12,7 +12,9 @@ import io.fenceline.guard.internal.shm.DamagedFileException;
  *
  * <p>It cannot know whether another agent will follow, so it aborts nothing. If an effect outlasts
  * the recall, it leases again and tries once that has ended. It goes on for as long as the host's
- * components are stopping too, and otherwise stops as it is once a frozen effect would be over.
+ * components are stopping too, and otherwise until a frozen effect would be over. Its last recall
+ * is final: nothing more can start, so it leaves with a list of the cells that still have effects
+ * open. If it cannot make that list, it stops as it is.
  */
 final class Shutdown {
   /** The longest that one try holds up the host's jobs. */
@@ -33,6 +35,7 @@ final class Shutdown {
   private enum Phase {
     SERVING,
     DRAINING,
+    LISTING,
     LEAVING,
     OVER
   }
@@ -43,6 +46,7 @@ final class Shutdown {
   private Phase phase = Phase.SERVING;
   private long sinceNanos;
   private long inTouchNanos;
+  private boolean triedListing;
 
   Shutdown(GuardSet guards, LeaseTerms terms, long nowNanos) {
     this.guards = guards;
@@ -62,8 +66,9 @@ final class Shutdown {
     inTouchNanos = inTouch ? nowNanos : inTouchNanos;
     Phase next = next(nowNanos, joined, inTouch);
     if (next != phase) {
-      if (next == Phase.DRAINING) {
-        guards.recallLeases(nowNanos);
+      triedListing |= next == Phase.LISTING;
+      if (next == Phase.DRAINING || next == Phase.LISTING) {
+        guards.recallLeases(next == Phase.LISTING, nowNanos);
       } else if (next == Phase.SERVING) {
         guards.resumeLeases(nowNanos);
       }
@@ -81,10 +86,11 @@ final class Shutdown {
         if (spentNanos < REST_NANOS) {
           yield Phase.SERVING;
         }
-        if (!joined
-            || nowNanos >= lastTryNanos()
-            || nowNanos - inTouchNanos >= LOG_PATIENCE_NANOS) {
+        if (!joined || triedListing || nowNanos - inTouchNanos >= LOG_PATIENCE_NANOS) {
           yield Phase.OVER;
+        }
+        if (inTouch && nowNanos >= lastTryNanos()) {
+          yield Phase.LISTING;
         }
         yield inTouch && guards.areDrained() ? Phase.DRAINING : Phase.SERVING;
       }
@@ -94,6 +100,7 @@ final class Shutdown {
         }
         yield spentNanos < DRAIN_NANOS ? Phase.DRAINING : Phase.SERVING;
       }
+      case LISTING -> guards.openCells().isPresent() ? Phase.LEAVING : Phase.SERVING;
       case LEAVING -> joined && spentNanos < 2 * LOG_PATIENCE_NANOS ? Phase.LEAVING : Phase.OVER;
       case OVER -> Phase.OVER;
     };
@@ -107,7 +114,7 @@ final class Shutdown {
 
   /** Whether the log should be asked to take the host's lease back. */
   boolean isLeaving() {
-    return phase == Phase.LEAVING && guards.areDrained();
+    return phase == Phase.LEAVING;
   }
 
   boolean isOver() {

@@ -16,23 +16,41 @@ final class StaleCells {
   /** How many a message carries at most, for all of a host's guards. */
   static final int MOST = 4_096;
 
-  private final SortedSet<Integer> cells = new TreeSet<>();
-  private boolean anyCell;
-  private @Nullable List<Integer> list;
+  /** The same for work that has just stopped, in the first few reports that name it. */
+  static final int MOST_OF_STOPPED_WORK = 100_000;
 
-  void add(AgentSlot.Entry entry) {
-    if (!anyCell) {
-      cells.add(entry.grant());
-      cells.add(TableLayout.appCell(entry.app()));
-      anyCell = entry.grant() == SlotLayout.EVERY_GRANT || cells.size() > MOST;
-      list = null;
-    }
+  /**
+   * What narrows down the revokes that some work concerns. With neither, all of them do.
+   *
+   * @param omitted there are such cells, but too many to list
+   */
+  record Listing(List<Integer> cells, boolean omitted) {
+    static final Listing ANY = new Listing(List.of(), false);
+    static final Listing OMITTED = new Listing(List.of(), true);
   }
 
-  /** Empty if any revoke may concern the tickets. */
-  List<Integer> list() {
+  private final SortedSet<Integer> cells = new TreeSet<>();
+  private boolean anyCell;
+  private @Nullable Listing list;
+
+  void add(AgentSlot.Entry entry) {
+    anyCell |= entry.grant() == SlotLayout.EVERY_GRANT;
+    if (!anyCell && cells.size() <= MOST_OF_STOPPED_WORK) {
+      cells.add(entry.grant());
+      cells.add(TableLayout.appCell(entry.app()));
+    }
+    list = null;
+  }
+
+  Listing list() {
+    if (anyCell) {
+      return Listing.ANY;
+    }
     if (list == null) {
-      list = anyCell ? List.of() : List.copyOf(cells);
+      list =
+          cells.size() > MOST_OF_STOPPED_WORK
+              ? Listing.OMITTED
+              : new Listing(List.copyOf(cells), false);
     }
     return list;
   }
@@ -45,7 +63,11 @@ final class StaleCells {
 
   /** The room that one message has for cells. */
   static final class Room {
-    private int left = MOST;
+    private int left;
+
+    Room(int cells) {
+      left = cells;
+    }
 
     /** Takes room for all of them, or for none. */
     boolean takes(int count) {

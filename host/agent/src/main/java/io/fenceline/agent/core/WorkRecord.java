@@ -15,8 +15,12 @@ final class WorkRecord {
   /** Keeps a log entry small. Any more are named only by reports. */
   private static final int MOST_IN_A_DEPARTURE = 100;
 
+  /** Long enough for a few reports. The log keeps the first that it hears of some work. */
+  private static final long NEWS_NANOS = 20 * Times.MILLIS;
+
   private final List<OpenWork> entries = new ArrayList<>();
   private long killedNanos = NEVER;
+  private long stoppedNanos = Times.LONG_AGO;
 
   void killed(long nowNanos) {
     killedNanos = nowNanos;
@@ -24,9 +28,10 @@ final class WorkRecord {
 
   /** The effects that held these revokes have just ended, or run into their deadline. */
   void stopped(int component, Holds.Stopped stopped, long nowNanos) {
+    stoppedNanos = nowNanos;
     for (Range<Long> range : stopped.revokes().asRanges()) {
       OpenWork.Builder work = OpenWork.newBuilder().setComponent(component);
-      work.addAllCells(stopped.cells());
+      work.addAllCells(stopped.listing().cells()).setCellsOmitted(stopped.listing().omitted());
       if (killedNanos != NEVER) {
         work.setKilledEarlierNanos(Math.max(0, nowNanos - killedNanos));
       }
@@ -39,10 +44,13 @@ final class WorkRecord {
   }
 
   /** The same work, without the cells for which the message has no room. */
-  static List<OpenWork> fit(List<OpenWork> work, StaleCells.Room room) {
+  private static List<OpenWork> fit(List<OpenWork> work, StaleCells.Room room) {
     List<OpenWork> fitting = new ArrayList<>(work.size());
     for (OpenWork each : work) {
-      fitting.add(room.takes(each.getCellsCount()) ? each : each.toBuilder().clearCells().build());
+      fitting.add(
+          room.takes(each.getCellsCount())
+              ? each
+              : each.toBuilder().clearCells().setCellsOmitted(true).build());
     }
     return fitting;
   }
@@ -51,10 +59,14 @@ final class WorkRecord {
     return entries.isEmpty();
   }
 
-  void addUnsealed(List<OpenWork> all, long sealedThrough) {
+  boolean hasNews(long nowNanos) {
+    return nowNanos < stoppedNanos + NEWS_NANOS;
+  }
+
+  void addUnsealed(List<OpenWork> all, long sealedThrough, StaleCells.Room room) {
     if (!entries.isEmpty()) {
       entries.removeIf(entry -> entry.getLast() <= sealedThrough);
-      all.addAll(entries);
+      all.addAll(fit(entries, room));
     }
   }
 }

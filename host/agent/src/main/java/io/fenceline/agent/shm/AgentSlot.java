@@ -96,6 +96,11 @@ public final class AgentSlot {
     return knowsHolds;
   }
 
+  /** One of 0.4.0 does not, and goes on starting effects inside those that are open. */
+  public boolean heedsFinalRecalls() {
+    return knowsHolds;
+  }
+
   /** Whether it has {@link #askedAtMillis} and {@link #killAtMillis}. One of 0.3.0 has not. */
   public boolean showsTimes() {
     return isRevised;

@@ -195,10 +195,15 @@ public final class TableWriter {
   /**
    * The same, but no effect may start on the lease that a guard has or is now given. Whatever the
    * caller reads next is read after these writes.
+   *
+   * @param isFinal not even inside an effect that is open
    */
-  public void recallLeases() throws DamagedFileException {
+  public void recallLeases(boolean isFinal) throws DamagedFileException {
     verifyHeader();
     recalledSerial = ++leaseSerial;
+    if (isFinal) {
+      write(TableLayout.FINALLY_RECALLED, recalledSerial);
+    }
     write(TableLayout.RECALLED, recalledSerial);
     write(TableLayout.LEASE_SERIAL, leaseSerial);
     // Pairs with the fence in GuardSlot.show, as in advance.

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.TableLayout;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
@@ -253,6 +252,7 @@ class ReportsTest extends OnMemoryHost {
     run(2_000);
     assertThat(neighbour.hasLease()).isTrue();
     assertThat(log.report().getSerializedSize()).isLessThan(16 << 10);
+    assertThat(log.report().getLaggardsList()).allMatch(laggard -> laggard.getCellsOmitted());
     assertThat(log.outcome(log.components().getLast(), first)).isEqualTo(PENDING);
   }
 
@@ -361,7 +361,6 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  @KnownBug(name = "catch-up-names-work-in-every-receipt", failsWith = "the cells of the work")
   void andSoDoesOneWithThousandsOfStaleTickets() throws Exception {
     assertThat(cellsOfWorkAfterACatchUp(StaleCells.MOST)).as("the cells of the work").isNotEmpty();
   }
@@ -479,7 +478,6 @@ class ReportsTest extends OnMemoryHost {
   }
 
   @Test
-  @KnownBug(name = "agent-stop-holds-receipts", failsWith = "the receipt of another grant")
   void agentThatStopsDuringALongEffectHoldsNoOtherGrantsReceipt() throws Exception {
     Component component = enrolled();
     try (Permit _ = component.begin(1)) {
@@ -493,6 +491,22 @@ class ReportsTest extends OnMemoryHost {
       assertThat(component.receipt(revoke))
           .as("the receipt of another grant")
           .isNotEqualTo(PENDING);
+      assertThat(component.begin(3)).as("an effect inside the open one").isNull();
+      assertThat(component.receipt(log.revoke(1))).isEqualTo(PENDING);
+      assertThat(component.receipt(log.revoke(TableLayout.appCell(1)))).isEqualTo(PENDING);
+    }
+  }
+
+  @Test
+  void butItKeepsTheLeaseIfThatGuardKnowsNoFinalRecall() throws Exception {
+    guardsRevision = 1;
+    Component component = enrolled();
+    try (Permit _ = component.begin(1)) {
+      agent.stop();
+      run(6_000);
+      assertThat(agent.hasStopped()).isTrue();
+      assertThat(component.receipt(log.revoke(2))).isEqualTo(PENDING);
+      assertThat(component.begin(3)).isNotNull();
     }
   }
 }

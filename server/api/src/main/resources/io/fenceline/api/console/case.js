@@ -95,7 +95,7 @@ function state({ sum, lossy, error }) {
   const buts = [
     sum.ended_nothing.length > 0 && `${counted(sum.ended_nothing.length, "revoke")} ended nothing`,
     lossy && "a restore may have lost some of its revokes",
-    sum.most_absent > 0 && `up to ${counted(sum.most_absent, "declared component")} absent`,
+    sum.most_absent > 0 && `as many as ${counted(sum.most_absent, "declared component")} absent`,
   ].filter(Boolean);
   // Never green, as the log cannot know how many revokes the case is meant to have.
   const soFar = "A file that is still being run adds more, so compare the count with its rows before you save the bundle.";

@@ -103,7 +103,7 @@ export function outcome(receipt, current, weak, again) {
     again,
     action === "hold" && "access stops only while the hold is open",
     endedState(receipt).tone === "warn" && "it ended nothing",
-    receipt.absent && absent(receipt.absent),
+    receipt.absent && absent(receipt.absent, receipt.format < 4 ? "up to" : "at least"),
     !total && "no component was registered",
     total > 0 && !weak && GUARDS_UNKNOWN,
   ].filter(Boolean);
@@ -127,12 +127,12 @@ function unusual({ open_work: work = [], expired_hosts: hosts }, weak) {
   ].filter((text) => typeof text === "string");
 }
 
-/** One that is declared by name and by kind is counted twice. @param {Absent} lacking @returns {string} */
-function absent({ components, declarations }) {
+/** An absent name may be of a kind that is lacking too. @param {Absent} lacking @param {string} bound @returns {string} */
+function absent({ components, declarations }, bound = "at least") {
   const lacked = (/** @type {"name" | "kind"} */ by) =>
     declarations.reduce((sum, each) => sum + (each.declared[by] ? each.declared.count - each.registered : 0), 0);
-  const exact = Math.max(lacked("name"), lacked("kind")) === components;
-  return `${exact ? "" : "up to "}${counted(components, "declared component")} absent`;
+  const exact = !(lacked("name") && lacked("kind")) && lacked("name") + lacked("kind") === components;
+  return `${exact ? "" : `${bound} `}${counted(components, "declared component")} absent`;
 }
 
 /** @param {Host} host @returns {boolean} */

@@ -32,6 +32,8 @@ public final class Registry {
   /** In older entries, an agent that leaves some members behind goes on serving them. */
   private static final int FIRST_ENTRY_VERSION_OF_RECALLS = 5;
 
+  private static final int FIRST_ENTRY_VERSION_OF_COUNTING_ONCE = 5;
+
   /** Names one generation of one host's table. The host comes from the agent's certificate. */
   public record TableKey(String host, long generation) {
     public static TableKey of(AgentMessage message) {
@@ -116,7 +118,10 @@ public final class Registry {
   }
 
   /** Only the history keeps the declarations, since no decision here depends on them. */
-  void declare(Declared declared) {
+  void declare(Declared asked) {
+    Declared.Builder declared =
+        asked.toBuilder()
+            .setCountedOnce(RowsVersion.entries(head) >= FIRST_ENTRY_VERSION_OF_COUNTING_ONCE);
     head.setRegistryVersion(version() + 1);
     events.accept(
         Event.newBuilder()
@@ -129,7 +134,7 @@ public final class Registry {
     RegistryChanged.Builder change = RegistryChanged.newBuilder();
     for (MemberRow row : table.getMembersList()) {
       Departure.Builder departure = Departure.newBuilder().setCause(Cause.CAUSE_LEASE_EXPIRED);
-      depart(departure.setComponent(row.getMember().getComponent()).build(), change);
+      depart(table, departure.setComponent(row.getMember().getComponent()).build(), change);
     }
     remove(table, change);
   }
@@ -168,7 +173,8 @@ public final class Registry {
       next = TableRow.newBuilder().setNumber(head.getLastTable());
       next.setHost(message.getHost()).setGeneration(message.getGeneration());
     } else if (table != null && message.getIncarnation() > table.getIncarnation()) {
-      next = table.toBuilder().setFollowsRecall(table.getRecalled()).clearRecalled();
+      boolean leftNothing = table.getRecalled() && table.getStillOpenCount() == 0;
+      next = table.toBuilder().setFollowsRecall(leftNothing).clearRecalled().clearStillOpen();
     } else {
       return;
     }
@@ -186,7 +192,7 @@ public final class Registry {
     }
     for (Departure departure : amend.getDepartList()) {
       if (members.remove(departure.getComponent()) != null) {
-        depart(departure, change);
+        depart(table, departure, change);
       }
     }
     for (Enrolment enrolment : amend.getEnrolList()) {
@@ -207,13 +213,18 @@ public final class Registry {
     TableRow.Builder next = table.toBuilder().clearMembers().addAllMembers(members.values());
     if (amend.getLeave() && RowsVersion.entries(head) >= FIRST_ENTRY_VERSION_OF_RECALLS) {
       next.setRecalled(true).clearOpenWork().addAllOpenWork(amend.getOpenWorkList());
+      next.addAllStillOpen(amend.getStillOpenList());
     }
     put(next, change);
   }
 
-  private void depart(Departure departure, RegistryChanged.Builder change) {
+  private void depart(TableRow table, Departure departure, RegistryChanged.Builder change) {
     DepartedRow row =
-        DepartedRow.newBuilder().setDeparture(departure).setLeftAt(head.getPosition()).build();
+        DepartedRow.newBuilder()
+            .setTable(table.getNumber())
+            .setDeparture(departure)
+            .setLeftAt(head.getPosition())
+            .build();
     departed.put(departure.getComponent(), row);
     rows.put(Rows.key(Rows.DEPARTED, departure.getComponent()), row);
     change.addLeft(departure.getComponent());

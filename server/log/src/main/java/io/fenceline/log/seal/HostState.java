@@ -2,6 +2,9 @@ package io.fenceline.log.seal;
 
 import static com.google.common.base.Verify.verify;
 
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.RangeSet;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.Fenced;
 import io.fenceline.protocol.pb.Laggard;
@@ -42,11 +45,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link #expiredThrough}: no lease is left that lacks these revokes. It does not depend on
  *       the other three.
  *   <li>{@link #recalledThrough}: the host had given its lease back, and got its next one after
- *       these. It is at most the expired position.
+ *       these. It is at most the expired position, unless effects were still open then.
  * </ul>
  *
- * <p>The {@link Sealer} may seal a revoke that is accounted for or expired on every host. None of
- * this is in the ledger. A node that loses it starts the wait again, which only delays receipts.
+ * <p>The {@link Sealer} may seal a revoke that is accounted for, recalled or expired on every host.
+ * For one among a host's {@link Doubts}, only the last will do. None of this is in the ledger. A
+ * node that loses it starts the wait again, which only delays receipts.
  *
  * <p>Invariants: renewals are kept in the log's order, and the report is the newest one of its
  * incarnation whose roster this node has applied.
@@ -66,6 +70,8 @@ public final class HostState {
 
   /** Those that this node has proposed as the leader, and whose fate it does not know yet. */
   private int renewalsInFlight;
+
+  private final Doubts doubts = new Doubts();
 
   private TableRow row;
 
@@ -99,7 +105,10 @@ public final class HostState {
   void changed(TableRow next) {
     row = next;
     if (row.getRecalled()) {
-      unexpired.clear();
+      doubts.leftOpen(row.getStillOpenList());
+      if (!doubts.hasWorkLeftOpen()) {
+        unexpired.clear();
+      }
       recalledThrough = Long.MAX_VALUE;
     }
     members.clear();
@@ -138,9 +147,22 @@ public final class HostState {
     return unexpired.isEmpty() ? Long.MAX_VALUE : unexpired.getFirst().position();
   }
 
-  /** Up to here, its members are known to be stopped without a report or a wait. */
+  /** Up to here, its members are known to be stopped without a report or a wait, but for doubts. */
   long recalledThrough() {
     return recalledThrough;
+  }
+
+  Doubts doubts() {
+    return doubts;
+  }
+
+  /** The open revokes for which it counts as silent. Call it before asking about any of them. */
+  RangeSet<Long> reviewDoubts(Ledger ledger) {
+    if (doubts.isEmpty()) {
+      return ImmutableRangeSet.of();
+    }
+    doubts.update(ledger, recalledThrough);
+    return doubts.revokes(Math.min(accountedThrough, ledger.position()));
   }
 
   public long nanosSinceRenewal(long nowNanos) {
@@ -218,7 +240,7 @@ public final class HostState {
   /** Adds this host's exceptions to a roll call that does not straddle {@link #answeredThrough}. */
   void addToRollCall(RollCall.Builder call) {
     if (answeredThrough < call.getLast()) {
-      if (call.getLast() <= recalledThrough) {
+      if (call.getLast() <= recalledThrough && !doubts.hasWorkLeftOpen()) {
         call.addAllSilent(recalledMembers());
       } else {
         call.addSilentTables(row.getNumber());
@@ -239,9 +261,13 @@ public final class HostState {
   /**
    * Adds this host's exceptions to a seal. Whatever is still pending is put down as lease expired,
    * so each of the seal's revokes must be accounted for or expired. The seal must not straddle
-   * {@link #reportedThrough}, and a held revoke must be alone in its seal.
+   * {@link #reportedThrough} or the edge of a doubt, and a held revoke must be alone in its seal.
    */
   void addToSeal(Seal.Builder seal) {
+    if (doubts.contains(seal.getFirst(), accountedThrough)) {
+      seal.addExpiredTables(row.getNumber());
+      return;
+    }
     if (seal.getLast() > report.getThrough()) {
       verify(seal.getFirst() > report.getThrough(), "a seal straddles a host's report");
       if (seal.getLast() > accountedThrough && seal.getLast() <= recalledThrough) {
@@ -268,8 +294,9 @@ public final class HostState {
 
   /** Adds where this host's members stand on one open revoke. */
   void addToProgress(long position, boolean expired, Progress.Builder progress) {
-    if (position > report.getThrough()) {
-      if (position <= recalledThrough) {
+    boolean doubted = doubts.contains(position, accountedThrough);
+    if (doubted || position > report.getThrough()) {
+      if (!doubted && position <= recalledThrough) {
         recalledMembers().forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
       } else if (expired) {
         progress.addExpiredTables(row.getNumber());

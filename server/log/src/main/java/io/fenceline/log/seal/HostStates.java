@@ -2,6 +2,7 @@ package io.fenceline.log.seal;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Range;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.pb.DepartedRow;
@@ -15,9 +16,11 @@ import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +52,15 @@ public final class HostStates {
 
   private final ReportedWork work;
 
+  /** Every host that has doubts, so that a seal need not ask them all. */
+  private final Set<HostState> doubted = new LinkedHashSet<>();
+
   /** Kept for the whole fleet, since an agent forgets its kills when it is restarted. */
   private OptionalLong lastKillNanos = OptionalLong.empty();
 
   public HostStates(Ledger ledger, Supplier<Moment> time, long nowNanos) {
     this.ledger = ledger;
-    work = new ReportedWork(time);
+    work = new ReportedWork(time, this::cannotExplain);
     ledger.registry().tables().forEach(host -> refresh(TableKey.of(host), nowNanos));
   }
 
@@ -90,7 +96,7 @@ public final class HostStates {
   private void addWork(HostState host, OpenWork each) {
     int component = each.getComponent();
     if (host.hasMember(component) || ledger.registry().hasDeparted(component)) {
-      addWork(each);
+      addUnsealedWork(host, each);
     }
   }
 
@@ -104,15 +110,27 @@ public final class HostStates {
     for (DepartedRow row : ledger.registry().departed()) {
       for (OpenWork each : row.getDeparture().getOpenWorkList()) {
         if (each.getComponent() == row.getDeparture().getComponent()) {
-          addWork(each);
+          addUnsealedWork(byNumber.get(row.getTable()), each);
         }
       }
     }
   }
 
-  private void addWork(OpenWork each) {
+  private void cannotExplain(@Nullable HostState host, Range<Long> revokes) {
+    if (host != null) {
+      host.doubts().cannotExplain(revokes);
+      doubted.add(host);
+    }
+  }
+
+  Set<HostState> doubted() {
+    doubted.removeIf(host -> host.doubts().isEmpty() || get(host.row().getNumber()) == null);
+    return doubted;
+  }
+
+  private void addUnsealedWork(@Nullable HostState host, OpenWork each) {
     if (each.getLast() >= ledger.firstOpen() && each.getLast() < Long.MAX_VALUE) {
-      work.add(each);
+      work.add(host, each);
     }
   }
 
@@ -155,11 +173,14 @@ public final class HostStates {
     } else {
       host.changed(row);
     }
+    if (row != null && row.getStillOpenCount() > 0) {
+      doubted.add(byKey.get(key));
+    }
   }
 
   /** An agent that is gone will never report that its holds have ended, nor will the next know. */
   private void keepHolds(HostState host) {
-    host.laggards().forEach(laggard -> work.addUnfinished(laggard, host.reportedThrough()));
+    host.laggards().forEach(laggard -> work.addUnfinished(host, laggard));
   }
 
   /** Whether the agents that renew have reported nearly all revokes, counting some yet to come. */

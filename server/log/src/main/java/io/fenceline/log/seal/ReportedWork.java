@@ -23,8 +23,10 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open work that agents have reported for unsealed revokes, and when this node heard that it
@@ -34,6 +36,7 @@ final class ReportedWork {
   private record Key(long last, long first, int component) {}
 
   private final Supplier<Moment> time;
+  private final BiConsumer<@Nullable HostState, Range<Long>> cannotExplain;
   private final NavigableSet<Key> known =
       new TreeSet<>(
           Comparator.comparingLong(Key::last)
@@ -48,11 +51,14 @@ final class ReportedWork {
 
   private final WorkByCell byCell = new WorkByCell();
 
-  ReportedWork(Supplier<Moment> time) {
+  /** The last is told of revokes that some work of a host may or may not concern. */
+  ReportedWork(Supplier<Moment> time, BiConsumer<@Nullable HostState, Range<Long>> cannotExplain) {
+    this.cannotExplain = cannotExplain;
     this.time = time;
   }
 
-  void add(OpenWork reported) {
+  /** The host is null if it has left the registry. */
+  void add(@Nullable HostState host, OpenWork reported) {
     long first = reported.getFirst();
     long last = reported.getLast();
     if (first > last || !known.add(new Key(last, first, reported.getComponent()))) {
@@ -68,7 +74,11 @@ final class ReportedWork {
     StoppedWork work = builder.build();
     byCell.add(
         new WorkByCell.Work(
-            Ledger.positions(first, last), reported.getCellsList(), range -> name(work, range)));
+            Ledger.positions(first, last),
+            reported.getCellsList(),
+            reported.getCellsOmitted(),
+            range -> name(work, range),
+            range -> cannotExplain.accept(host, range)));
   }
 
   private void name(StoppedWork work, Range<Long> revokes) {
@@ -79,20 +89,22 @@ final class ReportedWork {
   }
 
   /** Keeps what a laggard holds, for an agent that will never report that it has ended. */
-  void addUnfinished(Laggard laggard, long reportedThrough) {
+  void addUnfinished(HostState host, Laggard laggard) {
     laggard
         .getHeldList()
         .forEach(held -> nameUnfinished(laggard.getComponent(), Ledger.positions(held, held)));
-    addHoldOfAll(laggard, reportedThrough, byCell);
+    addHoldOfAll(host, laggard, host.reportedThrough(), byCell);
   }
 
-  private void addHoldOfAll(Laggard laggard, long reportedThrough, WorkByCell to) {
+  private void addHoldOfAll(HostState host, Laggard laggard, long reportedThrough, WorkByCell to) {
     if (laggard.hasHoldsAllAfter() && laggard.getHoldsAllAfter() < reportedThrough) {
       to.add(
           new WorkByCell.Work(
               Ledger.positions(laggard.getHoldsAllAfter() + 1, reportedThrough),
               laggard.getCellsList(),
-              range -> nameUnfinished(laggard.getComponent(), range)));
+              laggard.getCellsOmitted(),
+              range -> nameUnfinished(laggard.getComponent(), range),
+              range -> cannotExplain.accept(host, range)));
     }
   }
 
@@ -111,7 +123,7 @@ final class ReportedWork {
     WorkByCell stillHeld = new WorkByCell();
     for (HostState host : lagging) {
       long through = Math.min(host.reportedThrough(), complete.span().upperEndpoint() - 1);
-      host.laggards().forEach(laggard -> addHoldOfAll(laggard, through, stillHeld));
+      host.laggards().forEach(laggard -> addHoldOfAll(host, laggard, through, stillHeld));
     }
     stillHeld.name(complete, recent);
     byCell.name(complete, recent);

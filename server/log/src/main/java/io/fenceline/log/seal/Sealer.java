@@ -12,6 +12,7 @@ import io.fenceline.protocol.pb.Seal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -40,7 +41,8 @@ public final class Sealer {
       // Reading a host's leases is half of this loop's cost, and few hosts need it.
       boolean holdsNothing = host.accountedThrough() >= through && host.laggards().isEmpty();
       long expired = holdsNothing ? 0 : host.expiredThrough(nowNanos);
-      through = Math.min(through, Math.max(host.accountedThrough(), expired));
+      long vouched = Math.max(host.accountedThrough(), host.recalledThrough());
+      through = Math.min(through, Math.max(vouched, expired));
       if (through < first) {
         return List.of();
       }
@@ -62,13 +64,28 @@ public final class Sealer {
       }
     }
     candidates.remove(Range.atLeast(through + 1));
+    holdBackDoubted(candidates, cuts, nowNanos);
     if (candidates.isEmpty()) {
       return List.of();
     }
     hosts.addLoggedWork();
     hosts.work().prepare(candidates, lagging, ledger.recent());
+    // Naming the work may have raised new doubts.
+    holdBackDoubted(candidates, cuts, nowNanos);
     hosts.work().addCuts(Ledger.positions(first, through), cuts);
     return seals(candidates, cuts);
+  }
+
+  private void holdBackDoubted(RangeSet<Long> candidates, Set<Long> cuts, long nowNanos) {
+    for (HostState host : hosts.doubted()) {
+      long expired = Math.min(host.expiredThrough(nowNanos), ledger.position());
+      RangeSet<Long> doubted = host.reviewDoubts(ledger);
+      candidates.removeAll(doubted.subRangeSet(Range.atLeast(expired + 1)));
+      for (Range<Long> range : doubted.asRanges()) {
+        cuts.add(range.lowerEndpoint());
+        cuts.add(range.upperEndpoint());
+      }
+    }
   }
 
   /** Only for a revoke that the ledger holds. */
@@ -77,6 +94,7 @@ public final class Sealer {
     if (!ledger.open().contains(position)) {
       return progress.setSealed(true).build();
     }
+    hosts.doubted().forEach(host -> host.reviewDoubts(ledger));
     for (HostState host : hosts.all()) {
       host.addToProgress(position, position <= host.expiredThrough(nowNanos), progress);
     }

@@ -16,13 +16,25 @@ import java.util.function.Consumer;
  * is.
  */
 final class WorkByCell {
-  /** The action names the work in the receipts of some of its revokes. */
-  record Work(Range<Long> revokes, List<Integer> cells, Consumer<Range<Long>> name) {}
+  /**
+   * One component's work.
+   *
+   * @param name names it in the receipts of some of its revokes
+   * @param doubt takes those of which that cannot be decided, for lack of its cells or of theirs
+   */
+  record Work(
+      Range<Long> revokes,
+      List<Integer> cells,
+      boolean cellsOmitted,
+      Consumer<Range<Long>> name,
+      Consumer<Range<Long>> doubt) {}
 
   private final List<Work> all = new ArrayList<>();
 
   void add(Work work) {
-    if (work.cells().isEmpty()) {
+    if (work.cellsOmitted()) {
+      work.doubt().accept(work.revokes());
+    } else if (work.cells().isEmpty()) {
       work.name().accept(work.revokes());
     } else {
       all.add(work);
@@ -49,7 +61,7 @@ final class WorkByCell {
         first++;
       }
       for (Work work : due) {
-        nameWithin(work, Range.closedOpen(range.lowerEndpoint(), first));
+        within(work, Range.closedOpen(range.lowerEndpoint(), first), work.doubt());
       }
       for (long revoke = first; revoke < range.upperEndpoint(); revoke++) {
         nameIn(revoke, byCell, recent);
@@ -63,14 +75,14 @@ final class WorkByCell {
         cell -> {
           List<Work> concerned = byCell.get(cell);
           if (concerned != null) {
-            concerned.forEach(work -> nameWithin(work, Ledger.positions(revoke, revoke)));
+            concerned.forEach(work -> within(work, Ledger.positions(revoke, revoke), work.name()));
           }
         });
   }
 
-  private static void nameWithin(Work work, Range<Long> revokes) {
+  private static void within(Work work, Range<Long> revokes, Consumer<Range<Long>> action) {
     if (work.revokes().isConnected(revokes) && !work.revokes().intersection(revokes).isEmpty()) {
-      work.name().accept(work.revokes().intersection(revokes));
+      action.accept(work.revokes().intersection(revokes));
     }
   }
 }

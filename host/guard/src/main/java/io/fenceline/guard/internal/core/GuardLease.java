@@ -58,6 +58,11 @@ final class GuardLease {
     return grantedSerial <= recalledSerial.get();
   }
 
+  /** Whether the agent that recalled it has stopped waiting for the effects that are open. */
+  boolean isFinallyRecalled(Table table) {
+    return grantedSerial <= table.finallyRecalledSerial();
+  }
+
   boolean hasAnswer() {
     return awaitingAnswer && slot.answerNanos(serial) >= 0;
   }

@@ -77,6 +77,15 @@ public final class Table {
     return word(TableLayout.RECALLED, CheckedWords.MAX_VALUE);
   }
 
+  /** The same, even inside an effect that is open. Damage makes every recall final. */
+  public long finallyRecalledSerial() {
+    if (CheckedWords.get(memory, TableLayout.FINALLY_RECALLED) == 0) {
+      return 0;
+    }
+    long serial = word(TableLayout.FINALLY_RECALLED, CheckedWords.MAX_VALUE);
+    return serial < 0 ? Long.MAX_VALUE : serial;
+  }
+
   /** Whether its agent reads the slots that this release's guards write. */
   public boolean servesThisRelease() {
     return word(TableLayout.SLOT_FORMAT, Integer.MAX_VALUE) == SlotLayout.FORMAT.version();

@@ -53,6 +53,9 @@ public final class TableLayout {
   /** The fraction that {@link #SUM_OF_CELLS} leaves out, in turns. Zeroes mean none. */
   public static final long SUM_FRACTION = 312;
 
+  /** The last serial in {@link #RECALLED} whose recall was final. Zeroes mean none. */
+  public static final long FINALLY_RECALLED = 320;
+
   private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
 
   private TableLayout() {}

@@ -73,7 +73,8 @@ class GuardCoreTest {
   @Test
   void recallBetweenTheTwoChecksStartsNothing() throws Exception {
     host.lease(3_500);
-    host.onArm = () -> assertThatCode(host.writer::recallLeases).doesNotThrowAnyException();
+    host.onArm =
+        () -> assertThatCode(() -> host.writer.recallLeases(false)).doesNotThrowAnyException();
     assertThat(begin(direct, ticket(1, 0))).isNull();
     assertThat(host.openGrants()).isEmpty();
   }

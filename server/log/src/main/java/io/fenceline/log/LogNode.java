@@ -242,7 +242,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   @Override
   public boolean lags() {
-    return barrier.lags() && !leads();
+    return leads() ? log.isStuck() : barrier.lags();
   }
 
   @Override

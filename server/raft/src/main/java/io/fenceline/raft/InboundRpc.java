@@ -11,6 +11,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Empty;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.fenceline.raft.election.Election;
@@ -19,6 +20,7 @@ import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.jraft.OutboundRpc;
 import io.fenceline.raft.jraft.SnapshotSender;
+import io.fenceline.raft.service.TrialRunner;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.transport.PeerServer;
@@ -26,6 +28,7 @@ import io.fenceline.raft.transport.PeerServer.Call;
 import io.fenceline.raft.transport.pb.EntryId;
 import io.fenceline.raft.transport.pb.LoanRequest;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
+import io.fenceline.raft.transport.pb.TrialRequest;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -46,6 +49,7 @@ record InboundRpc(
     StartupRecovery recovery,
     PeerProbes probes,
     Election election,
+    TrialRunner trials,
     CommitNotices commits,
     SnapshotSender snapshots,
     SnapshotLender lender,
@@ -73,6 +77,8 @@ record InboundRpc(
       }
       case KIND_MESSAGE -> replica.received(call.from(), body.toByteArray());
       case KIND_PROBE -> call.answer(probes.own());
+      case KIND_ECHO -> call.answer(Empty.getDefaultInstance());
+      case KIND_TRIAL -> trials.run(call, TrialRequest.parseFrom(body));
       case KIND_PEER_STATE ->
           offload(
               call,

@@ -28,14 +28,17 @@ import io.fenceline.raft.transport.ReplyHandler;
 import io.fenceline.raft.transport.RoundTrip;
 import io.fenceline.raft.transport.pb.Kind;
 import io.fenceline.raft.transport.pb.ProbeReply;
+import io.fenceline.raft.transport.pb.Prospects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other members for their clocks and their health, and keeps the latest answers. */
@@ -54,6 +57,9 @@ final class PeerProbes {
 
   private static final long RECENT_NANOS = 10_000_000_000L;
 
+  /** About what a node applies in a second or two at the peak. */
+  private static final int BEHIND_ENTRIES = 1_000;
+
   private record LastReply(
       ProbeReply probe, Reading reading, ClockRateCheck rate, RoundTrip roundTrip) {}
 
@@ -68,6 +74,7 @@ final class PeerProbes {
   private final DiskMonitor disk;
   private final AdaptiveTimeout timeout;
   private final Replica replica;
+  private final Standing standing;
   private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
   private volatile ClockRate ownRate = ClockRate.POSSIBLE;
@@ -87,7 +94,9 @@ final class PeerProbes {
       ImageCheck images,
       DiskMonitor disk,
       AdaptiveTimeout timeout,
-      Replica replica) {
+      Replica replica,
+      Standing standing) {
+    this.standing = standing;
     this.replica = replica;
     this.timeout = timeout;
     this.readNanos = System.nanoTime() - RECENT_NANOS;
@@ -187,7 +196,8 @@ final class PeerProbes {
   }
 
   Election.Report ownReport() {
-    return new Election.Report(jraft.syncedLogEnd(), ownTrouble() == null, 0, 0, 0);
+    return new Election.Report(
+        jraft.syncedLogEnd(), ownTrouble() == null && !ownProspects().getReluctant(), 0, 0, 0);
   }
 
   Election.@Nullable Report report(Member member) {
@@ -198,7 +208,7 @@ final class PeerProbes {
     ProbeReply probe = answer.probe();
     return new Election.Report(
         new LogEnd(probe.getSyncedTerm(), probe.getSyncedIndex()),
-        probe.getTrouble().isEmpty(),
+        probe.getTrouble().isEmpty() && !probe.getProspects().getReluctant(),
         NANOSECONDS.toMillis(answer.reading().askedNanos()),
         NANOSECONDS.toMillis(answer.reading().answeredNanos()),
         answer.roundTrip().longMillis());
@@ -256,9 +266,37 @@ final class PeerProbes {
         .setSyncedIndex(synced.index())
         .setSyncedTerm(synced.term())
         .setTrouble(Objects.requireNonNullElse(ownTrouble(), ""))
-        .addAllWarnings(replica.warnings())
+        .addAllWarnings(warnings())
+        .setProspects(ownProspects())
         .setCluster(replica.cluster())
         .build();
+  }
+
+  private Prospects ownProspects() {
+    return standing.prospects(isBehind());
+  }
+
+  private List<String> warnings() {
+    return Stream.concat(replica.warnings().stream(), standing.probation().stream()).toList();
+  }
+
+  /** Whether another node has applied so much more that it would take office far sooner. */
+  boolean isBehind() {
+    long limit = standing.appliedIndex() + BEHIND_ENTRIES;
+    return heard.values().stream()
+        .anyMatch(each -> isRecent(each) && each.probe().getProspects().getAppliedIndex() > limit);
+  }
+
+  /** A member's last answer, unless it has fallen silent. */
+  Optional<ProbeReply> recent(Member member) {
+    return Optional.ofNullable(heard.get(member)).filter(this::isRecent).map(LastReply::probe);
+  }
+
+  long lastRoundTripMillis(Member member) {
+    LastReply answer = heard.get(member);
+    return answer == null
+        ? 0
+        : NANOSECONDS.toMillis(answer.reading().answeredNanos() - answer.reading().askedNanos());
   }
 
   Stamp now() {
@@ -315,7 +353,7 @@ final class PeerProbes {
   ReplicatedLog.NodeView view(Member member) {
     if (member.equals(self.member())) {
       return new ReplicatedLog.NodeView(
-          member.name(), member.address(), true, ownTrouble(), replica.warnings());
+          member.name(), member.address(), true, ownTrouble(), warnings());
     }
     LastReply answer = heard.get(member);
     if (answer == null || !isRecent(answer)) {

@@ -19,6 +19,7 @@ final class Proposals {
   private final Node node;
   private final Replica replica;
   private final AtomicLong openBytes = new AtomicLong();
+  private final AtomicLong committedCount = new AtomicLong();
 
   Proposals(Node node, Replica replica) {
     this.node = node;
@@ -43,6 +44,14 @@ final class Proposals {
   /** Whether any proposal has yet to come back. */
   boolean isBusy() {
     return openBytes.get() > 0;
+  }
+
+  long openBytes() {
+    return openBytes.get();
+  }
+
+  long committedCount() {
+    return committedCount.get();
   }
 
   /** A proposal on its way. The library runs it only if it will not come back with its entry. */
@@ -70,6 +79,7 @@ final class Proposals {
     }
 
     Object committed() {
+      committedCount.incrementAndGet();
       end();
       return proposal;
     }

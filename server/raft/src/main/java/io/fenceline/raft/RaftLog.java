@@ -12,6 +12,8 @@ import io.fenceline.raft.group.Member;
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.jraft.OutboundRpc;
 import io.fenceline.raft.jraft.SnapshotSender;
+import io.fenceline.raft.service.PauseShare;
+import io.fenceline.raft.service.TrialRunner;
 import io.fenceline.raft.startup.ImageCheck;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.startup.StartupRecovery;
@@ -62,6 +64,9 @@ public final class RaftLog implements ReplicatedLog {
   private static final int WATCH_MILLIS = 25;
   private static final int UPKEEP_MILLIS = 1_000;
 
+  /** Hosts begin to lose their leases once nothing has committed for this long. */
+  private static final int STUCK_MILLIS = 2_000;
+
   static {
     // Protobuf warns that the library's generated parsers can be made to work hard on unknown
     // fields. Only authenticated log nodes reach them.
@@ -83,6 +88,7 @@ public final class RaftLog implements ReplicatedLog {
   private final Proposals proposals;
   private final Compactor compactor;
   private final LeaderTransfer leaderTransfer;
+  private final ServiceWatch service;
   private final MemberChanges changes;
 
   /** A node that asked for its own removal is no member by the time that it is answered. */
@@ -169,14 +175,38 @@ public final class RaftLog implements ReplicatedLog {
             mark,
             new RecoveryNode(jraft, peers, directory, timeout, trust, replica),
             millis);
+    driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
+    Standing standing = new Standing(options, driver::appliedIndex, millis);
     probes =
         new PeerProbes(
-            self, options.clock(), jraft, peers, gate, mark, images, disk, timeout, replica);
-    driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
+            self,
+            options.clock(),
+            jraft,
+            peers,
+            gate,
+            mark,
+            images,
+            disk,
+            timeout,
+            replica,
+            standing);
     election =
         new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
     compactor = new Compactor(options, jraft, driver, sender);
-    leaderTransfer = new LeaderTransfer(self.member(), jraft, probes);
+    leaderTransfer = new LeaderTransfer(self.member(), jraft, peers, probes, standing);
+    PauseShare pauses = new PauseShare();
+    service =
+        new ServiceWatch(
+            self.member(),
+            jraft,
+            peers,
+            probes,
+            proposals,
+            driver,
+            standing,
+            pauses,
+            leaderTransfer,
+            millis);
     changes = new MemberChanges(jraft, peers, probes, replica);
     parts.push(compactor::stop);
     parts.push(() -> jraft.stop().get(10, SECONDS));
@@ -199,6 +229,7 @@ public final class RaftLog implements ReplicatedLog {
             recovery,
             probes,
             election,
+            new TrialRunner(self.member(), peers, jraft::recentMembership, pauses),
             commits,
             sender,
             new SnapshotLender(directory.snapshots()),
@@ -230,6 +261,7 @@ public final class RaftLog implements ReplicatedLog {
         });
     fatalErrors.repeat("raft-probe", probes::periodMillis, probes::askNext);
     fatalErrors.repeat("raft-election", Election.PERIOD_MILLIS, election::step);
+    fatalErrors.repeat("raft-service", ServiceWatch.PERIOD_MILLIS, service::step);
     fatalErrors.repeat("raft-compactor", WATCH_MILLIS, compactor::poll);
     fatalErrors.repeat(
         "raft-watch",
@@ -279,7 +311,21 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public Optional<String> leader() {
     boolean serving = gate.isOpen() && fatalErrors.cause() == null;
-    return Optional.ofNullable(serving ? driver.leader() : null).map(Member::name);
+    return Optional.ofNullable(serving ? driver.leader() : null)
+        .filter(this::canBeCalled)
+        .map(Member::name);
+  }
+
+  /** A leader's heartbeats come by its own connections, and say nothing of this node's. */
+  private boolean canBeCalled(Member leader) {
+    return leader.equals(self.member())
+        ? jraft.role() == Election.Role.LEADER
+        : peers.link(leader, Peers.Lane.MESSAGES).connection() != null;
+  }
+
+  @Override
+  public boolean isStuck() {
+    return service.stuckMillis() > STUCK_MILLIS;
   }
 
   @Override

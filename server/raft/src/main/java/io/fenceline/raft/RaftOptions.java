@@ -19,6 +19,8 @@ import java.util.function.Predicate;
  *     founders. Once a node has a log, the log says who the members are.
  * @param routes for a member's address, another address to dial in its place
  * @param joining this node is no founder, and waits to be added
+ * @param site where this node stands, or empty
+ * @param leadingSite where the leader should stand while a node there is fit, or empty
  * @param beforeSync runs before each sync of the log or the vote; a test stalls the disk with it
  * @param snapshotBytes how much log starts a snapshot before the interval is over
  * @param withdrawn whether the credential with this id has been withdrawn. It must not block.
@@ -31,6 +33,8 @@ public record RaftOptions(
     Map<String, String> members,
     Map<String, String> routes,
     boolean joining,
+    String site,
+    String leadingSite,
     Credential credential,
     Clock clock,
     Runnable beforeSync,
@@ -75,6 +79,8 @@ public record RaftOptions(
     private String bindAddress;
     private Map<String, String> routes = Map.of();
     private boolean joining;
+    private String site = "";
+    private String leadingSite = "";
     private Clock clock = Clock.system();
     private Runnable beforeSync = () -> {};
     private Duration snapshotInterval = Duration.ofSeconds(15);
@@ -102,6 +108,12 @@ public record RaftOptions(
 
     public Builder joining(boolean joining) {
       this.joining = joining;
+      return this;
+    }
+
+    public Builder sites(String own, String leading) {
+      this.site = own;
+      this.leadingSite = leading;
       return this;
     }
 
@@ -143,6 +155,8 @@ public record RaftOptions(
           members,
           routes,
           joining,
+          site,
+          leadingSite,
           credential,
           clock,
           beforeSync,

@@ -44,7 +44,8 @@ final class ReplicaDriver extends StateMachineAdapter {
   private final FatalErrors fatalErrors;
   private final AtomicLong unsavedBytes = new AtomicLong();
   private volatile @Nullable Member leader;
-  private long appliedIndex;
+  private volatile long appliedIndex;
+  private volatile boolean inReplica;
 
   ReplicaDriver(
       Member self,
@@ -61,6 +62,15 @@ final class ReplicaDriver extends StateMachineAdapter {
 
   @Nullable Member leader() {
     return leader;
+  }
+
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  /** Whether the library's thread is waiting for the replica to take entries. */
+  boolean isInReplica() {
+    return inReplica;
   }
 
   /** How much has been applied since the latest snapshot began. */
@@ -97,7 +107,9 @@ final class ReplicaDriver extends StateMachineAdapter {
       commits.announce(term, batch.getLast().index(), urgent);
     }
     unsavedBytes.addAndGet(bytes + batch.size());
+    inReplica = true;
     replica.apply(batch);
+    inReplica = false;
   }
 
   @Override
@@ -145,6 +157,7 @@ final class ReplicaDriver extends StateMachineAdapter {
       } else {
         replica.salvage(SnapshotFiles.state(snapshot));
       }
+      appliedIndex = reader.load().getLastIncludedIndex();
     });
   }
 

@@ -26,8 +26,16 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Sends to another node's {@link Replica#received}, in order, or drops the message. */
   void send(String node, byte[] message);
 
-  /** Who leads, as far as this node knows. Empty until the start gate has opened. */
+  /**
+   * Who leads, as far as this node knows. Empty until the start gate has opened, and while no
+   * message could be sent to the leader.
+   */
   Optional<String> leader();
+
+  /** Whether this node leads, and has committed none of its proposals for seconds. */
+  default boolean isStuck() {
+    return false;
+  }
 
   long term();
 

@@ -6,12 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Clock;
+import io.fenceline.harness.Latency;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.raft.TestCluster.Node;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -85,6 +87,7 @@ class FailoverTest {
       CompletableFuture<Void> entry = leader.propose("held".getBytes(UTF_8));
       try {
         await().until(() -> leader.viewOf(cluster.others(leader).getFirst()).trouble() != null);
+        await().until(leader.log::isStuck);
         assertThat(entry).isNotCompleted();
         assertThat(cluster.nodes).noneMatch(node -> node.replica.texts().contains("held"));
       } finally {
@@ -195,6 +198,51 @@ class FailoverTest {
       await().until(() -> deaf.trouble().equals("most nodes cannot dial it"));
       cluster.heal();
       await().until(() -> deaf.viewOf(deaf).trouble() == null);
+    }
+  }
+
+  @Test
+  void aLeaderWhoseLinksAloneAreSlowHandsOver() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = new ArrayList<>(cluster.commit(1));
+      Node slow = cluster.leader();
+      cluster.slow(List.of(slow), cluster.others(slow), new Latency(90, 90, 0));
+
+      accepted.addAll(cluster.commitAmong(cluster.others(slow), 1));
+
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  /** Heartbeats have a connection to themselves, and still arrive at once. */
+  @Test
+  void aLeaderThatCannotGetItsEntriesOutIsReplacedThoughNobodyCatchesUp() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      List<String> accepted = new ArrayList<>(cluster.commit(1));
+      Node narrow = cluster.leader();
+      cluster.others(narrow).forEach(other -> cluster.proxy(narrow, other).limit(100_000));
+      byte[] entry = new byte[RaftLog.MAX_BYTES];
+      new Random(1).nextBytes(entry);
+      CompletableFuture<Void> stranded = narrow.propose(entry);
+
+      accepted.addAll(cluster.commitAmong(cluster.others(narrow), 1));
+
+      await().until(stranded::isCompletedExceptionally);
+      cluster.assertAgree(cluster.nodes, accepted);
+    }
+  }
+
+  @Test
+  void aFollowerThatHearsItsLeaderAndCannotCallItNamesNone() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node mute = cluster.others(cluster.leader()).getFirst();
+
+      cluster.others(mute).forEach(other -> cluster.proxy(mute, other).drop());
+
+      await().until(() -> mute.log.leader().isEmpty());
+      cluster.assertAgree(cluster.nodes, cluster.commit(1));
+      cluster.heal();
+      cluster.awaitOpen();
     }
   }
 }

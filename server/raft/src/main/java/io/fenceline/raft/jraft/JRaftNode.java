@@ -15,6 +15,7 @@ import com.alipay.sofa.jraft.option.ReadOnlyOption;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.util.Utils;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroupFactory;
 import com.alipay.sofa.jraft.util.concurrent.FixedThreadsExecutorGroup;
@@ -281,6 +282,16 @@ public final class JRaftNode {
             .build();
     return node.handleAppendEntriesRequest(heartbeat, null) instanceof AppendEntriesResponse answer
         && answer.getSuccess();
+  }
+
+  /** Has a follower in this term campaign at once, with no pre-vote. */
+  public TimeoutNowRequest callToCampaign(Member follower, long term) {
+    return TimeoutNowRequest.newBuilder()
+        .setGroupId(GROUP)
+        .setServerId(node.getServerId().toString())
+        .setPeerId(follower.peerId().toString())
+        .setTerm(term)
+        .build();
   }
 
   /** Asks a majority each time. A leader's lease would rest on clocks and on no pause. */

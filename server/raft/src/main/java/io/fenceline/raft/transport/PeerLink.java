@@ -12,6 +12,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetSocketAddress;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class PeerLink {
   private final InetSocketAddress address;
   private final AdaptiveTimeout timeout;
   private final IntFunction<ClientConnection> connections;
+  private final LongAdder sentBytes = new LongAdder();
   private volatile @Nullable ClientConnection latest;
 
   /** {@code connections} makes a connection with the given handshake timeout. */
@@ -66,9 +68,15 @@ public final class PeerLink {
     return connection != null && connection.isReady() ? connection : null;
   }
 
+  /** The size of all bodies that it has been given to send while it was up. */
+  public long sentBytes() {
+    return sentBytes.sum();
+  }
+
   public void call(Kind kind, ByteString body, long timeoutMillis, ReplyHandler reply) {
     ClientConnection connection = connection();
     if (connection != null) {
+      sentBytes.add(body.size());
       connection.call(kind, body, timeoutMillis, reply);
     } else {
       ForkJoinPool.commonPool()
@@ -80,6 +88,7 @@ public final class PeerLink {
   public void tell(Kind kind, ByteString body) {
     ClientConnection connection = connection();
     if (connection != null) {
+      sentBytes.add(body.size());
       connection.write(0, kind, body);
     }
   }

@@ -1,0 +1,196 @@
+package io.fenceline.raft;
+
+import io.fenceline.raft.election.Election;
+import io.fenceline.raft.group.Member;
+import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.service.LinkEcho;
+import io.fenceline.raft.service.PauseShare;
+import io.fenceline.raft.service.ServiceJudge;
+import io.fenceline.raft.service.ServiceJudge.Follower;
+import io.fenceline.raft.service.ServiceJudge.Result;
+import io.fenceline.raft.service.Wait;
+import io.fenceline.raft.transport.PeerTimings;
+import io.fenceline.raft.transport.Peers;
+import io.fenceline.raft.transport.Peers.Lane;
+import io.fenceline.raft.transport.ReplyHandler;
+import io.fenceline.raft.transport.pb.Kind;
+import io.fenceline.raft.transport.pb.ProbeReply;
+import io.fenceline.raft.transport.pb.Prospects;
+import io.fenceline.raft.transport.pb.TrialReply;
+import io.fenceline.raft.transport.pb.TrialRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Measures how well the leader serves. On a follower it times the way to the leader. On the leader
+ * it runs the {@link ServiceJudge}, and carries out what that decides.
+ */
+final class ServiceWatch {
+  static final int PERIOD_MILLIS = 25;
+
+  /** Any more of a gap between steps is this node's own pause. */
+  private static final int LONGEST_STEP_MILLIS = 4 * PERIOD_MILLIS;
+
+  private record Link(Member to, Lane lane) {}
+
+  private record Ended(ServiceJudge judge, Member rival, @Nullable Result result) {}
+
+  private final Member self;
+  private final JRaftNode jraft;
+  private final Peers peers;
+  private final PeerProbes probes;
+  private final Proposals proposals;
+  private final ReplicaDriver driver;
+  private final Standing standing;
+  private final PauseShare pauses;
+  private final LeaderTransfer transfer;
+  private final LongSupplier millis;
+  private final Queue<Ended> endedTrials = new ConcurrentLinkedQueue<>();
+
+  /** These two belong to {@link #term}. There is a judge only while this node leads. */
+  private final Map<Link, LinkEcho> echoes = new HashMap<>();
+
+  private @Nullable ServiceJudge judge;
+  private long term;
+  private long steppedMillis;
+  private long committedProposals;
+  private volatile long stuckMillis;
+
+  ServiceWatch(
+      Member self,
+      JRaftNode jraft,
+      Peers peers,
+      PeerProbes probes,
+      Proposals proposals,
+      ReplicaDriver driver,
+      Standing standing,
+      PauseShare pauses,
+      LeaderTransfer transfer,
+      LongSupplier millis) {
+    this.self = self;
+    this.jraft = jraft;
+    this.peers = peers;
+    this.probes = probes;
+    this.proposals = proposals;
+    this.driver = driver;
+    this.standing = standing;
+    this.pauses = pauses;
+    this.transfer = transfer;
+    this.millis = millis;
+    steppedMillis = millis.getAsLong();
+  }
+
+  /** How long this node has led with proposals open and none committed. Any thread may call. */
+  long stuckMillis() {
+    return stuckMillis;
+  }
+
+  /** One thread calls this every period. It takes none of the library's locks. */
+  void step() {
+    long nowMillis = millis.getAsLong();
+    long gapMillis = nowMillis - steppedMillis;
+    steppedMillis = nowMillis;
+    pauses.woke(PERIOD_MILLIS, gapMillis);
+    if (term != jraft.term()) {
+      term = jraft.term();
+      echoes.clear();
+      judge = null;
+    }
+    if (jraft.role() == Election.Role.LEADER) {
+      judge = judge == null ? new ServiceJudge(nowMillis) : judge;
+      timeProposals(gapMillis);
+      lead(judge, nowMillis);
+    } else {
+      judge = null;
+      stuckMillis = 0;
+      follow();
+    }
+  }
+
+  private void follow() {
+    Member leader = driver.leader();
+    standing.waitsForLeader(
+        term,
+        leader != null && probes.recent(leader).filter(ProbeReply::hasProspects).isPresent()
+            ? echo(leader, Lane.MESSAGES)
+            : Wait.NONE);
+  }
+
+  private void lead(ServiceJudge judge, long nowMillis) {
+    List<Member> others =
+        jraft.recentMembership().current().stream().filter(each -> !each.equals(self)).toList();
+    List<Member> fit = others.stream().filter(probes::canTakeOver).toList();
+    boolean dispensable = jraft.recentMembership().isQuorum(fit::contains);
+    var service =
+        new ServiceJudge.Service(
+            others.stream().map(each -> measure(each, dispensable && fit.contains(each))).toList(),
+            new Wait(stuckMillis, proposals.openBytes()),
+            pauses.percent(),
+            !self.equals(driver.leader()) && probes.isBehind());
+    judge.step(service, nowMillis).forEach(trial -> begin(judge, trial));
+    for (Ended trial = endedTrials.poll(); trial != null; trial = endedTrials.poll()) {
+      if (trial.judge().equals(judge)) {
+        judge
+            .ended(trial.rival(), trial.result(), nowMillis)
+            .ifPresent(verdict -> transfer.resign(term, verdict));
+      }
+    }
+    transfer.insist();
+  }
+
+  /** A replica that is applying entries is only busy, and has its own watch for stalls. */
+  private void timeProposals(long gapMillis) {
+    long before = committedProposals;
+    committedProposals = proposals.committedCount();
+    boolean stuck = proposals.isBusy() && committedProposals == before && !driver.isInReplica();
+    long soFarMillis = stuckMillis;
+    stuckMillis = stuck ? soFarMillis + Math.min(gapMillis, LONGEST_STEP_MILLIS) : 0;
+  }
+
+  private Follower measure(Member member, boolean fit) {
+    ProbeReply probe = probes.recent(member).orElse(null);
+    if (probe == null) {
+      return new Follower(member, Wait.ENDLESS.millis(), Wait.ENDLESS, false, false);
+    }
+    if (!probe.hasProspects()) {
+      return new Follower(member, probes.lastRoundTripMillis(member), Wait.NONE, false, false);
+    }
+    Prospects its = probe.getProspects();
+    Wait inward =
+        its.getTerm() == term ? new Wait(its.getWaitMillis(), its.getWaitBytes()) : Wait.NONE;
+    return new Follower(
+        member,
+        probes.lastRoundTripMillis(member),
+        inward.longer(echo(member, Lane.ENTRIES)).longer(echo(member, Lane.MESSAGES)),
+        fit && !its.getReluctant(),
+        standing.yieldsTo(its.getSite()));
+  }
+
+  private Wait echo(Member to, Lane lane) {
+    return echoes
+        .computeIfAbsent(new Link(to, lane), _ -> new LinkEcho(millis))
+        .poll(peers.link(to, lane));
+  }
+
+  private void begin(ServiceJudge judge, ServiceJudge.Trial trial) {
+    Member rival = trial.member();
+    ReplyHandler reply =
+        new ReplyHandler(
+            body -> {
+              TrialReply answer = TrialReply.parseFrom(body);
+              endedTrials.add(
+                  new Ended(
+                      judge, rival, new Result(answer.getMillis(), answer.getPausedPercent())));
+            },
+            _ -> endedTrials.add(new Ended(judge, rival, null)));
+    TrialRequest request = TrialRequest.newBuilder().setBytes(trial.bytes()).build();
+    peers
+        .link(rival, Lane.CONTROL)
+        .call(Kind.KIND_TRIAL, request.toByteString(), PeerTimings.CALL_TIMEOUT, reply);
+  }
+}

@@ -1,0 +1,233 @@
+package io.fenceline.raft.service;
+
+import com.google.common.collect.HashBasedTable;
+import com.google.common.collect.Table;
+import io.fenceline.raft.group.Member;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, for one term of one leader, whether another node would serve so much better that it
+ * should have the lead.
+ *
+ * <p><b>The problem.</b> Heartbeats prove only that a leader can send small packets. It may commit
+ * nothing, or hear no follower's calls, and still keep every election away. But poor service is no
+ * reason for an election either, since the whole network or every machine may be slow.
+ *
+ * <p><b>The algorithm.</b> The leader's measurements of itself can raise a {@link Ground}. While
+ * one stands, the leader has each fit follower run a <i>trial</i>, which carries as many bytes as
+ * the leader is waiting behind to a majority that leaves the leader out. A follower wins if all of
+ * its trials beat the leader by a wide margin, for the ground's patience, and the ground never
+ * lapses meanwhile. So the leader's best moment is compared with the follower's worst.
+ *
+ * <p>None of this bears on safety. The class has no thread, socket or clock, and one thread makes
+ * every call.
+ */
+public final class ServiceJudge {
+  /** A larger backlog is judged by arithmetic. */
+  public static final int MAX_TRIAL_BYTES = 256 << 10;
+
+  /** A new leader is still loading classes and opening links, and gets this much more patience. */
+  private static final int SETTLING_PATIENCE_MILLIS = 1_000;
+
+  private static final int SETTLING_MILLIS = 5_000;
+  private static final int TRIAL_PAUSE_MILLIS = 50;
+  private static final int LOST_TRIAL_PAUSE_MILLIS = 500;
+
+  /** Longer than TCP takes to send a lost packet again. */
+  private static final int CLOGGED_MILLIS = 300;
+
+  private static final int STUCK_MILLIS = 1_000;
+  private static final int FAR_MILLIS = 100;
+  private static final int STARVED_PERCENT = 50;
+  private static final int FED_PERCENT = 10;
+
+  /** Why a leader may have to go, with the worst first. */
+  public enum Ground {
+    CLOGGED(200, "its links to most nodes do not carry their traffic"),
+    STUCK(200, "it commits nothing"),
+    BEHIND(0, "it has far more entries to apply than another node"),
+    STARVED(700, "it is short of processor time"),
+    FAR(1_000, "its links to most nodes are slow"),
+    /** No fault. A site that has just returned must first show that it stays. */
+    AWAY(10_000, "it is not at the leading site");
+
+    private final int patienceMillis;
+    private final String reason;
+
+    Ground(int patienceMillis, String reason) {
+      this.patienceMillis = patienceMillis;
+      this.reason = reason;
+    }
+
+    public String reason() {
+      return reason;
+    }
+  }
+
+  /**
+   * A follower as the leader sees it.
+   *
+   * @param roundTripMillis of the last small packet, on a link that carries nothing else
+   * @param links the longest wait on the links that carry entries and calls, in either direction
+   * @param eligible it and enough others are fit, so that it may be tried
+   * @param preferred it is at the leading site, and the leader is not
+   */
+  public record Follower(
+      Member member, long roundTripMillis, Wait links, boolean eligible, boolean preferred) {}
+
+  /**
+   * What the leader measures at one moment.
+   *
+   * @param followers every other member
+   * @param proposals how long some have been open with none coming back
+   * @param pausedPercent from its {@link PauseShare}
+   * @param behind it has yet to take office, and another node has applied far more
+   */
+  public record Service(
+      List<Follower> followers, Wait proposals, int pausedPercent, boolean behind) {
+    /** To the slowest of the quickest followers that make a majority with the leader. */
+    long roundTripMillis() {
+      return completingMajority(Comparator.comparingLong(Follower::roundTripMillis))
+          .map(Follower::roundTripMillis)
+          .orElse(0L);
+    }
+
+    Wait links() {
+      return completingMajority(Comparator.comparingLong(each -> each.links().millis()))
+          .map(Follower::links)
+          .orElse(Wait.NONE);
+    }
+
+    private Optional<Follower> completingMajority(Comparator<Follower> order) {
+      return followers.stream()
+          .sorted(order)
+          .skip(Math.max(0, followers.size() - 1) / 2)
+          .findFirst();
+    }
+  }
+
+  /** A trial to run. Its end must be reported to {@link #ended}, whatever it is. */
+  public record Trial(Member member, int bytes) {}
+
+  /** How long a follower took to reach a majority, and its {@link PauseShare}. */
+  public record Result(long millis, int pausedPercent) {}
+
+  /** The lead should go to one of these. */
+  public record Verdict(Ground ground, Set<Member> successors) {}
+
+  /** A trial counts only for the grounds that have stood since before it began. */
+  private record Running(int bytes, Set<Ground> grounds) {}
+
+  private final long electedMillis;
+  private final Set<Ground> standing = EnumSet.noneOf(Ground.class);
+  private final Map<Member, Running> running = new HashMap<>();
+  private final Map<Member, Long> nextTrialMillis = new HashMap<>();
+
+  /** When each follower's unbroken run of won trials began. It has only standing grounds. */
+  private final Table<Ground, Member, Long> winningSinceMillis = HashBasedTable.create();
+
+  private Service service = new Service(List.of(), Wait.NONE, 0, false);
+
+  public ServiceJudge(long nowMillis) {
+    electedMillis = nowMillis;
+  }
+
+  /** Takes the latest measurements, and returns the trials to begin. A sound leader causes none. */
+  public List<Trial> step(Service measured, long nowMillis) {
+    service = measured;
+    standing.addAll(EnumSet.allOf(Ground.class));
+    standing.removeIf(ground -> !stands(ground));
+    running.values().forEach(trial -> trial.grounds().retainAll(standing));
+    List<Member> rivals =
+        service.followers().stream().filter(this::isRival).map(Follower::member).toList();
+    winningSinceMillis.rowKeySet().retainAll(standing);
+    winningSinceMillis.columnKeySet().retainAll(rivals);
+    int bytes =
+        Math.clamp(standing.stream().mapToLong(this::backlog).max().orElse(0), 0, MAX_TRIAL_BYTES);
+    List<Trial> due =
+        rivals.stream()
+            .filter(rival ->
+                !running.containsKey(rival)
+                    && nowMillis >= nextTrialMillis.getOrDefault(rival, nowMillis))
+            .map(rival -> new Trial(rival, bytes))
+            .toList();
+    due.forEach(trial -> running.put(trial.member(), new Running(bytes, EnumSet.copyOf(standing))));
+    return due;
+  }
+
+  /** Takes a trial's result, or null if it has failed. */
+  public Optional<Verdict> ended(Member rival, @Nullable Result result, long nowMillis) {
+    Running trial = running.remove(rival);
+    if (trial == null) {
+      throw new IllegalStateException("no trial of " + rival + " is running");
+    }
+    boolean settling = nowMillis - electedMillis < SETTLING_MILLIS;
+    Verdict verdict = null;
+    for (Ground ground : trial.grounds()) {
+      if (result == null || !wins(rival, ground, result, trial.bytes())) {
+        winningSinceMillis.remove(ground, rival);
+        continue;
+      }
+      long sinceMillis = winningSinceMillis.row(ground).computeIfAbsent(rival, _ -> nowMillis);
+      int patienceMillis = ground.patienceMillis + (settling ? SETTLING_PATIENCE_MILLIS : 0);
+      if (verdict == null && nowMillis - sinceMillis >= patienceMillis) {
+        verdict = new Verdict(ground, Set.copyOf(winningSinceMillis.row(ground).keySet()));
+      }
+    }
+    boolean lost = !trial.grounds().isEmpty() && !winningSinceMillis.containsColumn(rival);
+    nextTrialMillis.put(rival, nowMillis + (lost ? LOST_TRIAL_PAUSE_MILLIS : TRIAL_PAUSE_MILLIS));
+    return Optional.ofNullable(verdict);
+  }
+
+  private boolean stands(Ground ground) {
+    return switch (ground) {
+      case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 2 * service.roundTripMillis();
+      case STUCK -> service.proposals().millis() > STUCK_MILLIS;
+      case BEHIND -> service.behind();
+      case STARVED -> service.pausedPercent() >= STARVED_PERCENT;
+      case FAR -> service.roundTripMillis() > FAR_MILLIS;
+      case AWAY -> service.followers().stream().anyMatch(Follower::preferred);
+    };
+  }
+
+  private boolean isRival(Follower follower) {
+    return follower.eligible()
+        && (follower.preferred() || standing.stream().anyMatch(ground -> ground != Ground.AWAY));
+  }
+
+  private long backlog(Ground ground) {
+    return switch (ground) {
+      case CLOGGED -> service.links().bytes();
+      case STUCK -> service.proposals().bytes();
+      case BEHIND, STARVED, FAR, AWAY -> 0;
+    };
+  }
+
+  /** A trial sends to one node fewer than a leader does, which in a log of three is half. */
+  private boolean wins(Member rival, Ground ground, Result result, int trialBytes) {
+    long loadedMillis = result.millis() * Math.max(1, backlog(ground) / MAX_TRIAL_BYTES);
+    boolean fair = 2L * trialBytes >= Math.min(backlog(ground), MAX_TRIAL_BYTES);
+    // Or the successor would soon be found wanting in its turn.
+    boolean noWorse = result.millis() <= Math.max(FAR_MILLIS, 2 * service.roundTripMillis());
+    return fair
+        && switch (ground) {
+          case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 3 * loadedMillis;
+          case STUCK -> service.proposals().millis() > STUCK_MILLIS + 3 * loadedMillis;
+          case BEHIND -> noWorse;
+          case STARVED -> noWorse && result.pausedPercent() <= FED_PERCENT;
+          case FAR -> service.roundTripMillis() > FAR_MILLIS + 2 * result.millis();
+          case AWAY ->
+              noWorse
+                  && result.pausedPercent() < STARVED_PERCENT
+                  && service.followers().stream()
+                      .anyMatch(each -> each.preferred() && each.member().equals(rival));
+        };
+  }
+}

@@ -3,7 +3,7 @@ import { createHash } from 'node:crypto';
 import { gunzipSync } from 'node:zlib';
 import { base64, check, micros, moment, only, optionalTime, parseStrictly, same, sha256, text, u64 } from './encodings.mjs';
 import { weakGuards } from './guards.mjs';
-import { declarationsHash, memberBytes, registryLeaf, revokeLeaf, revokes, sealLeaf, statementFields } from './leaves.mjs';
+import { afterRecovery, declarationsHash, memberBytes, registryLeaf, revokeLeaf, revokes, sealLeaf, statementFields } from './leaves.mjs';
 import { checkConsistency, checkGrowthAlone, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
 import { summarize } from './summary.mjs';
 import { openLog, openTally } from './trust.mjs';
@@ -108,7 +108,7 @@ class Registry {
 
 /** @param {any} request @param {any} selection @returns {any[]} its revokes, each with its `leaf` and `salt` */
 function revokesOf(request, selection) {
-  only(request, 'leaf cluster first requester requested accepted bound_millis registry_version revokes', 'case');
+  only(request, 'leaf cluster first requester requested accepted bound_millis registry_version revokes', 'case recovery');
   const accepted = micros(request.accepted.latest);
   const { case: reference = request.case, from, until } = selection;
   const inRange = (!from || micros(from) <= accepted) && (!until || accepted < micros(until));
@@ -149,7 +149,7 @@ export function verifyBundle(file, trust, kept) {
   const [header] = parts.bundle;
   only(header, 'format manifest manifest_leaf checkpoint endorsement', 'tally consistency');
   const untallied = parts.seal.some((seal) => 'open_work' in seal) ? 2 : 1;
-  const withHolds = parts.request.some((request) => request.revokes.some((/** @type {any} */ item) => 'hold' in item));
+  const withHolds = parts.request.some((request) => 'recovery' in request || request.revokes.some((/** @type {any} */ item) => 'hold' in item));
   check(header.format === (withHolds ? 4 : 'tally' in header ? 3 : untallied), 'its format was changed');
   const { manifest } = header;
   const log = openLog(header, trust);
@@ -200,6 +200,7 @@ export function verifyBundle(file, trust, kept) {
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +
     (restored ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
+    afterRecovery(parts.request.at(-1).recovery) +
     weakGuards(parts.registry.flatMap((step) => step.joined)) + counted +
     (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}`;
 }

@@ -31,13 +31,23 @@ export function revokeLeaf(r, salt) {
   same(r.target, Object.fromEntries(parts.filter(([, part]) => part !== '')), 'target');
   check(typeof r.known === 'boolean', 'bad boolean');
   const [version, kind, hold] = holdPart(r);
-  return [version, kind, [
+  const fields = [
     base64(salt, 16), text(r.cluster), u64(r.id), text(patient), text(app), text(scope),
     u32(r.epoch), u8(Number(r.known)), text(r.requester), moment(r.requested), moment(r.accepted),
     u32(r.bound_millis), u64(r.registry_version), ...('ended' in r ? [u32(r.ended)] : []),
     ...hold, ...('case' in r ? [text(r.case)] : []),
-  ]];
+  ];
+  if (!('recovery' in r)) return [version, kind, fields];
+  only(r.recovery, 'id from until');
+  const { id, from, until } = r.recovery;
+  return [4, 'G', [u64(id), time(from), time(until), u8(version), Buffer.from(kind), ...fields]];
 }
+
+/** @param {any} recovery a verified one, if any @returns {string} what the reader must know of it */
+export const afterRecovery = (recovery) => recovery
+  ? `; after RECOVERY ${recovery.id}, so revokes and hosts from ${recovery.from} to ${recovery.until} may be missing, ` +
+    "and only the operator's word says that the lost log was off by then"
+  : '';
 
 /** @param {any} c */
 export function memberBytes(c) {

@@ -2,7 +2,7 @@
 import { existsSync, readFileSync } from 'node:fs';
 import { check, micros, only, parseStrictly, same } from './encodings.mjs';
 import { weakGuards } from './guards.mjs';
-import { declarationsHash, registryDigest, registryLeaf, revokeLeaf, revokes, sealLeaf, shortfalls, statementFields } from './leaves.mjs';
+import { afterRecovery, declarationsHash, registryDigest, registryLeaf, revokeLeaf, revokes, sealLeaf, shortfalls, statementFields } from './leaves.mjs';
 import { checkLeaf } from './merkle.mjs';
 import { openLog } from './trust.mjs';
 
@@ -107,7 +107,7 @@ export function verifyReceipt(file, bytes, trust) {
   check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
   only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
     'last_stale completed registry_version counts fenced expired_hosts components proof',
-    'ended case hold restored absent open_work');
+    'ended case hold recovery restored absent open_work');
   const { proof } = r;
   only(proof, 'salt seal revoke_leaf registry_leaf seal_leaf checkpoint endorsement', 'declared');
   check(!('declared' in proof) || proof.declared.length > 0, 'declared is empty');
@@ -137,5 +137,5 @@ export function verifyReceipt(file, bytes, trust) {
   const held = action === 'hold' ? `a HOLD of ${r.hold.covered} live grants, which revoked nothing; until it is lifted, ` : '';
   const barred = action === 'revoke_and_bar' ? '; the app was barred' : '';
   return `receipt ${r.id}: ${held}the guarded work of all ${r.counts.total} components stopped by ${r.last_stale}` +
-    `${called}${work}${ended}${barred}${restored}${absent}${weakGuards(r.components)}; signed by ${log.signers}`;
+    `${called}${work}${ended}${barred}${restored}${afterRecovery(r.recovery)}${absent}${weakGuards(r.components)}; signed by ${log.signers}`;
 }

@@ -23,6 +23,7 @@ import io.fenceline.cli.grants.ConsentCommand;
 import io.fenceline.cli.grants.GrantCommand;
 import io.fenceline.cli.grants.GrantsCommand;
 import io.fenceline.cli.grants.HoldCommands;
+import io.fenceline.cli.grants.RecoverCommands;
 import io.fenceline.cli.grants.RevokeCommand;
 import io.fenceline.cli.local.DownCommand;
 import io.fenceline.cli.local.UpCommand;
@@ -87,6 +88,7 @@ public final class Main {
           KeyRingCommands.class,
           NodeCommands.class,
           BackupCommand.class,
+          RecoverCommands.class,
           RestoreCommand.class,
           ArchiveCommand.class,
           HelpCommand.class);

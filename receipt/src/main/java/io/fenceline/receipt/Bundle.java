@@ -19,8 +19,9 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
   /** The oldest format that can say it all, with or without a {@link Tally}. */
   public static int formatOf(Evidence evidence, boolean tallied) {
     if (evidence.requests().stream()
-        .flatMap(request -> request.revokes().stream())
-        .anyMatch(item -> item.hold() != null)) {
+        .anyMatch(request ->
+            request.recovery() != null
+                || request.revokes().stream().anyMatch(item -> item.hold() != null))) {
       return 4;
     }
     if (tallied) {

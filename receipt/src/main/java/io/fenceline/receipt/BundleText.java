@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A bundle's summary in plain words. */
 public final class BundleText {
@@ -86,6 +87,10 @@ public final class BundleText {
                     .formatted(time(tally.unverified().until())))
             .orElse(
                 "Only the node that exported these revokes has counted them, so it COULD HAVE LEFT ONE OUT. Export them again."));
+    bundle.evidence().requests().stream()
+        .flatMap(request -> Stream.ofNullable(request.recovery()))
+        .distinct()
+        .forEach(recovery -> lead.add(recovery.describe()));
     if (bundle.followsARestore()) {
       lead.add(
           "The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");

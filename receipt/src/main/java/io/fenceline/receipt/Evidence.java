@@ -79,6 +79,7 @@ public record Evidence(
       Moment accepted,
       int boundMillis,
       long registryVersion,
+      @Nullable Recovery recovery,
       List<Item> revokes) {
     public Request {
       requireNonNull(cluster, "cluster is missing");
@@ -103,7 +104,8 @@ public record Evidence(
           accepted,
           boundMillis,
           registryVersion,
-          item.hold());
+          item.hold(),
+          recovery);
     }
   }
 

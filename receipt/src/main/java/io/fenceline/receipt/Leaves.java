@@ -20,7 +20,7 @@ public final class Leaves {
   public static byte[] revoke(Revoke revoke, byte[] salt) {
     Target target = revoke.target();
     Leaves leaf =
-        start(revoke.format(), revoke.action().code())
+        start(revoke)
             .raw(salt)
             .text(revoke.cluster())
             .u64(revoke.id())
@@ -109,6 +109,21 @@ public final class Leaves {
   /** Each kind of leaf has its own version, since one receipt's leaves can span an upgrade. */
   private static Leaves start(int version, char kind) {
     return new Leaves().u8(version).u8(kind);
+  }
+
+  /**
+   * After a recovery, a leaf of its own kind wraps the one that the revoke would otherwise have.
+   */
+  private static Leaves start(Revoke revoke) {
+    Recovery recovery = revoke.recovery();
+    Leaves leaf =
+        recovery == null
+            ? new Leaves()
+            : start(4, 'G')
+                .u64(recovery.id())
+                .u64(Moment.micros(recovery.from()))
+                .u64(Moment.micros(recovery.until()));
+    return leaf.u8(revoke.ownFormat()).u8(revoke.action().code());
   }
 
   private byte[] leafHash() {

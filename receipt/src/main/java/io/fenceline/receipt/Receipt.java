@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param ended how many live grants it ended; null for a revoke from before they were counted
  * @param caseReference the case that the requester filed it under, if any
  * @param hold what it did to a hold; null for a plain revoke
+ * @param recovery the one that its cluster began with, if any
  * @param boundMillis the published bound
  * @param lastStale the latest moment at which stale work could have run
  * @param completed absent while the receipt is pending
@@ -47,6 +48,7 @@ public record Receipt(
     @Nullable Integer ended,
     @JsonProperty("case") @Nullable String caseReference,
     @Nullable HoldStep hold,
+    @Nullable Recovery recovery,
     String requester,
     Moment requested,
     Moment accepted,
@@ -132,6 +134,7 @@ public record Receipt(
         revoke.ended(),
         revoke.caseReference(),
         revoke.hold(),
+        revoke.recovery(),
         revoke.requester(),
         revoke.requested(),
         revoke.accepted(),
@@ -182,6 +185,7 @@ public record Receipt(
         ended,
         caseReference,
         hold,
+        recovery,
         requester,
         requested,
         accepted,
@@ -239,6 +243,7 @@ public record Receipt(
         accepted,
         boundMillis,
         registryVersion,
-        hold);
+        hold,
+        recovery);
   }
 }

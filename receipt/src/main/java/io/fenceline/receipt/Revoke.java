@@ -20,7 +20,8 @@ public record Revoke(
     Moment accepted,
     int boundMillis,
     long registryVersion,
-    @Nullable HoldStep hold) {
+    @Nullable HoldStep hold,
+    @Nullable Recovery recovery) {
   public Revoke {
     Checks.require(hold == null || ended != null, "ended is missing");
   }
@@ -31,6 +32,11 @@ public record Revoke(
 
   /** The version of its leaf. Format 1 did not count the grants that a revoke ended. */
   int format() {
+    return recovery != null ? 4 : ownFormat();
+  }
+
+  /** The same, but for a recovery. */
+  int ownFormat() {
     return hold != null ? 4 : ended == null ? 1 : 2;
   }
 

@@ -59,6 +59,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
       lead.add("The app was also barred, so it gets no new grant until that bar is lifted.");
     }
     lead.add(standing(r, call) + unheard(r) + waited(r) + absence(r));
+    if (r.recovery() != null) {
+      lead.add(r.recovery().describe());
+    }
     weak.warning().forEach(lead::add);
     if (roster == null && r.counts().total() > 0) {
       lead.add(
@@ -95,10 +98,14 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     return new Wording(
         "Lift receipt %d: %s".formatted(r.id(), word(r.state())),
         List.of(
-            subject(r.target())
-                + " was freed of one hold, which covered "
-                + liveGrants(covered(r))
-                + ".",
+            isOfRecovery(r.target())
+                ? "The consent system confirmed "
+                    + liveGrants(covered(r))
+                    + ", which the recovery holds no longer. It holds the others as before."
+                : subject(r.target())
+                    + " was freed of one hold, which covered "
+                    + liveGrants(covered(r))
+                    + ".",
             "A grant that another hold covers stays held, and one that was revoked stays revoked. This does not say that any work stopped."),
         List.of(facts(r)),
         List.of(FOR_READING));
@@ -122,7 +129,15 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
     return time(r.lastStale()) + (r.action().revokes() ? "" : ", for as long as the hold is open");
   }
 
+  /** Only a recovery's hold, and the lifts that confirm its grants, name nobody. */
+  private static boolean isOfRecovery(Target t) {
+    return t.patient().isEmpty() && t.app().isEmpty();
+  }
+
   private static String subject(Target t) {
+    if (isOfRecovery(t)) {
+      return "Every app's access to every patient's records";
+    }
     String patient = "patient " + quote(t.patient());
     if (t.app().isEmpty()) {
       return "Every app's access to the records of " + patient;
@@ -136,6 +151,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   }
 
   private static String effect(Receipt r) {
+    if (!r.known() && r.recovery() != null) {
+      return " was to be withdrawn, but no grant ended. The log knows of no such grant, so check the spelling. Any that was given in the recovery's gap is lost, and its tickets never work.";
+    }
     if (!r.known() && r.id() >= Receipt.IDS_SKIPPED_BY_RESTORE) {
       return " was to be withdrawn, but no grant ended. The log knows of no such grant, so check the spelling. It was restored from a backup, which ended every grant and dropped those given after the backup.";
     }

@@ -16,6 +16,7 @@ import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -493,6 +494,37 @@ public final class FencelineClient implements AutoCloseable {
   public CompletableFuture<List<HistoryGap>> restores() {
     record Listed(List<HistoryGap> restores) {}
     return quick(query(Exchange.get("/v1/restores"), Listed.class)).thenApply(Listed::restores);
+  }
+
+  /** The last recovery, unless there has been none since the cluster was founded or restored. */
+  public CompletableFuture<Optional<Recovered>> recovery() {
+    return quick(query(Exchange.get("/v1/recovery"), Recovered.Last.class))
+        .thenApply(reply -> Optional.ofNullable(reply.last()));
+  }
+
+  /** States that all that is known of a recovery's gap is applied. Repeat it until that is open. */
+  public CompletableFuture<Optional<Recovered>> openRecovery() {
+    return quick(query(Exchange.of(HttpMethod.POST, "/v1/recovery/opening"), Recovered.Last.class))
+        .thenApply(reply -> Optional.ofNullable(reply.last()));
+  }
+
+  /** Frees up to {@link ApiProtocol#MAX_BATCH} recovered grants, on the word of an export. */
+  public CompletableFuture<List<Recovered.Outcome>> confirm(
+      List<Recovered.Standing> grants, Instant exported, boolean preview) {
+    String uri =
+        "/v1/recovery/confirmations?preview="
+            + preview
+            + Exchange.parameter("exported", exported.toString());
+    return bulk(query(
+            Exchange.post(uri, ApiProtocol.encode(Map.of("grants", grants))),
+            Recovered.Outcomes.class))
+        .thenApply(Recovered.Outcomes::outcomes);
+  }
+
+  /** A page of what has not been revoked since the recovery, or only of what it still holds. */
+  public CompletableFuture<Recovered.Page> recovered(Recovered.Place from, boolean unconfirmed) {
+    String uri = "/v1/recovery/grants?unconfirmed=" + unconfirmed;
+    return bulk(query(Exchange.post(uri, ApiProtocol.encode(from)), Recovered.Page.class));
   }
 
   public CompletableFuture<Archive> archive() {

@@ -130,6 +130,9 @@ public final class BulkFile {
       if (row.ends() != null) {
         bytes.writeUTF(row.ends().toString());
       }
+      if (row.since() != null) {
+        bytes.writeLong(row.since().toEpochMilli());
+      }
     }
     return Hashing.sha256().hashBytes(bytes.toByteArray()).toString();
   }

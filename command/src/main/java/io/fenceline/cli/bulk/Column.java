@@ -10,7 +10,9 @@ enum Column {
   APP,
   SCOPE,
   EPOCH,
-  ENDS;
+  ENDS,
+  /** Only an export that confirms grants has it, so no heading means it unless it is mapped. */
+  SINCE;
 
   private static final CharMatcher LETTERS_AND_DIGITS =
       CharMatcher.forPredicate(Character::isLetterOrDigit);

@@ -31,6 +31,11 @@ final class EndDate {
   private EndDate() {}
 
   static @Nullable Instant parse(String text) {
+    return parse("end", text);
+  }
+
+  /** Reads another time, which errors call by that name, in the same forms. */
+  static @Nullable Instant parse(String name, String text) {
     if (text.isEmpty() || text.equals("infinity")) {
       return null;
     }
@@ -39,8 +44,8 @@ final class EndDate {
       return end.isBefore(NEVER) ? end.truncatedTo(ChronoUnit.MICROS) : null;
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(
-          "the end must be a date, a time and a zone, such as 2027-01-31T09:00:00Z, not '%s'"
-              .formatted(Printable.of(text)),
+          "the %s must be a date, a time and a zone, such as 2027-01-31T09:00:00Z, not '%s'"
+              .formatted(name, Printable.of(text)),
           e);
     }
   }

@@ -28,7 +28,7 @@ public final class Headings {
     ignoredHeadings.forEach(heading -> ignored.add(plain(heading)));
     for (String mapping : mappings) {
       String[] sides = mapping.split("=", 2);
-      Column column = Column.named(sides[0]).orElse(null);
+      Column column = sides[0].equals("since") ? Column.SINCE : Column.named(sides[0]).orElse(null);
       if (column == null || sides.length < 2 || sides[1].isBlank()) {
         throw new IllegalArgumentException(
             "--column takes patient, app, scope, epoch or ends and a heading, as in"

@@ -111,7 +111,12 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
     Limits.check(target.setPatient(patient).setApp(app).setScope(scope).build(), !granting);
     Target named = new Target(patient, app, scope);
     return granting
-        ? new Row(line, named, epoch(cells), EndDate.parse(text(cells, Column.ENDS)))
+        ? new Row(
+            line,
+            named,
+            epoch(cells),
+            EndDate.parse(text(cells, Column.ENDS)),
+            EndDate.parse("start", text(cells, Column.SINCE)))
         : new Row(line, named, 0, null);
   }
 

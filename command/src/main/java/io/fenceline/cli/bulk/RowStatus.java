@@ -13,6 +13,12 @@ public enum RowStatus {
   OTHER_EPOCH("in another epoch, so not granted", true),
   HELD("under a hold or a bar, so not granted", true),
   END_PASSED("past their end, so not granted", true),
+  CONFIRMED("confirmed", false),
+  WOULD_CONFIRM("would be confirmed", false),
+  CONFIRMED_EARLIER("confirmed by an earlier run or row", false),
+  NOT_RECOVERED("not among the recovered grants, so not confirmed", true),
+  TOO_RECENT("not shown to have stood since before the gap, so still held", true),
+  OVER("past their end, so still held", true),
   REVOKED("revoked", false),
   GRANTED_AGAIN("revoked by an earlier run, and GRANTED AGAIN since", true),
   WOULD_REVOKE("granted now, and would be revoked", false),
@@ -43,6 +49,9 @@ public enum RowStatus {
           "the live grant keeps its earlier end, "
               + detail
               + "; if this row is newer, give --extend";
+      case NOT_RECOVERED ->
+          "it was given in the gap, or has been revoked; if it stands, grant it and import its data again";
+      case TOO_RECENT -> "it may have been withdrawn and given again in the gap, so it stays held";
       case UNKNOWN -> "matches no known grant; check the spelling, and any leading zeros";
       case NOT_GRANTED_NOW -> "ends no live grant, as an earlier revoke or row has covered it";
       case GRANTED_AGAIN ->

@@ -22,10 +22,13 @@ import picocli.CommandLine.Parameters;
     description = {
       "Founds the cluster again from a backup, in the cluster's directory.",
       "Receipts are kept. Every grant, ticket, token and credential ends, since the backup cannot"
-          + " know which were revoked or withdrawn later."
+          + " know which were revoked or withdrawn later. To keep stored data, see 'recover'."
     })
 public final class RestoreCommand extends BaseCommand {
-  @Parameters(paramLabel = "BACKUP", description = "A directory from 'fenceline backup'.")
+  @Parameters(
+      paramLabel = "BACKUP",
+      description =
+          "A directory from 'fenceline backup', or a surviving node's 'data', which is newer.")
   Path backup = Path.of("");
 
   @Option(
@@ -49,7 +52,8 @@ public final class RestoreCommand extends BaseCommand {
                its machine, and start them all.
             2. Issue a new credential for each host, and a new token for each caller.
             3. On each host, stop the agent, remove its table and start it.
-            4. Grant again from your record of consent.
+            4. Give 'revoke --evidence' any later receipts, which also places their bars again.
+            5. Grant again from your record of consent.
             """
                 .formatted(String.join(", ", restore.nodes()), restore.replaced(), directory.path));
     if (restore.lost() != null) {

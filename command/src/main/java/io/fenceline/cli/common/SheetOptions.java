@@ -44,6 +44,14 @@ public final class SheetOptions {
       description = "Pass over the first lines, if a title there could be taken for a row.")
   public int skipLines;
 
+  /** Checks an export of grants, each with the time since which it has stood. */
+  public BulkFile checkExport(Path path, Consumer<Finding> findings) throws IOException {
+    if (columns.stream().noneMatch(mapping -> mapping.startsWith("since="))) {
+      columns.add("since=since");
+    }
+    return check(path, true, TargetKind.GRANTS, findings);
+  }
+
   public BulkFile check(Path path, boolean granting, TargetKind reach, Consumer<Finding> findings)
       throws IOException {
     RowRules rules = new RowRules(granting, reach, new Headings(columns, ignored));

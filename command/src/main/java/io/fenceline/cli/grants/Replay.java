@@ -1,6 +1,7 @@
 package io.fenceline.cli.grants;
 
 import static io.fenceline.client.FencelineClient.await;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.fenceline.cli.bulk.BatchSplitter;
@@ -26,18 +27,20 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends again the revokes that exported receipts and bundles prove, and that a restore has dropped
- * from the history. They end no grant, as the restore has ended all. They keep older Consents from
- * giving those grants again.
+ * Sends again the revokes, holds and bars that exported receipts and bundles prove, and that a
+ * restore or a recovery has dropped from the history. After a restore the revokes end no grant, as
+ * it has ended all. They keep older Consents from giving those grants again.
  */
 final class Replay {
   private static final int AT_ONCE = 500;
@@ -48,15 +51,20 @@ final class Replay {
    * @param revokes all that the files prove
    * @param sent those that the history lacked, and that this run or an earlier one sent again
    * @param grantedSince those that it lacked, and that were left alone
+   * @param held the holds and bars that it lacked, and that are open again
    */
-  record Result(boolean dryRun, long revokes, long sent, long grantedSince) {
+  record Result(boolean dryRun, long revokes, long sent, long grantedSince, long held) {
     String describe() {
-      return "The files prove %,d revokes. %s %,d that the restore had dropped.%s"
+      return "The files prove %,d revokes. %s %,d that the restore had dropped.%s%s"
           .formatted(
               revokes,
               dryRun ? "Unless an earlier run has, this would send again" : "Sent again",
               sent,
-              grantedSince == 0 ? "" : " LEFT ALONE: %,d, as named above.".formatted(grantedSince));
+              grantedSince == 0 ? "" : " LEFT ALONE: %,d, as named above.".formatted(grantedSince),
+              held == 0
+                  ? ""
+                  : " Holds and bars %s: %,d."
+                      .formatted(dryRun ? "to place again" : "placed again", held));
     }
   }
 
@@ -66,11 +74,17 @@ final class Replay {
       String filed = RestoreGap.caseOfReplay(one.requester(), one.caseReference(), one.requested());
       return new Proven(one.cluster(), one.id(), one.target(), filed);
     }
+
+    String key() {
+      return "again-" + cluster + "-" + id;
+    }
   }
 
   private final FencelineClient client;
   private final Consumer<Object> notes;
   private final Set<Proven> proven = new LinkedHashSet<>();
+  private final Set<Proven> holds = new LinkedHashSet<>();
+  private final Set<Long> closed = new HashSet<>();
 
   /** Verifies every file before anything is sent. */
   Replay(FencelineClient client, List<Path> files, Consumer<Object> notes) throws IOException {
@@ -90,15 +104,35 @@ final class Replay {
     }
   }
 
+  /** Leaves alone a revoke that would end a grant, which may have been given since. */
   Result run(boolean dryRun) {
+    return sendWith(dryRun, dropped -> dryRun ? endingNothing(dropped).size() : send(dropped));
+  }
+
+  /** For a recovery that is not open yet. Every live grant is then older than these revokes. */
+  Result runBeforeAnyGrant(boolean dryRun) {
+    return sendWith(
+        dryRun,
+        dropped -> {
+          if (!dryRun) {
+            dropped.stream()
+                .map(one -> client.revoke(one.target, one.key(), one.caseReference))
+                .toList()
+                .forEach(Revocation::await);
+          }
+          return dropped.size();
+        });
+  }
+
+  private Result sendWith(boolean dryRun, ToIntFunction<List<Proven>> sender) {
     long sent = 0;
     long lacking = 0;
     for (List<Proven> some : Lists.partition(List.copyOf(proven), AT_ONCE)) {
       List<Proven> dropped = dropped(some);
       lacking += dropped.size();
-      sent += dryRun ? endingNothing(dropped).size() : send(dropped);
+      sent += sender.applyAsInt(dropped);
     }
-    return new Result(dryRun, proven.size(), sent, lacking - sent);
+    return new Result(dryRun, proven.size(), sent, lacking - sent, holdAgain(dryRun));
   }
 
   private void read(Verifier verifier, Path file) throws IOException, VerificationException {
@@ -111,21 +145,50 @@ final class Replay {
         add(one);
       }
     } else {
-      Revoke one = verifier.verify(bytes).revoke();
-      if (one.action().revokes()) {
-        add(one);
-      } else {
-        notes.accept(
-            Printable.of(file + " is of a " + one.action() + " and no revoke, so it is left out"));
-      }
+      add(verifier.verify(bytes).revoke());
     }
   }
 
   private void add(Revoke one) {
-    if (proven.add(Proven.of(one)) && one.action() == HoldStep.Action.REVOKE_AND_BAR) {
+    if (one.action().revokes()) {
+      proven.add(Proven.of(one));
+    }
+    if (one.action() == HoldStep.Action.HOLD || one.action() == HoldStep.Action.REVOKE_AND_BAR) {
+      holds.add(new Proven(one.cluster(), one.id(), one.target(), one.caseReference()));
+    }
+    if (one.hold() != null) {
+      closed.add(one.hold().closes());
+    }
+  }
+
+  /** A bar becomes a hold of its app, which refuses grants just the same, and ends none. */
+  private long holdAgain(boolean dryRun) {
+    long placed = 0;
+    for (Proven hold : holds) {
+      boolean ofRecovery = hold.target.patient().isEmpty() && hold.target.app().isEmpty();
+      if (!ofRecovery && !closed.contains(hold.id) && !isKept(hold, client.receipt(hold.id))) {
+        placed += dryRun || place(hold) ? 1 : 0;
+      }
+    }
+    return placed;
+  }
+
+  private boolean place(Proven hold) {
+    try {
+      await(
+          client.hold(
+              hold.target,
+              requireNonNull(hold.caseReference),
+              "receipt " + hold.id + " was lost with its log",
+              hold.key() + "-hold"));
+      return true;
+    } catch (FencelineException refusal) {
+      if (!refusal.problem().is(Problem.Kind.NOT_DONE)) {
+        throw refusal;
+      }
       notes.accept(
-          "receipt %d also barred its app, and no bar is sent again; see 'fenceline hold list'"
-              .formatted(one.id()));
+          "the hold of receipt " + hold.id + " was placed again, and has been closed since");
+      return false;
     }
   }
 
@@ -202,7 +265,8 @@ final class Replay {
   }
 
   private Revocation<Receipt> send(Proven revoke) {
-    String key = "again-" + revoke.cluster + "-" + revoke.id;
-    return client.revokeOnly(revoke.target, ApiProtocol.NO_TICKET, key, revoke.caseReference);
+
+    return client.revokeOnly(
+        revoke.target, ApiProtocol.NO_TICKET, revoke.key(), revoke.caseReference);
   }
 }

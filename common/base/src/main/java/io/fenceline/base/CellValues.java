@@ -53,6 +53,11 @@ public final class CellValues {
     return isHeld(value) ? value + TURN : value;
   }
 
+  /** The same count, which must be one that can be held, with these turns, which are not 0. */
+  static int withTurns(int value, int turns) {
+    return MARK | turns * TURN | count(value);
+  }
+
   /** The later of two values of one cell. */
   public static int later(int one, int other) {
     int byCount = Integer.compare(count(one), count(other));

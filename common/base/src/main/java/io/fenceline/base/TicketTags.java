@@ -1,5 +1,7 @@
 package io.fenceline.base;
 
+import java.util.List;
+
 /**
  * Tells the tickets that a cluster issued from all others. The table cannot: a revoked grant's next
  * stamp is there from the moment of the revoke, whether or not it is ever granted. So the log mixes
@@ -8,10 +10,38 @@ package io.fenceline.base;
  * @param untaggedBelow in a cluster that release 0.1.0 founded, lower stamps have no tag, as in its
  *     stored tickets. Any later revoke takes a grant's stamp to this or higher. Otherwise 0.
  * @param untaggedThrough the position after which no stamp has changed and stayed below that
+ * @param earlier what remains of each log that this one was recovered from, by {@linkplain
+ *     CarriedCells generation}
  */
 public record TicketTags(
-    long cluster, long key0, long key1, int untaggedBelow, long untaggedThrough) {
+    long cluster,
+    long key0,
+    long key1,
+    int untaggedBelow,
+    long untaggedThrough,
+    List<Earlier> earlier) {
   private static final int MESSAGE_BYTES = 3 * Integer.BYTES;
+
+  /** A lost log's tags, and the grants, apps and position of the state that was recovered. */
+  public record Earlier(TicketTags tags, int grants, int apps, long position) {}
+
+  /** Of a cluster that has never been recovered. */
+  public TicketTags(long cluster, long key0, long key1, int untaggedBelow, long untaggedThrough) {
+    this(cluster, key0, key1, untaggedBelow, untaggedThrough, List.of());
+  }
+
+  /** The tags of a live grant that has these cells. A carried grant keeps its old ticket. */
+  public TicketTags forCells(int ofGrant, int ofApp) {
+    int generation = generationOfCells(ofGrant, ofApp);
+    return generation == earlier.size() ? this : earlier.get(generation).tags();
+  }
+
+  /** The earliest generation whose tickets both cells let pass. */
+  public int generationOfCells(int ofGrant, int ofApp) {
+    int present = earlier.size();
+    return Math.max(
+        CarriedCells.generation(ofGrant, present), CarriedCells.generation(ofApp, present));
+  }
 
   public Ticket issue(int grant, int app, int stamp) {
     return new Ticket(tagged(grant, app, stamp), grant, app, stamp);

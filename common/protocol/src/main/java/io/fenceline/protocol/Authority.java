@@ -1,5 +1,7 @@
 package io.fenceline.protocol;
 
+import com.google.protobuf.ByteString;
+import io.fenceline.protocol.pb.RecoveryStatement;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -75,6 +77,11 @@ public final class Authority {
   public void save(Path directory) throws IOException {
     Pem.write(directory.resolve(CERTIFICATE_FILE), List.of(certificate), null);
     Pem.write(directory.resolve(KEY_FILE), List.of(), key);
+  }
+
+  /** Makes a {@link RecoverySignature}. */
+  public ByteString signRecovery(RecoveryStatement recovery, long cluster) {
+    return RecoverySignature.sign(recovery, cluster, key);
   }
 
   public X509Certificate certificate() {

@@ -7,6 +7,7 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -15,6 +16,8 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   private static final long TEND_NANOS = 20_000_000;
   private static final long VERIFY_NANOS = 500_000_000;
 
+  private final Path directory;
+  private final CredentialKeeper credential;
   private final EventLoop loop;
   private final Consumer<Throwable> onFailure;
   private final HostResources resources;
@@ -36,6 +39,8 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       Consumer<Throwable> onFailure)
       throws IOException {
     this.loop = loop;
+    this.directory = options.directory();
+    this.credential = credential;
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
     resources = new HostResources(recovery);
@@ -79,6 +84,13 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   @Override
   public void received(int node, ToAgent message) {
     guarded(() -> {
+      if (message.hasNodeState()) {
+        RecoveredLog.follow(
+            message.getNodeState(),
+            resources.table.writer.table(),
+            credential.current().credential(),
+            directory);
+      }
       core.received(node, message);
       // A clock's answer is worth less for every moment that it waits.
       links.flush();

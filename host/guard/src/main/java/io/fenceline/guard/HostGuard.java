@@ -300,7 +300,7 @@ final class HostGuard implements Guard {
 
   @Override
   public boolean isForeign(Ticket ticket) {
-    return fromTable(table -> table.hasCluster() && !ticket.isOf(table.cluster()), false);
+    return fromTable(table -> table.isForeign(ticket), false);
   }
 
   @Override

@@ -134,9 +134,14 @@ public record ClusterFiles(Path directory) {
     return configs;
   }
 
+  /** Holds a directory for each host that was issued a credential here. */
+  public Path hostsDirectory() {
+    return directory.resolve(HOSTS);
+  }
+
   /** Where {@link #issueHost} puts a host's credential, for {@link Credential#load}. */
   public Path hostDirectory(String host) {
-    return directory.resolve(HOSTS).resolve(Identity.checkName(host));
+    return hostsDirectory().resolve(Identity.checkName(host));
   }
 
   /** Issues and saves a host's credential. One that is there already is never replaced. */
@@ -338,7 +343,16 @@ public record ClusterFiles(Path directory) {
     return directory.resolve("secrets").resolve(file);
   }
 
-  private Authority authority() throws IOException {
+  /** The authority's certificate, and those that it has replaced, as far as they are still here. */
+  List<Path> authorityFiles() throws IOException {
+    List<Path> all = new ArrayList<>(List.of(authorityFile()));
+    try (var replaced = Files.newDirectoryStream(directory, "replaced-*")) {
+      replaced.forEach(each -> all.add(each.resolve(Authority.CERTIFICATE_FILE)));
+    }
+    return all.stream().filter(Files::exists).toList();
+  }
+
+  Authority authority() throws IOException {
     return Authority.load(secret(""));
   }
 

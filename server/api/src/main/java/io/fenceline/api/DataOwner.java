@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.DurableFiles;
+import io.fenceline.protocol.HostCertificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
 
 /**
  * Ties a node's data to its cluster's certificate authority. Raft tells logs apart by terms and
@@ -45,8 +49,29 @@ public final class DataOwner {
     record(Files.createDirectories(config.data()).resolve(FILE), hash(credential));
   }
 
+  /** Refuses a node's data unless it is known to be of one of these authorities. */
+  static void requireAmong(Path data, List<Path> authorities) throws IOException {
+    Path file = data.resolve(FILE);
+    String kept = Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1);
+    for (Path authority : authorities) {
+      ByteString pem = ByteString.copyFrom(Files.readAllBytes(authority));
+      if (kept.contains(hash(HostCertificates.readChain(pem).getFirst()).toString())) {
+        return;
+      }
+    }
+    throw new IOException(
+        isSound(kept)
+            ? data + " belongs to another cluster"
+            : "nothing shows which cluster %s belongs to. If it is this one's, run 'fenceline node claim' on its node first"
+                .formatted(data));
+  }
+
   private static HashCode hash(Credential credential) {
-    return Hashing.sha256().hashBytes(credential.authority().getPublicKey().getEncoded());
+    return hash(credential.authority());
+  }
+
+  private static HashCode hash(X509Certificate authority) {
+    return Hashing.sha256().hashBytes(authority.getPublicKey().getEncoded());
   }
 
   /** It says the same twice, so that damage to it does not pass for another hash. */

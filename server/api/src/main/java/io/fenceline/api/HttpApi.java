@@ -16,6 +16,7 @@ import io.fenceline.api.endpoint.HoldEndpoints;
 import io.fenceline.api.endpoint.LogClient;
 import io.fenceline.api.endpoint.MonitorEndpoints;
 import io.fenceline.api.endpoint.ReceiptEndpoints;
+import io.fenceline.api.endpoint.RecoveryEndpoints;
 import io.fenceline.api.endpoint.RestoreEndpoints;
 import io.fenceline.api.endpoint.RevokeEndpoints;
 import io.fenceline.api.endpoint.RevokeGroupEndpoint;
@@ -122,6 +123,7 @@ final class HttpApi implements AutoCloseable {
                 new DeclarationEndpoints(log, administration).all(),
                 new AdminEndpoints(node, keys.signer(), log, receipts).all(),
                 new RestoreEndpoints(log).all(),
+                new RecoveryEndpoints(log, pool("recovery", 2)).all(),
                 new CredentialEndpoints(log, keys, records, administration).all(),
                 StaticFiles.all())
             .flatMap(List::stream)

@@ -42,9 +42,19 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
   private static final Pattern KEYS_FORMAT =
       Pattern.compile("(?:" + Pattern.quote(KEYS_HEADER) + ")?([0-9a-f]{64})");
 
-  /** Gives every node in the cluster's directory new keys, and the backup as its data. */
+  /**
+   * Gives every node in the cluster's directory new keys, and the backup as its data.
+   *
+   * @param given a backup, or a surviving node's data, which has the later receipts, holds and bars
+   */
   public static Restore run(ClusterFiles files, Path given) throws IOException {
-    Path backup = Files.isDirectory(given) ? given.toRealPath() : given;
+    try (Remains remains = Remains.check(files, given)) {
+      Path backup = remains.asBackup();
+      return install(files, backup, files.refound());
+    }
+  }
+
+  static void requireEmptyNodes(ClusterFiles files) throws IOException {
     if (files.configs().isEmpty()) {
       throw new IllegalArgumentException(
           "there is no node to restore in "
@@ -57,10 +67,10 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
             config.data() + " exists. Stop the node and move that directory away first");
       }
     }
-    Backups.check(backup);
-    Backups.checkOwner(backup, Files.readString(files.publicKeyFile()));
-    Backups.checkTables(backup);
-    Path replaced = files.refound();
+  }
+
+  /** Call it once the nodes have their new keys. */
+  static Restore install(ClusterFiles files, Path backup, Path replaced) throws IOException {
     List<ServerConfig> founders = files.configs();
     for (ServerConfig config : founders) {
       markKeys(config);

@@ -1031,6 +1031,105 @@ paths:
                 properties:
                   restores: { $ref: "#/components/schemas/Restores" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery:
+    get:
+      operationId: recovery
+      summary: How far the cluster is with its last recovery
+      security: [token: [grant], token: [lookup], token: [revoke], token: [audit], token: [admin], token: [monitor]]
+      responses:
+        "200": { $ref: "#/components/responses/LastRecovery" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery/opening:
+    post:
+      operationId: openRecovery
+      summary: State that all that is known of the recovery's gap has been applied
+      description: Repeat it until the reply says `open`. Until then nothing is granted or confirmed.
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/LastRecovery" }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery/confirmations:
+    post:
+      operationId: confirm
+      summary: Free recovered grants that have stood unbroken since before the gap
+      security: [token: [admin]]
+      parameters:
+        - { name: exported, in: query, required: true, schema: { type: string, format: date-time }, description: When the export began. }
+        - { name: preview, in: query, schema: { type: boolean, default: false }, description: Change nothing. }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [grants]
+              properties:
+                grants:
+                  type: array
+                  minItems: 1
+                  maxItems: 10000
+                  items:
+                    type: object
+                    required: [patient, app, scope]
+                    properties:
+                      patient: { $ref: "#/components/schemas/Text" }
+                      app: { $ref: "#/components/schemas/Text" }
+                      scope: { $ref: "#/components/schemas/Scope" }
+                      since: { type: string, format: date-time }
+                      ends: { type: string, format: date-time, description: It counts if it is earlier than the grant's. }
+      responses:
+        "200":
+          description: One outcome for each item.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [outcomes]
+                properties:
+                  outcomes:
+                    type: array
+                    items: { enum: [confirmed, confirmed_earlier, not_recovered, too_recent, end_passed] }
+        default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery/grants:
+    post:
+      operationId: listRecovered
+      summary: List the apps and live grants that no revoke has touched since the recovery
+      security: [token: [audit]]
+      parameters:
+        - { name: unconfirmed, in: query, schema: { type: boolean, default: false }, description: List what the recovery still holds instead. }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/RecoveredPlace" }
+      responses:
+        "200":
+          description: A page may be empty and not be the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [apps, grants]
+                properties:
+                  apps:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        name: { type: string }
+                        number: { type: integer }
+                        revokes: { type: integer }
+                        held: { type: boolean }
+                  grants:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        target: { $ref: "#/components/schemas/Grant" }
+                        ticket: { type: string }
+                        held: { type: boolean, description: A hold names its patient and covers it. }
+                  next: { $ref: "#/components/schemas/RecoveredPlace" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:
     post:
       operationId: compact
@@ -1114,6 +1213,23 @@ components:
           schema: { type: integer }
       content:
         application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } }
+    LastRecovery:
+      description: It is empty unless the cluster has been recovered since it was founded or restored.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              last:
+                type: object
+                required: [recovery, lost_cluster, kept_through, open, recovered, unconfirmed]
+                properties:
+                  recovery: { $ref: "#/components/schemas/Recovery" }
+                  lost_cluster: { type: string }
+                  kept_through: { type: integer, description: The lost log's last receipt that was kept. }
+                  open: { type: boolean }
+                  recovered: { type: integer }
+                  unconfirmed: { type: integer }
     HoldReceipt:
       description: Accepted. The status is 200 if the receipt is complete, and 202 if it is pending.
       content:
@@ -1252,6 +1368,20 @@ components:
         properties:
           from: { type: string, description: An RFC 3339 time. Absent if it is not known. }
           until: { type: string }
+    Recovery:
+      description: The recovery that the cluster began with, and its gap.
+      type: object
+      required: [id, from, until]
+      properties:
+        id: { $ref: "#/components/schemas/Id" }
+        from: { type: string, format: date-time }
+        until: { type: string, format: date-time }
+    RecoveredPlace:
+      description: Empty at first, and then the last page's `next`.
+      type: object
+      properties:
+        from_app: { type: integer }
+        after_patient: { type: string }
     GrantRequest:
       type: object
       additionalProperties: false
@@ -1472,7 +1602,10 @@ components:
         cluster: { type: string }
         id: { $ref: "#/components/schemas/Id" }
         state: { type: string, enum: [pending, complete] }
-        target: { $ref: "#/components/schemas/Target" }
+        target:
+          description: Empty for a recovery's hold, and for the lifts that confirm its grants.
+          anyOf: [{ $ref: "#/components/schemas/Target" }, { type: object, maxProperties: 0 }]
+        recovery: { $ref: "#/components/schemas/Recovery" }
         epoch: { type: integer }
         known: { type: boolean, description: False if nothing that the target covers had ever been granted. }
         ended: { type: integer, description: How many live grants it ended. Absent in format 1. }

@@ -311,6 +311,12 @@ class ApiTest extends OnThreeNodes {
     fresh.post("/v1/bars", suspect);
     fresh.post("/v1/holds/list", "{}");
     fresh.get("/v1/restores");
+    fresh.get("/v1/recovery");
+    fresh.post("/v1/recovery/opening", "");
+    fresh.post("/v1/recovery/grants", "{}");
+    fresh.post(
+        "/v1/recovery/confirmations?exported=2020-01-01T00:00:00Z",
+        "{'grants':[{'patient':'p','app':'a','scope':'s','since':'2019-01-01T00:00:00Z'}]}");
     assertThat(fresh.contract().succeeded)
         .containsExactlyInAnyOrderElementsOf(
             Contract.operations().stream().map(Contract.Operation::label).toList());

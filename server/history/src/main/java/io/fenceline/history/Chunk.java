@@ -45,7 +45,8 @@ record Chunk(long firstLeaf, List<Revoke> revokes) {
               accepted,
               founding.boundMillis(),
               version,
-              action == null ? null : new HoldStep(action, in.integer(), in.number(), reason)));
+              action == null ? null : new HoldStep(action, in.integer(), in.number(), reason),
+              founding.recovery()));
     }
     return new Chunk(firstLeaf, revokes);
   }

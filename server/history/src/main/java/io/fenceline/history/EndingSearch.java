@@ -96,15 +96,17 @@ final class EndingSearch {
   }
 
   Endings run(Head head, int epochsPerRestore) {
-    String cluster = null;
+    ClusterIdentity later = null;
     for (Era era : head.eras().reversed()) {
       if (omittedThrough != null || isDone()) {
         break;
       }
-      if (cluster != null && !cluster.equals(era.founding().cluster())) {
+      if (later != null
+          && later.recovery() == null
+          && !later.cluster().equals(era.founding().cluster())) {
         undoRestore(epochsPerRestore);
       }
-      cluster = era.founding().cluster();
+      later = era.founding();
       try (HistoryView view = views.get()) {
         walkBack(view, era);
       }

@@ -63,7 +63,8 @@ final class Events {
               accepted,
               founding.boundMillis(),
               request.getRegistryVersion(),
-              hold));
+              hold,
+              founding.recovery()));
     }
     return revokes;
   }

@@ -155,6 +155,7 @@ final class EvidenceReader {
         shared.accepted(),
         shared.boundMillis(),
         shared.registryVersion(),
+        shared.recovery(),
         chunk.revokes().stream()
             .map(r ->
                 new Evidence.Item(

@@ -109,7 +109,11 @@ public final class Limits {
       case HOLD -> check(request.getHold());
       case LIFT -> check(request.getLift());
       case LIST_HOLDS -> checkCount(request.getListHolds().getLimit());
-      case SYNC, FLEET_UPGRADED -> {}
+      case CONFIRM -> {
+        Texts.check("the requester", request.getConfirm().getRequester());
+        targets(Requests.targets(request), false);
+      }
+      case SYNC, FLEET_UPGRADED, OPEN_RECOVERY, LIST_RECOVERED -> {}
       case KIND_NOT_SET -> throw new IllegalArgumentException("the request is empty");
     }
   }

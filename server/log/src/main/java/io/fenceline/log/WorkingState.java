@@ -98,13 +98,18 @@ final class WorkingState implements AutoCloseable {
 
   /** Starts from the restored backup, for a new cluster to be founded on. */
   void loadBackup() throws IOException {
+    readBackup();
+    ledger.restore(Math.max(0, history.lastAcceptedMicros().orElse(0) - ACCEPTANCE_SLACK_MICROS));
+    cluster = 0;
+    needsSnapshot.set(true);
+  }
+
+  /** Loads the restored backup as it was taken. */
+  void readBackup() throws IOException {
     Set<Path> damaged = SavedStates.damagedTables(restored);
     SavedStates.checkState(restored, damaged);
     replaceWith(restored, !damaged.isEmpty());
     LateSeals.apply(restored, ledger);
-    ledger.restore(Math.max(0, history.lastAcceptedMicros().orElse(0) - ACCEPTANCE_SLACK_MICROS));
-    cluster = 0;
-    needsSnapshot.set(true);
   }
 
   /** The id of the cluster whose state this is, or 0 until it is founded. Any thread may call. */

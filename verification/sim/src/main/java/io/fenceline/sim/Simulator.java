@@ -15,7 +15,7 @@ public final class Simulator {
       """
       usage: verification/sim/run FIRST_SEED COUNT   runs that many seeds on every core, or until some fail
              verification/sim/run SEED               replays one, and prints all that happens
-      Seeds from 1000000000 on add holds and lifts.\
+      Seeds from 1000000000 on add holds and lifts. Those from 2000000000 on lose and recover logs.\
       """;
 
   private Simulator() {}
@@ -56,6 +56,12 @@ public final class Simulator {
 
   private static Optional<String> run(long seed, Tally tally, @Nullable Consumer<String> trace) {
     try {
+      if (seed >= GapSimulation.FIRST_SEED) {
+        GapSimulation gaps = new GapSimulation(seed, trace);
+        gaps.run();
+        tally.addAll(gaps.tally);
+        return Optional.empty();
+      }
       Simulation simulation = new Simulation(seed, trace);
       simulation.run();
       tally.addAll(simulation.world.judge.tally);

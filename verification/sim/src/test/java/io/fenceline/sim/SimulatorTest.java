@@ -47,6 +47,15 @@ class SimulatorTest {
   }
 
   @Test
+  void noTicketOfAGapWorksAndEveryConfirmedOneDoes() {
+    Tally tally = new Tally();
+    assertThat(Simulator.run(GapSimulation.FIRST_SEED, 100, tally))
+        .as("replay with verification/sim/run SEED")
+        .isEmpty();
+    assertThat(List.of("recoveries", "confirmed")).allMatch(what -> tally.count(what) > 100);
+  }
+
+  @Test
   void aKillIsNotDatedEarlyByAnAgentThatWasPausedInItsPoll() {
     assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_HOLDS + 512, 1, new Tally())).isEmpty();
   }

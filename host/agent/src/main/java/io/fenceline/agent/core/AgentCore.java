@@ -8,10 +8,10 @@ import io.fenceline.agent.Pace;
 import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
-import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.AgentLink;
+import io.fenceline.protocol.TicketKeys;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.Feed;
@@ -24,7 +24,6 @@ import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.TablePart;
-import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.Unsubscribe;
 import java.io.IOException;
@@ -172,14 +171,7 @@ public final class AgentCore {
       }
       table.setLeaseMillis(terms.leaseMillis());
       if (state.hasTicketKey()) {
-        TicketKey key = state.getTicketKey();
-        table.setTags(
-            new TicketTags(
-                state.getCluster(),
-                key.getKey0(),
-                key.getKey1(),
-                key.getUntaggedBelow(),
-                key.getUntaggedThrough()));
+        table.setTags(TicketKeys.tags(state.getCluster(), state.getTicketKey()));
       }
       lease.setTerms(terms);
     } catch (IllegalArgumentException e) {

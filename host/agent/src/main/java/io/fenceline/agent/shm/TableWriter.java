@@ -8,6 +8,7 @@ import io.fenceline.base.TicketTags;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.EarlierTickets;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Storage;
 import io.fenceline.guard.internal.shm.Table;
@@ -177,6 +178,7 @@ public final class TableWriter {
       CheckedWords.put(memory, TableLayout.TAGS + 8, tags.key1());
       CheckedWords.put(memory, TableLayout.TAGS + 16, tags.untaggedBelow());
       CheckedWords.put(memory, TableLayout.TAGS + 24, tags.untaggedThrough());
+      EarlierTickets.write(memory, tags.earlier());
       CheckedWords.put(memory, TableLayout.TAGS_CHECK, table.checkOf(tags));
     }
   }

@@ -169,7 +169,7 @@ public final class Core {
       setting.random().nextBytes(secret);
       leader.found(
           Founded.newBuilder()
-              .setCluster(setting.random().nextLong() | 1)
+              .setCluster(ledger.recoveries().nextCluster(setting.random().nextLong() | 1))
               .setLeaseMillis(setting.terms().leaseMillis())
               .setRestoredCluster(ledger.cluster())
               .setRestoredEvent(ledger.event())
@@ -502,6 +502,7 @@ public final class Core {
               .setInTouch(hasLeaderOfThisRelease())
               .setTerm(knownTerm);
       ledger.ticketKey().ifPresent(state::setTicketKey);
+      ledger.recoveries().last().ifPresent(last -> state.setRecovery(last.getStatement()));
       // In a cold start the agents are connected long before they are in the registry.
       int size = Math.max(hosts.all().size(), agents.links().size());
       List<String> before = followers;

@@ -102,6 +102,7 @@ final class Leader {
   private final Set<TableKey> amending = new HashSet<>();
   private final DelayedPosition dueAtAgents = new DelayedPosition();
   private final TokenBucket sealRate;
+  private final long electedNanos;
   private long lastRenewalsNanos;
 
   /** How long the last renewals took. News of a commit, and a request, can take as long each. */
@@ -146,6 +147,7 @@ final class Leader {
     this.weigher = new RequestWeigher(ledger.loads(), ledger::isRepeat, intake);
     this.lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
     this.lastEvictionNanos = nowNanos;
+    this.electedNanos = nowNanos;
     this.sealRate = new TokenBucket(SEAL_BURST_NANOS, nowNanos);
   }
 
@@ -277,7 +279,7 @@ final class Leader {
 
   private void seal(long nowNanos) {
     sealWaits = !sealRate.isReady(nowNanos);
-    if (sealWaits) {
+    if (sealWaits || awaitsLostLeases(nowNanos)) {
       return;
     }
     RangeSet<Long> candidates = ledger.open();
@@ -302,6 +304,15 @@ final class Leader {
             committed.run();
           }
         });
+  }
+
+  /**
+   * A recovered registry lacks the hosts that joined in the gap. The lost log was off before this
+   * node was elected, so one fence wait later their leases have run out.
+   */
+  private boolean awaitsLostLeases(long nowNanos) {
+    return ledger.recoveries().isUnsealed(ledger.firstOpen())
+        && nowNanos - electedNanos < ledger.terms().fenceWaitNanos();
   }
 
   private void callRoll(long nowNanos) {
@@ -356,7 +367,8 @@ final class Leader {
   }
 
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
-    LogEntry entry = builder.setVersion(Ledger.FORMAT_VERSION).build();
+    LogEntry entry =
+        builder.setVersion(Ledger.FORMAT_VERSION).setSettledIndex(ledger.appliedIndex()).build();
     boolean reads = ReadAhead.serves(entry.getRequest().getRequest());
     boolean fedByFollowers =
         (Requests.isFed(entry.getRequest().getRequest()) || entry.hasExpiry())

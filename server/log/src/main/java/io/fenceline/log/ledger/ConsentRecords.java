@@ -15,7 +15,7 @@ record ConsentRecords(Rows rows, HeadRow.Builder head) {
     List<ConsentRow> found = new ArrayList<>();
     for (ConsentRow asked : request.getRowsList()) {
       ConsentRow row = stored(asked.getKey());
-      boolean restored = row.getRevision() > 0 && row.getEpochFloor() != head.getEpochFloor();
+      boolean restored = row.getRevision() > 0 && row.getEpochFloor() != foundings();
       found.add(row.toBuilder().clearEpochFloor().setRestored(restored).build());
     }
     return found;
@@ -30,7 +30,7 @@ record ConsentRecords(Rows rows, HeadRow.Builder head) {
           ConsentRow.newBuilder()
               .setRevision(asked.getRevision() + 1)
               .setValue(asked.getValue())
-              .setEpochFloor(head.getEpochFloor())
+              .setEpochFloor(foundings())
               .build();
       boolean taken = row.getRevision() == asked.getRevision() || row.equals(next);
       if (taken) {
@@ -39,6 +39,11 @@ record ConsentRecords(Rows rows, HeadRow.Builder head) {
       written.add(ConsentRow.newBuilder().setRevision(taken ? next.getRevision() : 0).build());
     }
     return written;
+  }
+
+  /** Rises with each restore and each recovery. */
+  private int foundings() {
+    return head.getEpochFloor() + head.getRecoveries();
   }
 
   private ConsentRow stored(String key) {

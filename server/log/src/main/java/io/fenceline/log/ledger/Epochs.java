@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.base.CellValues;
+import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Target;
@@ -61,10 +62,11 @@ record Epochs(
 
   /** Only for a live grant. */
   String ticket(GrantRow grant) {
-    int stamp =
-        CellValues.count(cells.get(grant.getNumber()))
-            + CellValues.count(apps.revokes(grant.getApp()));
-    return stamps.tags().issue(grant.getNumber(), grant.getApp(), stamp).toString();
+    int own = cells.get(grant.getNumber());
+    int ofApp = apps.revokes(grant.getApp());
+    int stamp = CellValues.count(own) + CellValues.count(ofApp);
+    TicketTags tags = stamps.tags().forCells(own, ofApp);
+    return tags.issue(grant.getNumber(), grant.getApp(), stamp).toString();
   }
 
   /** The revokes, other than its app's, that have covered a grant that has no number. */

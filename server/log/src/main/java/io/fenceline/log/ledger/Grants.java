@@ -40,9 +40,17 @@ final class Grants {
   private final RequestCosts costs;
   private final EndDates ends;
   private final OpenHolds holds;
+  private final Recoveries recoveries;
   private long grantedAgain;
 
-  Grants(Rows rows, Epochs epochs, RequestCosts costs, EndDates ends, OpenHolds holds) {
+  Grants(
+      Rows rows,
+      Epochs epochs,
+      RequestCosts costs,
+      EndDates ends,
+      OpenHolds holds,
+      Recoveries recoveries) {
+    this.recoveries = recoveries;
     this.holds = holds;
     this.ends = ends;
     this.rows = rows;
@@ -203,6 +211,8 @@ final class Grants {
       ends.set(patient, place, item, false, nowMicros);
     } else if (holds.over(patient, target) != null) {
       return false;
+    } else if (recoveries.over(patient, target) != null) {
+      return false;
     } else if (inTime) {
       grantedAgain += places.isEmpty() ? 0 : 1;
       places.removeIf(other -> epochs.of(patient.get(other)) != expectedEpoch);
@@ -259,7 +269,11 @@ final class Grants {
   }
 
   private HoldMark holdOver(Patient patient, Target grant) {
-    return Objects.requireNonNullElse(holds.over(patient, grant), HoldMark.getDefaultInstance());
+    HoldMark hold = holds.over(patient, grant);
+    return hold != null
+        ? hold
+        : Objects.requireNonNullElse(
+            recoveries.over(patient, grant), HoldMark.getDefaultInstance());
   }
 
   private @Nullable Integer live(Patient patient, List<Integer> places) {

@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantRow;
@@ -10,19 +11,20 @@ import io.fenceline.protocol.pb.Target;
  * Makes the epoch table's cells agree with the open holds.
  *
  * <p>Invariants: a live grant that an open hold covers has its own cell held, or its app's if the
- * hold is of the whole app. A cell is held only while such a hold is open. A revoke leaves a cell
- * free, which keeps the first invariant because nothing that a hold covers can become live.
+ * hold is of the whole app. A cell is held only while such a hold is open, or by a {@linkplain
+ * Recoveries recovery}. A revoke leaves a cell free, which keeps the first invariant because
+ * nothing that a hold covers can become live.
  */
 record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
   boolean canHold(Target target, Patient patient) {
     if (target.getPatient().isEmpty()) {
       return epochs.apps().named(target.getApp()).stream()
-          .allMatch(app -> app.liveGrants == 0 || CellValues.canBeHeld(app.cell));
+          .allMatch(app -> app.liveGrants == 0 || canBeHeld(app.cell));
     }
     return epochs.find(patient, target).stream()
         .map(patient::get)
         .filter(epochs::isLive)
-        .allMatch(grant -> CellValues.canBeHeld(epochs.cells().get(grant.getNumber())));
+        .allMatch(grant -> canBeHeld(epochs.cells().get(grant.getNumber())));
   }
 
   /**
@@ -50,18 +52,28 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
   private void update(GrantRow grant, Patient patient, RevokedItem.Builder item) {
     String app = Texts.canonical(epochs.apps().get(grant.getApp()).name);
     boolean live = epochs.isLive(grant);
-    boolean covered = patient.holdOver(app, grant.getScope()) != null;
-    int cell = next(epochs.cells().get(grant.getNumber()), covered, live);
+    int before = epochs.cells().get(grant.getNumber());
+    boolean recovered = CarriedCells.isUnconfirmed(before, generation());
+    boolean covered = recovered || patient.holdOver(app, grant.getScope()) != null;
+    int cell = next(before, covered, live);
     epochs.cells().raiseTo(grant.getNumber(), cell);
     recent.change(grant.getNumber(), cell);
     item.setCovered(item.getCovered() + (live ? 1 : 0));
     item.setKnown(item.getKnown() || grant.hasGrantedIn());
   }
 
-  private static int next(int cell, boolean covered, boolean live) {
+  private boolean canBeHeld(int cell) {
+    return CarriedCells.canBeHeld(cell, generation());
+  }
+
+  private int generation() {
+    return epochs.head().getEarlierKeysCount();
+  }
+
+  private int next(int cell, boolean covered, boolean live) {
     if (!covered) {
       return CellValues.freed(cell);
     }
-    return live ? CellValues.held(cell) : cell;
+    return live ? CarriedCells.held(cell, generation()) : cell;
   }
 }

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
+import com.google.common.hash.Hashing;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.CallRow;
@@ -14,6 +15,7 @@ import io.fenceline.protocol.pb.Gap;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.OrderedRequest;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
@@ -70,6 +72,9 @@ public final class Ledger {
   /** A further, random jump keeps two restores of one backup from sharing receipt ids. */
   private static final long POSITIONS_SPREAD_BY_RESTORE = 100_000_000_000_000L;
 
+  /** A host's table keeps its position in 48 bits. */
+  private static final long POSITIONS_IN_A_TABLE = 1L << 48;
+
   private static final int FIRST_VERSION_OF_HOLDS = 5;
 
   private final Rows rows;
@@ -92,6 +97,8 @@ public final class Ledger {
   private final RevokeRequests revokeRequests;
   private final OpenHolds holds;
   private final HoldRequests holdRequests;
+  private final Recoveries recoveries;
+  private final Confirmations confirmations;
   private final Registry registry;
   private final RangeSet<Long> open = TreeRangeSet.create();
   private final Settings settings;
@@ -136,7 +143,9 @@ public final class Ledger {
     holds = new OpenHolds(rows, head);
     revokeRequests = new RevokeRequests(keys, revokes, recent, holds, this::revoked);
     ends = new EndDates(rows, epochs, costs, revokeRequests, readers);
-    grants = new Grants(rows, epochs, costs, ends, holds);
+    recoveries = new Recoveries(rows, epochs, () -> commit(appliedIndex()));
+    confirmations = new Confirmations(rows, epochs, recoveries, holds, ends, revokeRequests);
+    grants = new Grants(rows, epochs, costs, ends, holds, recoveries);
     holdRequests =
         new HoldRequests(
             rows, holds, new HeldCells(epochs, holds, recent), revokeRequests, ends, costs);
@@ -173,6 +182,7 @@ public final class Ledger {
    */
   public void restore(long takenAfterMicros) {
     gaps.noteBackup(takenAfterMicros);
+    recoveries.forgetUnlessPrepared();
     head.setRestoring(true);
     commit(0);
   }
@@ -269,6 +279,14 @@ public final class Ledger {
       answer.addAllHolds(holds.from(after + 1, request.getListHolds().getLimit()));
     } else if (request.hasReadConsents()) {
       answer.addAllConsents(consents.read(request.getReadConsents()));
+    } else if (request.hasListRecovered()) {
+      answer.setRecovered(confirmations.list(request.getListRecovered()));
+    } else if (request.hasConfirm()) {
+      try {
+        answer.addAllConfirmed(confirmations.preview(request.getConfirm()));
+      } catch (Rejected e) {
+        answer.setRejection(e.rejection());
+      }
     } else if (request.hasPreview()) {
       List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList());
       answer.setTally(Revokes.tally(items));
@@ -278,6 +296,7 @@ public final class Ledger {
     }
     if (request.hasSync() || request.hasList()) {
       answer.addAllGaps(gaps.all());
+      recoveries.last().ifPresent(answer::setRecovery);
     }
     return answer.setEvent(head.getEvent()).setIndex(head.getAppliedIndex()).build();
   }
@@ -304,9 +323,12 @@ public final class Ledger {
     return head.getFounded().getCluster();
   }
 
-  /** How many restores this state has been through, with one that is not yet founded. */
+  /**
+   * How many restores and recoveries this state has been through, with one that is not yet founded.
+   */
   public int restores() {
-    return head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE + (head.getRestoring() ? 1 : 0);
+    int unfounded = head.getRestoring() && !recoveries.isPrepared() ? 1 : 0;
+    return head.getEpochFloor() / EPOCHS_SKIPPED_BY_RESTORE + head.getRecoveries() + unfounded;
   }
 
   /** Only once {@link #founded}. */
@@ -338,6 +360,10 @@ public final class Ledger {
 
   public EndDates endDates() {
     return ends;
+  }
+
+  public Recoveries recoveries() {
+    return recoveries;
   }
 
   public OpenHolds holds() {
@@ -412,6 +438,15 @@ public final class Ledger {
     return Receipt.IDS_SKIPPED_BY_RESTORE + Math.floorMod(restoredAs, POSITIONS_SPREAD_BY_RESTORE);
   }
 
+  /** At most an eighth of the room that is left, or a third restore could stop every host. */
+  private long positionsToSkip(long cluster) {
+    long spread = Math.max(1, (POSITIONS_IN_A_TABLE - position()) / 8);
+    return entryVersion() < FIRST_VERSION_OF_HOLDS
+        ? positionsSkipped(cluster)
+        : Receipt.IDS_SKIPPED_BY_RESTORE
+            + Math.floorMod(Hashing.murmur3_128().hashLong(cluster).asLong(), spread);
+  }
+
   private void found(Founded founded) {
     if (founded()) {
       return;
@@ -421,20 +456,39 @@ public final class Ledger {
           "this node and the cluster's first leader did not start from the same backup; restore"
               + " the same one on every node of a restored cluster, and none on any other");
     }
+    boolean recovered = recoveries.isPrepared();
     if (head.getRestoring()) {
       gaps.noteRestore(founded);
-      long skipped = positionsSkipped(founded.getCluster());
+      long skipped = positionsToSkip(founded.getCluster());
       recent.skip(skipped);
       head.setSkippedPositions(head.getSkippedPositions() + skipped);
-      apps.endAllGrants();
+
       head.setPosition(recent.position()).setCalledThrough(recent.position()).setRestoring(false);
-      head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
+      if (!recovered) {
+        apps.endAllGrants();
+        head.setEpochFloor(head.getEpochFloor() + EPOCHS_SKIPPED_BY_RESTORE);
+      }
     } else if (entryVersion() >= FIRST_VERSION_OF_HOLDS) {
       holds.reach(HoldsStage.HOLDS_STAGE_ON);
     }
-    head.setFounded(founded);
+    head.setFounded(
+        recovered ? founded.toBuilder().setRecovery(recoveries.found()).build() : founded);
     stamps.founded();
-    emit(Event.newBuilder().setFounded(founded));
+    emit(Event.newBuilder().setFounded(head.getFounded()));
+    if (recovered) {
+      holds.reach(HoldsStage.HOLDS_STAGE_ON);
+      recoveries.recordHold(revokeRequests, founded.getAt());
+      applyOwed(founded.getAt());
+    }
+  }
+
+  /** One in each entry, since a request does not see the rows that its own entry has written. */
+  private void applyOwed(Moment now) {
+    Request owed = recoveries.takeOwed();
+    if (owed != null) {
+      OrderedRequest ordered = OrderedRequest.newBuilder().setRequest(owed).setOrdered(now).build();
+      request(ordered, ReadAhead.NONE, Answer.newBuilder(), false);
+    }
   }
 
   private void request(
@@ -498,7 +552,13 @@ public final class Ledger {
           emit(Event.newBuilder().setManifest(manifest.setAt(ordered.getOrdered())));
         }
         // Older logs hold reads.
-        case LOOKUP, PREVIEW, LIST, LIST_HOLDS, READ_CONSENTS, SYNC -> {}
+        case LOOKUP, PREVIEW, LIST, LIST_HOLDS, LIST_RECOVERED, READ_CONSENTS, SYNC -> {}
+        case CONFIRM -> confirmations.confirm(request.getConfirm(), ordered.getOrdered(), answer);
+        case OPEN_RECOVERY -> {
+          applyOwed(ordered.getOrdered());
+          recoveries.open();
+          recoveries.last().ifPresent(answer::setRecovery);
+        }
         case HOLD -> holdRequests.hold(request.getHold(), ordered.getOrdered(), answer);
         case LIFT -> holdRequests.lift(request.getLift(), ordered.getOrdered(), answer);
         case FLEET_UPGRADED -> holds.reach(HoldsStage.HOLDS_STAGE_WAITING);

@@ -2,6 +2,7 @@ package io.fenceline.log.ledger;
 
 import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.ConfirmItem;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
@@ -23,7 +24,11 @@ public final class Requests {
 
   /** Whether it takes positions, and so is fed to hosts and sealed. */
   public static boolean isFed(Request request) {
-    return revokes(request) || request.hasHold() || request.hasLift();
+    return revokes(request)
+        || request.hasHold()
+        || request.hasLift()
+        || request.hasConfirm()
+        || request.hasOpenRecovery();
   }
 
   /** Whether a node that knows nothing of holds would misread it. */
@@ -32,6 +37,9 @@ public final class Requests {
         || request.hasLift()
         || request.hasListHolds()
         || request.hasFleetUpgraded()
+        || request.hasOpenRecovery()
+        || request.hasConfirm()
+        || request.hasListRecovered()
         || request.getRevoke().hasBar();
   }
 
@@ -49,6 +57,8 @@ public final class Requests {
         || request.hasList()
         || request.hasListHolds()
         || request.hasReadConsents()
+        || request.hasListRecovered()
+        || request.getConfirm().getPreview()
         || request.hasSync();
   }
 
@@ -61,6 +71,7 @@ public final class Requests {
       case PREVIEW -> request.getPreview().getTargetsList();
       case LIST -> List.of(request.getList());
       case HOLD -> request.getHold().getTargetsList();
+      case CONFIRM -> Lists.transform(request.getConfirm().getItemsList(), ConfirmItem::getTarget);
       case SETTING,
           SYNC,
           DECLARE,
@@ -70,6 +81,8 @@ public final class Requests {
           LIFT,
           LIST_HOLDS,
           FLEET_UPGRADED,
+          OPEN_RECOVERY,
+          LIST_RECOVERED,
           KIND_NOT_SET ->
           List.of();
     };
@@ -90,6 +103,11 @@ public final class Requests {
       case GRANT -> {
         for (int i = 0; i < targets.size(); i++) {
           changed.getGrantBuilder().getItemsBuilder(i).setTarget(targets.get(i));
+        }
+      }
+      case CONFIRM -> {
+        for (int i = 0; i < targets.size(); i++) {
+          changed.getConfirmBuilder().getItemsBuilder(i).setTarget(targets.get(i));
         }
       }
       case REVOKE -> respell(changed.getRevokeBuilder(), targets);

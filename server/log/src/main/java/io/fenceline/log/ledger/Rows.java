@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store's key layout, and the changes that one log entry has made so far. */
 final class Rows {
+  static final byte OWED = 'R';
   static final byte APP = 'a';
   static final byte APP_HOLD = 'b';
   static final byte CHANGED_CELLS = 'c';
@@ -101,6 +102,13 @@ final class Rows {
 
   List<Store.Put> range(byte[] from, byte[] to, int most) {
     return store.range(from, to, most);
+  }
+
+  /** The names of the next patients in the store's order, which begins after the empty name. */
+  List<String> patientsAfter(String name, int most) {
+    return store.range(key(PATIENT, name + '\0'), new byte[] {PATIENT + 1}, most).stream()
+        .map(row -> new String(row.key(), 1, row.key().length - 1, UTF_8))
+        .toList();
   }
 
   void put(byte[] key, MessageLite row) {

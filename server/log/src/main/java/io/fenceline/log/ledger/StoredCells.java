@@ -2,10 +2,12 @@ package io.fenceline.log.ledger;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
+import io.fenceline.base.CarriedCells;
 import io.fenceline.protocol.pb.ChangedCells;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.PatientRow;
+import io.fenceline.protocol.pb.RecoveryState;
 import io.fenceline.protocol.pb.Sweep;
 import io.fenceline.protocol.pb.TablePart;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.IntBinaryOperator;
 
 /**
  * Keeps the cells in the store at the cost of one row for each log entry, however many it revokes.
@@ -31,6 +34,7 @@ final class StoredCells {
   private static final int JOINED_BYTES = 64 << 10;
 
   private final Rows rows;
+  private final HeadRow.Builder head;
   private final TicketMaker stamps;
   private final Sweep.Builder sweep;
   private final Cells cells = new Cells();
@@ -39,6 +43,7 @@ final class StoredCells {
   StoredCells(Rows rows, HeadRow.Builder head, TicketMaker stamps) {
     this.stamps = stamps;
     this.rows = rows;
+    this.head = head;
     this.sweep = head.getSweepBuilder();
     // Pages share no cells, so other cores may read them.
     List<ForkJoinTask<?>> pages = new ArrayList<>();
@@ -75,6 +80,7 @@ final class StoredCells {
   /** As {@link #raise}, for a caller that will {@link #store} the cell before the entry ends. */
   int raiseInMemory(int grant) {
     int cell = stamps.raised(cells.get(grant));
+    countIfUnconfirmed(grant);
     cells.raise(grant, cell);
     return cell;
   }
@@ -82,8 +88,31 @@ final class StoredCells {
   /** Records a hold or a lift. */
   void raiseTo(int grant, int cell) {
     if (cell != get(grant)) {
+      countIfUnconfirmed(grant);
       cells.raise(grant, cell);
       store(grant);
+    }
+  }
+
+  /** Any change of a cell that a recovery holds ends that hold. */
+  private void countIfUnconfirmed(int grant) {
+    if (CarriedCells.isUnconfirmed(get(grant), head.getEarlierKeysCount())) {
+      RecoveryState.Builder recovery = head.getRecoveryBuilder();
+      recovery.setUnconfirmed(recovery.getUnconfirmed() - 1);
+    }
+  }
+
+  /** Raises each cell by its number and value, and commits page by page. Only outside any entry. */
+  void raiseAll(int grants, IntBinaryOperator raised, Runnable commit) {
+    for (int first = 0; first < grants; first += Cells.PAGE_CELLS) {
+      for (int grant = first; grant < Math.min(grants, first + Cells.PAGE_CELLS); grant++) {
+        cells.raise(grant, raised.applyAsInt(grant, get(grant)));
+      }
+      int page = first / Cells.PAGE_CELLS;
+      if (cells.nextPage(page) == page) {
+        writePage(page);
+        commit.run();
+      }
     }
   }
 

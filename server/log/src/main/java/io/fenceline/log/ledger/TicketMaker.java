@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
+import io.fenceline.protocol.TicketKeys;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Moment;
@@ -119,7 +120,8 @@ final class TicketMaker {
               key.getLong(),
               key.getLong(),
               isTagging() ? untaggedBelow : Integer.MAX_VALUE,
-              head.getUntaggedThrough());
+              head.getUntaggedThrough(),
+              TicketKeys.earlier(head.getEarlierKeysList()));
     }
     return tags;
   }
@@ -130,6 +132,7 @@ final class TicketMaker {
         .setKey1(tags().key1())
         .setUntaggedBelow(tags().untaggedBelow())
         .setUntaggedThrough(tags().untaggedThrough())
+        .addAllEarlier(head.getEarlierKeysList())
         .build();
   }
 }

@@ -78,6 +78,9 @@ final class TableCheck {
         case CURRENT -> {}
         case REVOKED -> throw Refused.revoked(ticket);
         case NEVER_ISSUED -> throw Refused.neverIssued(ticket);
+        case LOST ->
+            throw new IllegalArgumentException(
+                "the ticket is from the gap of a recovery, so the log no longer knows its grant; its data must be imported again");
         case AHEAD -> current = false;
         case HELD -> held = held == null ? ticket : held;
         case DAMAGED -> {

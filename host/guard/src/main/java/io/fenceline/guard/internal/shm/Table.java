@@ -25,7 +25,9 @@ public final class Table {
     /** The log has not issued it, and has not granted its epoch. */
     NEVER_ISSUED,
     /** It would be current, but its grant or its app is on hold. */
-    HELD
+    HELD,
+    /** A log that lost its majority may have issued it, and its recovery does not know it. */
+    LOST
   }
 
   /** What the agent says about the table. */
@@ -138,13 +140,15 @@ public final class Table {
             CheckedWords.get(memory, TableLayout.TAGS),
             CheckedWords.get(memory, TableLayout.TAGS + 8),
             (int) CheckedWords.get(memory, TableLayout.TAGS + 16),
-            CheckedWords.get(memory, TableLayout.TAGS + 24));
+            CheckedWords.get(memory, TableLayout.TAGS + 24),
+            EarlierTickets.read(memory));
     return check == checkOf(read) ? read : null;
   }
 
   public long checkOf(TicketTags of) {
     long key =
         CheckedWords.hash(CheckedWords.hash(generation ^ of.cluster(), of.key0()), of.key1());
+    key = EarlierTickets.mixInto(key, of.earlier());
     return CheckedWords.hash(CheckedWords.hash(key, of.untaggedBelow()), of.untaggedThrough()) | 1;
   }
 
@@ -181,13 +185,23 @@ public final class Table {
   public Verdict verdict(Ticket ticket) {
     TicketTags known = tags();
     if (known != null && isNeverIssued(ticket, known)) {
-      return Verdict.NEVER_ISSUED;
+      return known.earlier().isEmpty()
+          ? Verdict.NEVER_ISSUED
+          : EarlierTickets.verdict(this, ticket, known);
     }
     Verdict verdict = verdict(ticket.grant(), ticket.app(), ticket.stamp());
     boolean unchecked = known == null && ticket.cluster() != cluster();
     return unchecked && (verdict == Verdict.CURRENT || verdict == Verdict.HELD)
         ? Verdict.AHEAD
         : verdict;
+  }
+
+  /** Whether the ticket is known to be another cluster's, or {@link Verdict#LOST}. */
+  public boolean isForeign(Ticket ticket) {
+    TicketTags known = tags();
+    boolean recovered = known != null && !known.earlier().isEmpty();
+    return hasCluster()
+        && (!ticket.isOf(cluster()) || (recovered && verdict(ticket) == Verdict.LOST));
   }
 
   /** A stamp without a tag cannot be newer than a table that holds every revoke which made one. */
@@ -290,7 +304,7 @@ public final class Table {
         continue;
       }
       if (known != null && isNeverIssued(ticket, known)) {
-        revoked.set(first + i);
+        revoked.set(first + i, known.earlier().isEmpty() || verdict(ticket) == Verdict.REVOKED);
       } else if (ticket.grant() < grants && ticket.app() < apps) {
         int grantEpoch = CheckedWords.decodeCell(stored[i], offset(ticket.grant()), generation);
         int appEpoch = plainEpoch(appCell(ticket.app()));

@@ -44,6 +44,9 @@ public final class TableLayout {
 
   public static final long TAGS_CHECK = 288;
 
+  /** The keys of {@link EarlierTickets}, in up to 512 bytes. Zeroes until a recovery. */
+  public static final long EARLIER_KEYS = 1024;
+
   /** The length of the cluster's leases. Zeroes until the log has sent it. */
   public static final long LEASE_MILLIS = 296;
 

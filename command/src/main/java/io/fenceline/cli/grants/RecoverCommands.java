@@ -1,0 +1,206 @@
+package io.fenceline.cli.grants;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.cli.bulk.BulkConfirm;
+import io.fenceline.cli.bulk.BulkFile;
+import io.fenceline.cli.bulk.BulkSummary;
+import io.fenceline.cli.bulk.RowReport;
+import io.fenceline.cli.cluster.RecoverStartCommand;
+import io.fenceline.cli.common.ClientCommand;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.cli.common.SheetOptions;
+import io.fenceline.client.Recovered;
+import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "recover",
+    description = "Recovers a log that has lost its majority, so that stored data works again.",
+    subcommands = {
+      RecoverStartCommand.class,
+      RecoverCommands.Apply.class,
+      RecoverCommands.Confirm.class,
+      RecoverCommands.Progress.class,
+      RecoverCommands.Finish.class
+    })
+public final class RecoverCommands {
+  private RecoverCommands() {}
+
+  private abstract static class Step extends ClientCommand {
+    final Recovered state() throws IOException {
+      return await(client().recovery())
+          .orElseThrow(() -> new IllegalStateException("this cluster has not been recovered"));
+    }
+  }
+
+  @Command(name = "status", description = "Shows the gap, and how many grants are still held.")
+  static final class Progress extends Step {
+    @Override
+    protected Exit run() throws IOException {
+      Recovered state = state();
+      print(
+          state,
+          () ->
+              "Recovery %d has a gap from %s to %s. Of %,d grants, %,d are unconfirmed.%s"
+                  .formatted(
+                      state.recovery().id(),
+                      state.recovery().from(),
+                      state.recovery().until(),
+                      state.recovered(),
+                      state.unconfirmed(),
+                      state.open()
+                          ? ""
+                          : "\nNothing is granted or confirmed until 'fenceline recover apply' has run."));
+      return Exit.DONE;
+    }
+  }
+
+  @Command(
+      name = "apply",
+      description = {
+        "Applies the revokes, holds and bars that are known of the gap, and then lets the log grant.",
+        "It only takes access away, and may be run again with what turns up later."
+      })
+  static final class Apply extends Step {
+    private record Result(Replay.Result receipts, GapTables.Result tables) {}
+
+    @Option(
+        names = "--table",
+        paramLabel = "FILE",
+        arity = "1..*",
+        description = "Files 'lost-table-*', which agents save in their host directories.")
+    List<Path> tables = new ArrayList<>();
+
+    @Option(
+        names = "--evidence",
+        paramLabel = "FILE",
+        arity = "1..*",
+        description = "Exported receipts and bundles.")
+    List<Path> evidence = new ArrayList<>();
+
+    @Option(names = "--no-table", description = "Your word that no host's table has survived.")
+    boolean noTable;
+
+    @Option(names = "--dry-run", description = "Count what would be done, and change nothing.")
+    boolean dryRun;
+
+    @Override
+    protected Exit run() throws IOException {
+      if (tables.isEmpty() != noTable) {
+        throw new IllegalArgumentException(
+            "give either --table, or --no-table if none has survived");
+      }
+      Recovered state = state();
+      GapTables saved = new GapTables(client(), state, tables, dryRun, this::note);
+      Replay replay = new Replay(client(), evidence, this::note);
+      Result result =
+          new Result(
+              state.open() ? replay.run(dryRun) : replay.runBeforeAnyGrant(dryRun), saved.apply());
+      while (!dryRun && !state.open()) {
+        state = await(client().openRecovery()).orElseThrow();
+      }
+      print(
+          result,
+          () ->
+              result.receipts().describe()
+                  + "\n"
+                  + result.tables().describe()
+                  + (dryRun ? "" : "\nThe log now grants, and takes confirmations."));
+      return result.receipts().grantedSince() == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+    }
+  }
+
+  @Command(
+      name = "confirm",
+      description = {
+        "Frees the recovered grants that an export shows to have stood since before the gap.",
+        "Their old tickets work again. If it is interrupted, run it again."
+      })
+  static final class Confirm extends Step {
+    @Parameters(
+        paramLabel = "FILE",
+        description = "CSV or JSON Lines with patient, app, scope, since, and perhaps ends.")
+    Path file = Path.of("");
+
+    @Option(
+        names = "--exported",
+        required = true,
+        paramLabel = "TIME",
+        description = "When the export began, which must be after 'recover start'.")
+    Instant exported = Instant.EPOCH;
+
+    @Mixin final SheetOptions reading = new SheetOptions();
+
+    @Option(
+        names = "--dry-run",
+        order = 25,
+        description = "Count the outcomes, and change nothing.")
+    boolean dryRun;
+
+    @Option(
+        names = "--report",
+        paramLabel = "FILE",
+        order = 26,
+        description = "Write what became of each row to this new CSV file.")
+    @Nullable Path report;
+
+    @Override
+    protected Exit run() throws IOException {
+      if (report != null && Files.exists(report)) {
+        throw new IllegalArgumentException(report + " exists; name a new file for the report");
+      }
+      var _ = state();
+      BulkFile rows = reading.checkExport(file, this::note);
+      BulkSummary summary;
+      try (RowReport rowReport = new RowReport(rows.rows(), report, this::note)) {
+        summary = new BulkConfirm(client(), rows, rowReport, exported, dryRun).run();
+      }
+      int left = state().unconfirmed();
+      print(
+          summary,
+          () -> summary.describe() + "The recovery still holds %,d grants.".formatted(left));
+      return summary.needsAttention() ? Exit.LOOK_AGAIN : Exit.DONE;
+    }
+  }
+
+  @Command(
+      name = "finish",
+      description = "Lists the grants that were never confirmed, or revokes them.")
+  static final class Finish extends Step {
+    @Option(
+        names = "--revoke",
+        description = "Revoke them, so that they can be granted anew. Their data is then purged.")
+    boolean revoke;
+
+    @Override
+    protected Exit run() throws IOException {
+      RecoveredGrants grants = new RecoveredGrants(client(), state());
+      for (Recovered.Page page : grants.pages(true)) {
+        if (revoke) {
+          grants.revoke(page.grants());
+        }
+        for (Recovered.Item grant : page.grants()) {
+          Target target = grant.target();
+          print(
+              target,
+              () -> Printable.of(String.join(" ", target.patient(), target.app(), target.scope())));
+        }
+      }
+      int left = state().unconfirmed();
+      note("The recovery still holds %,d grants.".formatted(left));
+      return left == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package io.fenceline.base;
+
+/**
+ * How a cell shows that it has been <em>carried</em> through a recovery.
+ *
+ * <p>A log that lost its majority may have issued any ticket in the gap, so the count of a cell
+ * cannot tell that log's good tickets from its lost ones. Each recovery therefore begins a
+ * <em>generation</em> with a new ticket key, and each generation has a band of {@linkplain
+ * CellValues turns}. A recovery leaves the cells of live grants, and of apps, in the bands of past
+ * generations. A ticket works only while neither of its cells is of a later generation than its
+ * key. A revoke clears the turns, and later holds start in the present band, so a cell whose count
+ * has risen never passes for a carried one again.
+ *
+ * <p>In a carried grant's cell, turns of 1 modulo 4 are the recovery's hold, and turns of 3 modulo
+ * 4 are any other. Every method takes the {@code present} generation, which counts the recoveries.
+ * verification/models/recovery.pml checks these rules.
+ */
+public final class CarriedCells {
+  /** Between two restores. The last band is the rest of the turns. */
+  public static final int MAX_RECOVERIES = 8;
+
+  private static final int BAND = 448;
+  private static final int CYCLE = 4;
+  private static final int UNCONFIRMED = 1;
+  private static final int HELD = 3;
+
+  /** The end of a band, which holds leave to later recoveries. */
+  private static final int RESERVED = CYCLE * (MAX_RECOVERIES + 1);
+
+  private CarriedCells() {}
+
+  /** The earliest generation whose tickets the cell lets pass. */
+  public static int generation(int value, int present) {
+    int turns = CellValues.turns(value);
+    return turns == 0 ? present : Math.min((turns - 1) / BAND, present);
+  }
+
+  public static boolean isCarried(int value, int present) {
+    return generation(value, present) < present;
+  }
+
+  /** Whether a recovery holds this grant's cell. */
+  public static boolean isUnconfirmed(int value, int present) {
+    return isCarried(value, present) && CellValues.turns(value) % CYCLE == UNCONFIRMED;
+  }
+
+  /** As {@link CellValues#canBeHeld}. A hold must not push a cell out of its band. */
+  public static boolean canBeHeld(int value, int present) {
+    boolean hasRoom = (CellValues.turns(value) - 1) % BAND < BAND - RESERVED;
+    return CellValues.canBeHeld(value)
+        && (hasRoom || CellValues.isHeld(value) || !isCarried(value, present));
+  }
+
+  /** As {@link CellValues#held}. */
+  public static int held(int value, int present) {
+    if (CellValues.turns(value) == 0) {
+      return CellValues.withTurns(value, BAND * present + 1);
+    }
+    return isCarried(value, present) && !CellValues.isHeld(value)
+        ? advanced(value, HELD)
+        : CellValues.held(value);
+  }
+
+  /** Whether the recovery that ends the present generation can leave the cell in its own band. */
+  public static boolean canBeCarried(int value, int present) {
+    return CellValues.canBeHeld(value)
+        && generation(unconfirmed(value, present), present + 1) == generation(value, present);
+  }
+
+  /** A live grant's cell after that recovery. Only if it {@link #canBeCarried}. */
+  public static int unconfirmed(int value, int present) {
+    return CellValues.turns(value) == 0 ? held(value, present) : advanced(value, UNCONFIRMED);
+  }
+
+  /** Any other grant's cell after that recovery. It stays held only by an ordinary hold. */
+  public static int leftBehind(int value, int present) {
+    boolean held = CellValues.isHeld(value) && !isUnconfirmed(value, present);
+    return isCarried(value, present + 1)
+        ? CellValues.withTurns(value, BAND * (present + 1) + (held ? 1 : 2))
+        : value;
+  }
+
+  private static int advanced(int value, int phase) {
+    int turns = CellValues.turns(value);
+    int next = turns + Math.floorMod(phase - turns, CYCLE);
+    return CellValues.withTurns(value, Math.min(next, CellValues.MAX_TURNS));
+  }
+}

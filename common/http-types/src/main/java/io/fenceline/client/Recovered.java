@@ -1,0 +1,75 @@
+package io.fenceline.client;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import io.fenceline.receipt.Recovery;
+import io.fenceline.receipt.Target;
+import io.fenceline.receipt.Time;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a cluster is with its last recovery.
+ *
+ * @param lostCluster the id of the log that was lost
+ * @param keptThrough the last of that log's receipts that the recovered state has
+ * @param open whether the operator has applied what is known of the gap. Until then nothing is
+ *     granted.
+ * @param recovered how many grants were live
+ * @param unconfirmed how many of those are still held by the recovery
+ */
+public record Recovered(
+    Recovery recovery,
+    String lostCluster,
+    long keptThrough,
+    boolean open,
+    int recovered,
+    int unconfirmed) {
+  /** The reply that may hold one. */
+  public record Last(@Nullable Recovered last) {}
+
+  /**
+   * The consent system's word on one grant.
+   *
+   * @param since since when it has stood unbroken, if that is known
+   */
+  public record Standing(
+      String patient,
+      String app,
+      String scope,
+      @Time @Nullable Instant since,
+      @Time @Nullable Instant ends) {}
+
+  /** What became of a {@link Standing}. */
+  public enum Outcome {
+    CONFIRMED,
+    CONFIRMED_EARLIER,
+    NOT_RECOVERED,
+    TOO_RECENT,
+    END_PASSED;
+
+    @JsonValue
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** One for each item. */
+  public record Outcomes(List<Outcome> outcomes) {}
+
+  /** Where a listing goes on. */
+  public record Place(@Nullable Integer fromApp, @Nullable String afterPatient) {
+    public static final Place START = new Place(null, null);
+  }
+
+  /** An app that has not been revoked since the recovery, and the count in its cell. */
+  public record App(String name, int number, int revokes, boolean held) {}
+
+  /** A recovered grant. It has a ticket if it is live, and is held if a hold names its patient. */
+  public record Item(Target target, @Nullable String ticket, boolean held) {}
+
+  /** A page may be empty and still have a next one. */
+  public record Page(List<App> apps, List<Item> grants, @Nullable Place next) {}
+}

@@ -1,0 +1,230 @@
+package io.fenceline.log.ledger;
+
+import com.google.common.collect.Lists;
+import io.fenceline.base.CarriedCells;
+import io.fenceline.base.CellValues;
+import io.fenceline.base.Texts;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.ConfirmItem;
+import io.fenceline.protocol.pb.ConfirmOutcome;
+import io.fenceline.protocol.pb.ConfirmRequest;
+import io.fenceline.protocol.pb.GrantItem;
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.RecoveredApp;
+import io.fenceline.protocol.pb.RecoveredGrant;
+import io.fenceline.protocol.pb.RecoveredPage;
+import io.fenceline.protocol.pb.RecoveredQuery;
+import io.fenceline.protocol.pb.RecoveryState;
+import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Revoked;
+import io.fenceline.protocol.pb.Target;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Frees recovered grants on the consent system's word, and lists those that are left. Nothing else
+ * closes a recovery's hold, so a grant that an export leaves out stays stopped.
+ */
+record Confirmations(
+    Rows rows,
+    Epochs epochs,
+    Recoveries recoveries,
+    OpenHolds holds,
+    EndDates ends,
+    RevokeRequests revokes) {
+  private static final int PAGE_APPS = 5_000;
+  private static final int PAGE_PATIENTS = 2_000;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  /** All that a request confirms shares one position, or a nation's grants would take hours. */
+  void confirm(ConfirmRequest request, Moment ordered, Answer.Builder answer) throws Rejected {
+    requireNewExport(request);
+    if (!recoveries.last().map(RecoveryState::getOpen).orElse(true)) {
+      throw invalid("first apply what is known of the gap, with 'fenceline recover apply'");
+    }
+    if (request.getExportedMicros() > ordered.getLatestMicros()) {
+      throw invalid("the export's time has not come yet");
+    }
+    Patients patients = patientsOf(request);
+    ends.admit(
+        IntStream.range(0, request.getItemsCount())
+            .boxed()
+            .flatMapToLong(i -> endsOf(request.getItems(i), patients.of(i))));
+    int confirmed = 0;
+    for (int i = 0; i < request.getItemsCount(); i++) {
+      ConfirmItem item = request.getItems(i);
+      ConfirmOutcome outcome = judge(item, patients.of(i), ordered.getLatestMicros());
+      answer.addConfirmed(outcome);
+      if (outcome == ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED) {
+        confirmed += free(item, patients.of(i), ordered.getEarliestMicros());
+      }
+    }
+    patients.write();
+    if (confirmed > 0) {
+      answer.setFirstPosition(record(request, confirmed, ordered));
+    }
+  }
+
+  /** What {@link #confirm} would say of each item. */
+  List<ConfirmOutcome> preview(ConfirmRequest request) throws Rejected {
+    requireNewExport(request);
+    Patients patients = patientsOf(request);
+    return IntStream.range(0, request.getItemsCount())
+        .mapToObj(i -> judge(request.getItems(i), patients.of(i), request.getExportedMicros()))
+        .toList();
+  }
+
+  private void requireNewExport(ConfirmRequest request) throws Rejected {
+    long offMicros = epochs.head().getRecovery().getStatement().getUntilMicros();
+    if (request.getExportedMicros() < offMicros) {
+      throw invalid(
+          "the export is from before the old log stopped, so it may lack a withdrawal; make one after "
+              + time(offMicros));
+    }
+  }
+
+  private Patients patientsOf(ConfirmRequest request) {
+    return new Patients(rows, Lists.transform(request.getItemsList(), ConfirmItem::getTarget));
+  }
+
+  private LongStream endsOf(ConfirmItem item, Patient patient) {
+    return LongStream.concat(
+        LongStream.of(item.getEndsMicros()),
+        epochs.find(patient, item.getTarget()).stream()
+            .mapToLong(place -> patient.get(place).getEndsMicros()));
+  }
+
+  private ConfirmOutcome judge(ConfirmItem item, Patient patient, long nowMicros) {
+    List<Integer> places = carried(patient, item.getTarget());
+    if (places.isEmpty()) {
+      return ConfirmOutcome.CONFIRM_OUTCOME_NOT_RECOVERED;
+    } else if (!recoveries.isUnconfirmed(patient.get(places.getFirst()))) {
+      return ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED_EARLIER;
+    }
+    long sinceMicros = item.getSinceMicros();
+    if (sinceMicros == 0 || sinceMicros > gapMicros(patient.get(places.getFirst()))) {
+      return ConfirmOutcome.CONFIRM_OUTCOME_TOO_RECENT;
+    }
+    return EndDates.hasPassed(item.getEndsMicros(), nowMicros)
+        ? ConfirmOutcome.CONFIRM_OUTCOME_END_PASSED
+        : ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED;
+  }
+
+  /** The start of the first gap that the grant's ticket has been carried over. */
+  private long gapMicros(GrantRow grant) {
+    int generation =
+        epochs
+            .stamps()
+            .tags()
+            .generationOfCells(
+                epochs.cells().get(grant.getNumber()), epochs.apps().revokes(grant.getApp()));
+    return epochs.head().getEarlierKeys(generation).getGapMicros();
+  }
+
+  private List<Integer> carried(Patient patient, Target target) {
+    List<Integer> places = epochs.find(patient, target);
+    places.removeIf(place -> !recoveries.isCarried(patient.get(place)));
+    return places;
+  }
+
+  /** Returns how many rows it freed, which is 1 unless the grant has several spellings. */
+  private int free(ConfirmItem item, Patient patient, long nowMicros) {
+    Target target = item.getTarget();
+    List<Integer> places = carried(patient, target);
+    for (int place : places) {
+      int number = patient.get(place).getNumber();
+      int cell = CellValues.freed(epochs.cells().get(number));
+      if (patient.holdOver(target.getApp(), target.getScope()) != null) {
+        cell = CarriedCells.held(cell, epochs.head().getEarlierKeysCount());
+      }
+      epochs.cells().raiseTo(number, cell);
+      revokes.recent().change(number, cell);
+      if (item.getEndsMicros() != 0) {
+        GrantItem ending =
+            GrantItem.newBuilder().setTarget(target).setEndsMicros(item.getEndsMicros()).build();
+        ends.set(patient, place, ending, false, nowMicros);
+      }
+    }
+    return places.size();
+  }
+
+  private long record(ConfirmRequest request, int confirmed, Moment ordered) {
+    HoldMark hold = recoveries.mark();
+    Revoked.Builder event =
+        revokes
+            .next(request.getRequester(), ordered, ordered)
+            .setAction(Revoked.Action.ACTION_LIFT)
+            .setCaseReference(hold.getCaseReference())
+            .setReason("confirmed by the export of " + time(request.getExportedMicros()));
+    event
+        .addItemsBuilder()
+        .setEnded(0)
+        .setKnown(true)
+        .setCovered(confirmed)
+        .setCloses(hold.getId());
+    revokes.recent().endRevoke(ordered.getLatestMicros());
+    revokes.revoked().accept(event);
+    return event.getFirst();
+  }
+
+  /** A page may be empty and still have a next one. */
+  RecoveredPage list(RecoveredQuery query) {
+    RecoveredPage.Builder page = RecoveredPage.newBuilder();
+    int apps = query.getUnconfirmed() ? 0 : epochs.apps().count();
+    int firstApp = Math.clamp(query.getFromApp(), 0, apps);
+    RecoveredQuery.Builder next =
+        query.toBuilder().setFromApp(Math.min(apps, firstApp + PAGE_APPS));
+    IntStream.range(firstApp, next.getFromApp()).forEach(app -> add(epochs.apps().get(app), page));
+    List<Patient> patients = recoveries.patientsAfter(query.getAfterPatient(), PAGE_PATIENTS);
+    for (int i = 0, bytes = 0; i < patients.size() && bytes < PAGE_BYTES; i++) {
+      bytes += add(patients.get(i), query.getUnconfirmed(), page);
+      next.setAfterPatient(patients.get(i).name());
+    }
+    return (patients.isEmpty() && next.getFromApp() == apps ? page : page.setNext(next)).build();
+  }
+
+  private void add(App app, RecoveredPage.Builder page) {
+    if (CarriedCells.isCarried(app.cell, epochs.head().getEarlierKeysCount())) {
+      String name = Texts.canonical(app.name);
+      page.addApps(
+          RecoveredApp.newBuilder()
+              .setName(name)
+              .setNumber(app.number)
+              .setRevokes(CellValues.count(app.cell))
+              .setHeld(holds.ofApps().over(name, "") != null));
+    }
+  }
+
+  /** Returns the bytes that it added. */
+  private int add(Patient patient, boolean unconfirmed, RecoveredPage.Builder page) {
+    int bytes = 0;
+    for (int place = 0; place < patient.size(); place++) {
+      GrantRow grant = patient.get(place);
+      if (unconfirmed ? recoveries.isUnconfirmed(grant) : recoveries.isCarried(grant)) {
+        Target target = recoveries.targetOf(patient, grant);
+        RecoveredGrant listed =
+            RecoveredGrant.newBuilder()
+                .setTarget(target)
+                .setTicket(epochs.isLive(grant) ? epochs.ticket(grant) : "")
+                .setHeld(patient.holdOver(target.getApp(), target.getScope()) != null)
+                .build();
+        page.addGrants(listed);
+        bytes += listed.getSerializedSize();
+      }
+    }
+    return bytes;
+  }
+
+  private static Instant time(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+
+  private static Rejected invalid(String reason) {
+    return new Rejected(Rejection.Kind.KIND_INVALID, "nothing was confirmed: " + reason);
+  }
+}

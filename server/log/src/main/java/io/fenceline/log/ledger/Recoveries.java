@@ -1,0 +1,323 @@
+package io.fenceline.log.ledger;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.base.CarriedCells;
+import io.fenceline.base.CellValues;
+import io.fenceline.base.Texts;
+import io.fenceline.base.TicketTags;
+import io.fenceline.protocol.pb.EarlierKey;
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.RecoveryState;
+import io.fenceline.protocol.pb.RecoveryStateOrBuilder;
+import io.fenceline.protocol.pb.RecoveryStatement;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Revoked;
+import io.fenceline.protocol.pb.Target;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries a state through the loss of its log's majority, with every grant held and none ended.
+ *
+ * <p>A recovery goes through three stages. It is <em>prepared</em> on a copy of the state, with no
+ * log running. It is <em>closed</em> from the founding of the new log, which then takes revokes and
+ * holds, and grants nothing, since a bar may have been lost. It is <em>open</em> once the operator
+ * has applied what is known of the gap, and {@link Confirmations} then frees its grants.
+ *
+ * <p>Invariant: the state's count of unconfirmed grants is that of the cells for which {@link
+ * CarriedCells#isUnconfirmed}. Such a cell's grant cannot become live.
+ */
+public final class Recoveries {
+  /** Who holds the recovered grants. No token can have this name. */
+  private static final String REQUESTER = "(recovery)";
+
+  /** Earlier states do not say when they were last changed, so their gap has no known start. */
+  private static final int FIRST_ENTRY_VERSION = 4;
+
+  private static final int PATIENTS_AT_ONCE = 20_000;
+
+  private final Rows rows;
+  private final Epochs epochs;
+  private final HeadRow.Builder head;
+  private final Runnable commit;
+
+  Recoveries(Rows rows, Epochs epochs, Runnable commit) {
+    this.rows = rows;
+    this.epochs = epochs;
+    this.head = epochs.head();
+    this.commit = commit;
+  }
+
+  /** The last recovery, unless a restore has followed it. */
+  public Optional<RecoveryState> last() {
+    return head.hasRecovery() ? Optional.of(head.getRecovery()) : Optional.empty();
+  }
+
+  boolean isPrepared() {
+    return head.hasRecovery() && head.getRecovery().getStatement().getId() == 0;
+  }
+
+  /** Whether the recovery's own receipt is incomplete, given the first position that is. */
+  public boolean isUnsealed(long firstOpen) {
+    return head.hasRecovery()
+        && (isPrepared() || firstOpen <= head.getRecovery().getStatement().getId());
+  }
+
+  /**
+   * The id to found the cluster under. A recovery keeps the half that tickets carry. The other half
+   * tells the two histories apart for hosts, witnesses and the lost log's own nodes.
+   */
+  public long nextCluster(long random) {
+    long lost = head.getFounded().getCluster();
+    return isPrepared() ? lost ^ (random << Integer.SIZE) : random;
+  }
+
+  /**
+   * Holds every live grant, and retires the ticket key. It reads every patient's row.
+   *
+   * @param offMicros the operator's word that the lost log was off by then
+   * @param unsettled the requests that a survivor has, and does not know to be committed
+   * @throws IllegalArgumentException if this state cannot be recovered
+   */
+  public void prepare(long offMicros, List<Request> unsettled) {
+    requireRecoverable(offMicros);
+    int present = head.getEarlierKeysCount();
+    List<Target> unfit = new ArrayList<>();
+    BitSet carried = findLive(unfit);
+    epochs
+        .cells()
+        .raiseAll(
+            head.getGrantCount(),
+            (grant, cell) ->
+                carried.get(grant)
+                    ? CarriedCells.unconfirmed(cell, present)
+                    : CarriedCells.leftBehind(cell, present),
+            commit);
+    carryApps(present);
+
+    List<Request> owed =
+        new ArrayList<>(unsettled.stream().filter(Recoveries::onlyTakesAway).toList());
+    if (!unfit.isEmpty()) {
+      Request.Builder revoke = RevokeRequests.revoking(unfit).toBuilder();
+      revoke
+          .getRevokeBuilder()
+          .setRequester(REQUESTER)
+          .getRequestedBuilder()
+          .setEarliestMicros(offMicros)
+          .setLatestMicros(offMicros);
+      owed.addFirst(revoke.build());
+    }
+    for (int i = 0; i < owed.size(); i++) {
+      rows.put(Rows.key(Rows.OWED, i), owed.get(i));
+    }
+    RecoveryStatement statement =
+        RecoveryStatement.newBuilder()
+            .setFromMicros(head.getLastOrderedMicros())
+            .setUntilMicros(offMicros)
+            .build();
+    head.setRecovery(
+        RecoveryState.newBuilder()
+            .setStatement(statement)
+            .setLostCluster(head.getFounded().getCluster())
+            .setKeptThrough(head.getPosition())
+            .setRecovered(carried.cardinality())
+            .setUnconfirmed(carried.cardinality())
+            .setOwed(owed.size()));
+    retireKey();
+    commit.run();
+  }
+
+  /** Completes {@link #prepare}. */
+  public void sign(ByteString signature) {
+    head.getRecoveryBuilder().getStatementBuilder().setSignature(signature);
+    commit.run();
+  }
+
+  private void requireRecoverable(long offMicros) {
+    String restore = "; use 'fenceline restore'";
+    checkArgument(head.hasFounded() && !head.getRestoring(), "it holds no founded cluster");
+    checkArgument(
+        RowsVersion.entries(head) >= FIRST_ENTRY_VERSION && epochs.stamps().isTagging(),
+        "it is from before release 0.4.0, or still served agents of 0.1.0%s",
+        restore);
+    checkArgument(
+        head.getEarlierKeysCount() < CarriedCells.MAX_RECOVERIES,
+        "it has been recovered %s times, which is the limit%s",
+        CarriedCells.MAX_RECOVERIES,
+        restore);
+    checkArgument(
+        !head.hasRecovery() || head.getRecovery().getOpen(),
+        "its own recovery was never opened; recover again from the same source as then");
+    checkArgument(
+        head.getLastOrderedMicros() <= offMicros,
+        "it took a request at a later time than this machine's clock shows; set the clock");
+  }
+
+  /**
+   * The numbers of the live grants. One whose cell cannot be held is named for a revoke instead.
+   */
+  private BitSet findLive(List<Target> unfit) {
+    BitSet live = new BitSet();
+    for (List<Patient> page = patientsAfter("", PATIENTS_AT_ONCE);
+        !page.isEmpty();
+        page = patientsAfter(page.getLast().name(), PATIENTS_AT_ONCE)) {
+      for (Patient patient : page) {
+        for (int place = 0; place < patient.size(); place++) {
+          GrantRow grant = patient.get(place);
+          if (!epochs.isLive(grant)) {
+            continue;
+          }
+          if (CarriedCells.canBeCarried(cellOf(grant), head.getEarlierKeysCount())) {
+            live.set(grant.getNumber());
+          } else {
+            unfit.add(targetOf(patient, grant));
+          }
+        }
+      }
+    }
+    return live;
+  }
+
+  private void carryApps(int present) {
+    for (int number = 0; number < epochs.apps().count(); number++) {
+      App app = epochs.apps().get(number);
+      if (CellValues.turns(app.cell) == 0 && CellValues.canBeHeld(app.cell)) {
+        epochs.apps().setCell(app, CellValues.freed(CarriedCells.held(app.cell, present)));
+      }
+    }
+  }
+
+  private void retireKey() {
+    TicketTags tags = epochs.stamps().tags();
+    head.setRecoveries(head.getRecoveries() + 1)
+        .addEarlierKeys(
+            EarlierKey.newBuilder()
+                .setCluster(tags.cluster())
+                .setKey0(tags.key0())
+                .setKey1(tags.key1())
+                .setUntaggedBelow(tags.untaggedBelow())
+                .setGrantCount(head.getGrantCount())
+                .setAppCount(epochs.apps().count())
+                .setPosition(head.getPosition())
+                .setGapMicros(head.getLastOrderedMicros()));
+  }
+
+  /** Such a request was asked for, so it is right to apply it whether or not it was accepted. */
+  private static boolean onlyTakesAway(Request request) {
+    return Requests.revokes(request) || request.hasHold() || request.getLift().getRevoke();
+  }
+
+  /** Gives a prepared recovery the next position as its id, and returns its statement. */
+  RecoveryStatement found() {
+    return head.getRecoveryBuilder().getStatementBuilder().setId(head.getPosition() + 1).build();
+  }
+
+  /** Takes that position. Every host fetches a whole table, so it feeds no cell. */
+  void recordHold(RevokeRequests requests, Moment at) {
+    int count = head.getRecovery().getRecovered();
+    Revoked.Builder event =
+        requests
+            .next(REQUESTER, at, at)
+            .setAction(Revoked.Action.ACTION_HOLD)
+            .setCaseReference(mark().getCaseReference())
+            .setReason("the log lost its majority");
+    event.addItemsBuilder().setEnded(0).setCovered(count).setKnown(true);
+    requests.recent().endRevoke(at.getLatestMicros());
+    requests.revoked().accept(event);
+  }
+
+  /** The next request that the recovery must apply before it opens, or null. */
+  @Nullable Request takeOwed() {
+    int paid = head.getRecovery().getPaid();
+    if (paid == head.getRecovery().getOwed()) {
+      return null;
+    }
+    head.getRecoveryBuilder().setPaid(paid + 1);
+    byte[] key = Rows.key(Rows.OWED, paid);
+    rows.delete(key);
+    return Rows.parse(Request.parser(), requireNonNull(rows.get(key)));
+  }
+
+  /** Opens the recovery, if there is one and it owes nothing. */
+  void open() {
+    if (head.hasRecovery() && head.getRecovery().getPaid() == head.getRecovery().getOwed()) {
+      head.getRecoveryBuilder().setOpen(true);
+    }
+  }
+
+  /** A restore ends every grant and ticket, so nothing is left to confirm. */
+  void forgetUnlessPrepared() {
+    if (head.hasRecovery() && !isPrepared()) {
+      int present = head.getEarlierKeysCount();
+      epochs
+          .cells()
+          .raiseAll(
+              head.getGrantCount(),
+              (_, cell) ->
+                  CarriedCells.isUnconfirmed(cell, present) ? CellValues.freed(cell) : cell,
+              commit);
+      head.clearRecovery().clearEarlierKeys();
+    }
+  }
+
+  /** The recovery's hold, if it covers this grant of the patient. */
+  @Nullable HoldMark over(Patient patient, Target grant) {
+    if (!head.hasRecovery()) {
+      return null;
+    }
+    RecoveryStateOrBuilder state = head.getRecoveryOrBuilder();
+    boolean covers =
+        !state.getOpen()
+            || (state.getUnconfirmed() > 0
+                && epochs.find(patient, grant).stream()
+                    .map(patient::get)
+                    .anyMatch(this::isUnconfirmed));
+    return covers ? mark() : null;
+  }
+
+  HoldMark mark() {
+    long id = head.getRecoveryOrBuilder().getStatement().getId();
+    return HoldMark.newBuilder().setId(id).setCaseReference("recovery-" + id).build();
+  }
+
+  boolean isUnconfirmed(GrantRow grant) {
+    return CarriedCells.isUnconfirmed(cellOf(grant), head.getEarlierKeysCount());
+  }
+
+  /** Whether it is live, and still has the ticket that it had before the recovery. */
+  boolean isCarried(GrantRow grant) {
+    int present = head.getEarlierKeysCount();
+    return epochs.isLive(grant)
+        && CarriedCells.isCarried(cellOf(grant), present)
+        && CarriedCells.isCarried(epochs.apps().revokes(grant.getApp()), present);
+  }
+
+  private int cellOf(GrantRow grant) {
+    return grant.getNumber() < 0 ? 0 : epochs.cells().get(grant.getNumber());
+  }
+
+  List<Patient> patientsAfter(String name, int most) {
+    List<Target> named =
+        rows.patientsAfter(name, most).stream()
+            .map(each -> Target.newBuilder().setPatient(each).build())
+            .toList();
+    return new Patients(rows, named).distinct();
+  }
+
+  Target targetOf(Patient patient, GrantRow grant) {
+    return Target.newBuilder()
+        .setPatient(patient.name())
+        .setApp(Texts.canonical(epochs.apps().get(grant.getApp()).name))
+        .setScope(grant.getScope())
+        .build();
+  }
+}

@@ -1,0 +1,41 @@
+package io.fenceline.log.ledger;
+
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Request;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Replays a lone survivor's entries, as far as they are known to be committed. Another leader may
+ * have replaced the rest, and given their grants' tickets to other patients.
+ */
+public final class SettledEntries {
+  private final Ledger ledger;
+  private final NavigableMap<Long, LogEntry> waiting = new TreeMap<>();
+
+  public SettledEntries(Ledger ledger) {
+    this.ledger = ledger;
+  }
+
+  /**
+   * Takes the next entry. Its leader's log matched this one, so its word holds for all before it.
+   */
+  public void add(long index, LogEntry entry) {
+    if (!ledger.holds(index) && !entry.hasRenewals()) {
+      waiting.put(index, entry);
+    }
+    while (!waiting.isEmpty() && waiting.firstKey() <= entry.getSettledIndex()) {
+      var settled = waiting.pollFirstEntry();
+      ledger.apply(settled.getKey(), settled.getValue(), ReadAhead.NONE, false);
+    }
+  }
+
+  /** The requests that were not applied. */
+  public List<Request> unsettled() {
+    return waiting.values().stream()
+        .filter(LogEntry::hasRequest)
+        .map(entry -> entry.getRequest().getRequest())
+        .toList();
+  }
+}

@@ -1,0 +1,345 @@
+package io.fenceline.sim;
+
+import com.google.protobuf.ByteString;
+import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.base.CarriedCells;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.internal.shm.Table.Verdict;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.SettledEntries;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Expiry;
+import io.fenceline.protocol.pb.Founded;
+import io.fenceline.protocol.pb.HoldRequest;
+import io.fenceline.protocol.pb.LiftRequest;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.OrderedRequest;
+import io.fenceline.protocol.pb.RecoveryState;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.sim.Lineage.Life;
+import io.fenceline.sim.Violation.Kind;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed's run of losses and recoveries, on the real ledger and a real table, with no network.
+ * Each recovery starts from any state that was saved, so its gap may hold other recoveries. After
+ * every entry, every ticket that any history has issued is judged.
+ */
+final class GapSimulation {
+  static final long FIRST_SEED = 2_000_000_000;
+
+  private static final int STEPS = 150;
+  private static final long STEP_MICROS = 1_000;
+
+  private record Saved(MemoryStore store, Lineage lineage) {}
+
+  final Tally tally = new Tally();
+  private final SplittableRandom random;
+  private final @Nullable Consumer<String> trace;
+  private final List<Saved> saved = new ArrayList<>();
+  private final Map<Ticket, Life> issued = new LinkedHashMap<>();
+
+  /** The consent system, which no loss touches: since when each grant has stood. */
+  private final Map<Target, Long> standing = new HashMap<>();
+
+  private MemoryStore store = new MemoryStore();
+  private Ledger ledger = open(store);
+  private Lineage lineage = new Lineage();
+  private @Nullable TableWriter table;
+  private long nowMicros = STEP_MICROS;
+  private boolean revokedSinceRecovery;
+
+  GapSimulation(long seed, @Nullable Consumer<String> trace) {
+    random = new SplittableRandom(seed);
+    this.trace = trace;
+  }
+
+  private static Ledger open(MemoryStore store) {
+    return new Ledger(store, _ -> {}, new Ledger.Retention(64, 4));
+  }
+
+  void run() {
+    found();
+    for (int step = 0; step < STEPS; step++) {
+      switch (random.nextInt(16)) {
+        case 0, 1, 2, 3, 4 -> grant(anyGrant());
+        case 5, 6 -> revoke(anyTarget());
+        case 7 -> hold(anyTarget());
+        case 8, 9 -> lift();
+        case 10, 11, 12 -> confirm(anyGrant());
+        case 13 -> sealAndRestart();
+        case 14 -> saved.add(new Saved(store.copy(), lineage.copy()));
+        default -> recover();
+      }
+      expire();
+      judge();
+    }
+  }
+
+  private Target anyGrant() {
+    return Target.newBuilder()
+        .setPatient("p" + random.nextInt(4))
+        .setApp("a" + random.nextInt(2))
+        .setScope("labs")
+        .build();
+  }
+
+  private Target anyTarget() {
+    Target.Builder target = anyGrant().toBuilder();
+    return switch (random.nextInt(5)) {
+      case 0 -> target.clearScope().clearPatient().build();
+      case 1 -> target.clearScope().clearApp().build();
+      default -> target.build();
+    };
+  }
+
+  private long anyEnd() {
+    return random.nextInt(5) == 0 ? nowMicros + STEP_MICROS * random.nextInt(5, 60) : 0;
+  }
+
+  private static Request.Builder granting(Target target, int epoch, long endsMicros) {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getGrantBuilder()
+        .addItemsBuilder()
+        .setTarget(target)
+        .setEpoch(epoch)
+        .setEndsMicros(endsMicros);
+    return request;
+  }
+
+  private int epochOf(Target target) {
+    Request.Builder lookup = Request.newBuilder();
+    lookup.getLookupBuilder().addTargets(target);
+    return ledger.read(lookup.build()).getGrants(0).getEpoch();
+  }
+
+  private void grant(Target target) {
+    long endsMicros = anyEnd();
+    String ticket = ask(granting(target, epochOf(target), endsMicros)).getGrants(0).getTicket();
+    Life life = lineage.live.get(target);
+    if (life == null && lineage.isHeld(target)) {
+      Violation.unless(ticket.isEmpty(), Kind.LATE_EFFECT, () -> "granted while held: " + target);
+      return;
+    }
+    Violation.unless(!ticket.isEmpty(), Kind.WRONG_REFUSAL, () -> "not granted: " + target);
+    if (life == null) {
+      life = new Life(target, Ticket.parse(ticket), nowMicros);
+      Violation.unless(
+          issued.put(life.ticket(), life) == null,
+          Kind.LOST_EPOCH,
+          () -> "issued twice: " + ticket);
+      lineage.known.add(life);
+      lineage.live.put(target, life);
+      standing.put(target, nowMicros);
+    }
+    Violation.unless(
+        life.ticket().toString().equals(ticket),
+        Kind.LOST_EPOCH,
+        () -> "another ticket for " + target);
+    lineage.endBy(target, endsMicros);
+  }
+
+  private static Request.Builder revoking(Target target) {
+    return Request.newBuilder().setRevoke(RevokeRequest.newBuilder().addTargets(target));
+  }
+
+  private void revoke(Target target) {
+    ask(revoking(target));
+    revoked(target);
+  }
+
+  private void revoked(Target target) {
+    lineage.revoke(target);
+    standing.keySet().removeIf(grant -> Lineage.covers(target, grant));
+    revokedSinceRecovery = true;
+  }
+
+  private void hold(Target target) {
+    Answer answer = ask(Request.newBuilder().setHold(HoldRequest.newBuilder().addTargets(target)));
+    lineage.holds.put(answer.getFirstPosition(), target);
+  }
+
+  private void lift() {
+    if (!lineage.holds.isEmpty()) {
+      ask(
+          Request.newBuilder()
+              .setLift(LiftRequest.newBuilder().addHolds(lineage.holds.pollFirstEntry().getKey())));
+    }
+  }
+
+  private void confirm(Target target) {
+    // Even an export that is wrong must make no ticket of a gap work.
+    boolean wrong = random.nextInt(4) == 0;
+    long sinceMicros = wrong ? 1 : standing.getOrDefault(target, 0L);
+    long endsMicros = anyEnd();
+    Request.Builder request = Request.newBuilder();
+    request
+        .getConfirmBuilder()
+        .setExportedMicros(nowMicros)
+        .addItemsBuilder()
+        .setTarget(target)
+        .setSinceMicros(sinceMicros)
+        .setEndsMicros(endsMicros);
+    ask(request);
+    Life life = lineage.live.get(target);
+    if (life != null
+        && (wrong || life.sinceMicros() == sinceMicros)
+        && lineage.unconfirmed.remove(target)) {
+      lineage.endBy(target, endsMicros);
+      tally.add("confirmed");
+    }
+  }
+
+  private void expire() {
+    long passedMicros = nowMicros + STEP_MICROS;
+    if (ledger.endDates().hasDue(passedMicros)) {
+      apply(
+          LogEntry.newBuilder()
+              .setExpiry(Expiry.newBuilder().setPassedMicros(passedMicros).setOrdered(now())));
+    }
+    List.copyOf(lineage.endsMicros.keySet()).stream()
+        .filter(grant -> lineage.endsMicros.getOrDefault(grant, Long.MAX_VALUE) <= passedMicros)
+        .forEach(this::revoked);
+  }
+
+  /** Sealing lets the numbers of dead grants be used again. */
+  private void sealAndRestart() {
+    Sealed.Builder sealed = Sealed.newBuilder().setAt(now());
+    ledger
+        .open()
+        .asRanges()
+        .forEach(open ->
+            sealed
+                .addSealsBuilder()
+                .setFirst(open.lowerEndpoint())
+                .setLast(open.upperEndpoint() - 1));
+    apply(LogEntry.newBuilder().setSeals(sealed));
+    ledger = open(store);
+  }
+
+  private void recover() {
+    if (saved.isEmpty()) {
+      return;
+    }
+    Saved from = saved.get(random.nextBoolean() ? saved.size() - 1 : random.nextInt(saved.size()));
+    if (open(from.store().copy()).restores() == CarriedCells.MAX_RECOVERIES) {
+      return;
+    }
+    store = from.store().copy();
+    ledger = open(store);
+    lineage = from.lineage().copy();
+    lineage.unconfirmed.addAll(lineage.live.keySet());
+    revokedSinceRecovery = false;
+
+    // The survivor's last entries are ones that the lost majority replaced by others.
+    Target phantom = anyGrant();
+    List<Target> asked = Stream.generate(this::anyTarget).limit(random.nextInt(4)).toList();
+    SettledEntries entries = new SettledEntries(ledger);
+    long settled = ledger.appliedIndex();
+    long index = settled;
+    entries.add(
+        ++index, ordered(granting(phantom, epochOf(phantom), 0)).setSettledIndex(settled).build());
+    for (Target target : asked) {
+      entries.add(++index, ordered(revoking(target)).setSettledIndex(settled).build());
+    }
+    ledger.recoveries().prepare(nowMicros, entries.unsettled());
+    ledger = open(store);
+    ledger.restore(0);
+    found();
+    while (!ask(Request.newBuilder().setOpenRecovery(true)).getRecovery().getOpen()) {
+      tally.add("owed");
+    }
+    asked.forEach(this::revoked);
+    tally.add("recoveries");
+  }
+
+  private void found() {
+    byte[] secret = new byte[32];
+    random.nextBytes(secret);
+    apply(
+        LogEntry.newBuilder()
+            .setFound(
+                Founded.newBuilder()
+                    .setCluster(ledger.recoveries().nextCluster(random.nextLong() | 1))
+                    .setLeaseMillis(LeaseTerms.DEFAULT.leaseMillis())
+                    .setRestoredCluster(ledger.cluster())
+                    .setRestoredEvent(ledger.event())
+                    .setAt(now())
+                    .setSecret(ByteString.copyFrom(secret))));
+  }
+
+  private Moment now() {
+    return Moment.newBuilder().setEarliestMicros(nowMicros).setLatestMicros(nowMicros).build();
+  }
+
+  private LogEntry.Builder ordered(Request.Builder request) {
+    nowMicros += STEP_MICROS;
+    return LogEntry.newBuilder()
+        .setVersion(Ledger.FORMAT_VERSION)
+        .setRequest(OrderedRequest.newBuilder().setRequest(request).setOrdered(now()));
+  }
+
+  private Answer ask(Request.Builder request) {
+    Answer answer = apply(ordered(request));
+    Violation.unless(!answer.hasRejection(), Kind.WRONG_REFUSAL, () -> request + " got " + answer);
+    return answer;
+  }
+
+  private Answer apply(LogEntry.Builder entry) {
+    if (trace != null) {
+      trace.accept(entry.toString().replaceAll("\\s+", " "));
+    }
+    return ledger.apply(
+        ledger.appliedIndex() + 1,
+        entry.setVersion(Ledger.FORMAT_VERSION).build(),
+        ReadAhead.NONE,
+        true);
+  }
+
+  private void judge() {
+    table = FedTable.upToDate(table, ledger);
+    for (Life life : issued.values()) {
+      Verdict verdict = table.table().verdict(life.ticket());
+      boolean purged = !table.table().findRevoked(List.of(life.ticket())).isEmpty();
+      Verdict due = due(life);
+      // The revoke of its grant, or of the next owner of its number, may overtake a lost ticket.
+      boolean overtaken =
+          due == Verdict.LOST
+              && verdict == Verdict.REVOKED
+              && (revokedSinceRecovery || ledger.restores() > 1);
+      Violation.unless(
+          (verdict == due || overtaken) && purged == (verdict == Verdict.REVOKED),
+          verdict == Verdict.CURRENT ? Kind.LATE_EFFECT : Kind.WRONG_REFUSAL,
+          () -> life + " is " + verdict + ", and should be " + due);
+    }
+    int counted = ledger.recoveries().last().map(RecoveryState::getUnconfirmed).orElse(0);
+    Violation.unless(
+        counted == lineage.unconfirmed.size(),
+        Kind.LOST_EPOCH,
+        () -> counted + " are said to be unconfirmed, of " + lineage.unconfirmed);
+  }
+
+  private Verdict due(Life life) {
+    if (!lineage.known.contains(life)) {
+      return Verdict.LOST;
+    } else if (!life.equals(lineage.live.get(life.target()))) {
+      return Verdict.REVOKED;
+    }
+    return lineage.isHeld(life.target()) ? Verdict.HELD : Verdict.CURRENT;
+  }
+}

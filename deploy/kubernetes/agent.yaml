@@ -15,6 +15,8 @@ spec:
   template:
     metadata:
       labels: { app: fenceline-agent }
+      # The autoscaler then stops the agent, and so drains the host, before it removes the machine.
+      annotations: { cluster-autoscaler.kubernetes.io/enable-ds-eviction: "true" }
     spec:
       priorityClassName: system-node-critical
       automountServiceAccountToken: false
@@ -33,7 +35,7 @@ spec:
           image: fenceline:0.5.0
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args:
-            [agent, --standby, --config, /etc/fenceline/agent/agent.json, --ready-file, /run/probe/ready]
+            [agent, --standby, --drain-on-stop, --config, /etc/fenceline/agent/agent.json, --ready-file, /run/probe/ready]
           # A pod that the log does not admit is never ready, which stops the rollout.
           readinessProbe:
             exec: { command: [test, -f, /run/probe/ready] }

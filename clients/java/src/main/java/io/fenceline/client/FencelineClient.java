@@ -330,6 +330,15 @@ public final class FencelineClient implements AutoCloseable {
     return quick(query(Exchange.receiptWait(id), Receipt.class).until(Receipt::isComplete));
   }
 
+  /**
+   * Where a revoke stands, once it has taken effect on every host that is not silent. A silent host
+   * delays {@link #completeReceipt} by up to 4.4 s, and this by up to 0.5 s.
+   */
+  public CompletableFuture<Standing> standing(long id) {
+    Exchange wait = Exchange.waiting("/v1/standings/" + id + "?" + WAIT);
+    return quick(query(wait, Standing.class).until(Standing::awaitsOnlySilentHosts));
+  }
+
   /** The receipt with every component and, if it is complete, its proof. */
   public CompletableFuture<Receipt> fullReceipt(long id) {
     return bulk(query(fullReceiptRequest(id), Receipt.class));

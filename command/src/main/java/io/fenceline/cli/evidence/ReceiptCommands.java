@@ -10,6 +10,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Search;
+import io.fenceline.client.Standing;
 import io.fenceline.receipt.Proof;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.ReceiptHtml;
@@ -80,9 +81,35 @@ public final class ReceiptCommands {
 
   @Command(name = "wait", description = "Waits until a receipt is complete, and shows it.")
   static final class Wait extends OfOne {
+    @Option(
+        names = "--reachable",
+        description = "Do not wait for silent hosts. Name them instead, and exit with 4.")
+    boolean reachable;
+
     @Override
     protected Exit run() throws IOException {
-      return show(await(client().completeReceipt(id)));
+      if (!reachable) {
+        return show(await(client().completeReceipt(id)));
+      }
+      Standing standing = await(client().standing(id));
+      print(standing, () -> inWords(standing));
+      return standing.complete() ? Exit.DONE : Exit.LOOK_AGAIN;
+    }
+
+    private static String inWords(Standing standing) {
+      if (standing.complete()) {
+        return "Receipt %d is complete.".formatted(standing.id());
+      }
+      StringBuilder text =
+          new StringBuilder(
+              "Receipt %d is NOT complete. Guarded work has stopped everywhere except on these hosts, which must have stopped by %s:"
+                  .formatted(standing.id(), standing.stoppedBy()));
+      for (Standing.Host host : standing.exceptOn()) {
+        text.append(
+            "\n  %s: %d component%s, silent"
+                .formatted(host.host(), host.components(), host.components() == 1 ? "" : "s"));
+      }
+      return text.toString();
     }
   }
 

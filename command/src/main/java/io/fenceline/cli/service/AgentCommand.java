@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "agent", description = "Runs a host's agent in the foreground, until SIGTERM.")
+@Command(
+    name = "agent",
+    description = "Runs a host's agent in the foreground, until SIGTERM.",
+    subcommands = {DrainCommands.Drain.class, DrainCommands.Resume.class})
 public final class AgentCommand extends BaseCommand {
   @Option(
       names = "--config",
-      required = true,
       paramLabel = "FILE",
       description = "The host's agent.json, from 'fenceline credential issue'.")
-  Path file = Path.of("");
+  @Nullable Path file;
 
   @Option(names = "--check", description = "Check the file and the credential, and start nothing.")
   boolean check;
@@ -40,6 +42,16 @@ public final class AgentCommand extends BaseCommand {
       description = "If an agent is running, get ready, and take over as soon as it stops.")
   boolean standby;
 
+  /**
+   * A host with long effects leaves after about 1 s instead of 5.4 s, and no receipt waits for its
+   * lease. It is off because it aborts effects that a restarted agent would carry on. Use it where
+   * a stop without a standby means that the machine is going away. See journal/draining-hosts.md.
+   */
+  @Option(
+      names = "--drain-on-stop",
+      description = "On SIGTERM, abort the host's effects, unless a standby is waiting.")
+  boolean drainOnStop;
+
   @Option(
       names = "--ready-file",
       paramLabel = "FILE",
@@ -48,6 +60,9 @@ public final class AgentCommand extends BaseCommand {
 
   @Override
   protected Exit run() throws IOException, InterruptedException {
+    if (file == null) {
+      throw new IllegalArgumentException("give --config, with the host's agent.json");
+    }
     AgentOptions options = AgentConfig.read(file).options();
     if (check) {
       print(Map.of("valid", true), () -> file + " is valid.");
@@ -60,7 +75,7 @@ public final class AgentCommand extends BaseCommand {
       Files.deleteIfExists(readyFile);
     }
     Agent agent = standby ? Agent.takeOver(options, this::awaitTurn) : Agent.start(options);
-    ShutdownHook.stopAtExit(agent::close);
+    ShutdownHook.stopAtExit(drainOnStop ? agent::drainAndClose : agent::close);
     String host = options.credential().name();
     print(
         Map.of("host", host, "directory", options.directory().toString()),

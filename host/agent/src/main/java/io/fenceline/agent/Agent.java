@@ -89,7 +89,7 @@ public final class Agent implements AutoCloseable {
   }
 
   private boolean incarnate() throws IOException {
-    running = new Incarnation(options, credential, loop, recovery, this::failed);
+    running = new Incarnation(options, credential, loop, recovery, this::failed, this::resume);
     running.tick();
     return true;
   }
@@ -112,6 +112,14 @@ public final class Agent implements AutoCloseable {
       }
     }
     var _ = loop.schedule(this::restart, again ? RETRY_MILLIS : 0, TimeUnit.MILLISECONDS);
+  }
+
+  private void resume() {
+    if (running != null) {
+      running.close();
+      running = null;
+      restart();
+    }
   }
 
   private void restart() {
@@ -144,8 +152,21 @@ public final class Agent implements AutoCloseable {
    */
   @Override
   public void close() {
+    leave(false);
+  }
+
+  /**
+   * Like {@link #close}, but unless a standby is waiting, it takes the host to be going away. It
+   * then aborts the effects that do not end within a second, and the guards refuse new jobs at
+   * once.
+   */
+  public void drainAndClose() {
+    leave(!Standby.isWaitingIn(recovery.directory()));
+  }
+
+  private void leave(boolean drainFirst) {
     try {
-      await(this::hasLeft, ChronoUnit.FOREVER.getDuration());
+      await(() -> hasLeft(drainFirst), ChronoUnit.FOREVER.getDuration());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -163,8 +184,8 @@ public final class Agent implements AutoCloseable {
     }
   }
 
-  private synchronized boolean hasLeft() {
-    return closed.get() || onLoop(() -> running == null || running.stop());
+  private synchronized boolean hasLeft(boolean drainFirst) {
+    return closed.get() || onLoop(() -> running == null || running.stop(drainFirst));
   }
 
   private boolean stop() {

@@ -7,6 +7,7 @@ import io.fenceline.guard.internal.shm.HostDirectory;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -55,19 +56,22 @@ final class HostResources implements AutoCloseable {
       Files.createDirectories(directory.root());
       Files.setAttribute(directory.root(), "unix:mode", 0700);
     }
-    try {
-      Files.createFile(
-          directory.lock(),
-          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    } catch (FileAlreadyExistsException made) {
-      // The lock, and not the file, says whether another agent has the directory.
-    }
-    Descriptor lock = Descriptor.open(directory.lock(), Access.WRITE);
+    Descriptor lock = openLockFile(directory.lock());
     if (!lock.tryLock()) {
       lock.close();
       throw new DirectoryInUseException(directory.root());
     }
     return lock;
+  }
+
+  static Descriptor openLockFile(Path file) throws IOException {
+    try {
+      Files.createFile(
+          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (FileAlreadyExistsException made) {
+      // The lock, and not the file, says whether another agent is there.
+    }
+    return Descriptor.open(file, Access.WRITE);
   }
 
   /** Repairs the generation file. Any other damage throws, and the restart repairs it. */

@@ -14,12 +14,15 @@ import java.util.function.Consumer;
 /** One start of an agent: its core, wired to files, connections and a timer on one event loop. */
 final class Incarnation implements Links.Listener, AutoCloseable {
   private static final long TEND_NANOS = 20_000_000;
+  private static final long DRAIN_LOOK_NANOS = 100_000_000;
   private static final long VERIFY_NANOS = 500_000_000;
 
   private final Path directory;
   private final CredentialKeeper credential;
   private final EventLoop loop;
   private final Consumer<Throwable> onFailure;
+  private final Runnable onResume;
+  private final DrainRequest drainRequest;
   private final HostResources resources;
   private final Links links;
   private final AgentCore core;
@@ -28,16 +31,23 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   private final TickTimer timer;
   private long tendedNanos = System.nanoTime() - TEND_NANOS;
   private long verifiedNanos = System.nanoTime();
+  private long drainLookedNanos = System.nanoTime() - DRAIN_LOOK_NANOS;
+  private boolean stopping;
   private boolean stopped;
 
-  /** After a failure it does nothing more, and waits to be closed. */
+  /**
+   * After a failure, or once a drain is withdrawn, it does nothing more, and waits to be closed.
+   */
   Incarnation(
       AgentOptions options,
       CredentialKeeper credential,
       EventLoop loop,
       FdRecovery recovery,
-      Consumer<Throwable> onFailure)
+      Consumer<Throwable> onFailure,
+      Runnable onResume)
       throws IOException {
+    this.onResume = onResume;
+    drainRequest = new DrainRequest(options.directory());
     this.loop = loop;
     this.directory = options.directory();
     this.credential = credential;
@@ -59,6 +69,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   }
 
   void tick() {
+    guarded(this::heedDrainRequest);
     guarded(() -> {
       long delayNanos = core.tick();
       links.flush();
@@ -66,7 +77,11 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       timer.dueIn(now, delayNanos);
       if (now - tendedNanos >= TEND_NANOS) {
         tendedNanos = now;
-        links.tend();
+        if (core.isDrained()) {
+          links.close();
+        } else {
+          links.tend();
+        }
       }
       if (now - verifiedNanos >= VERIFY_NANOS) {
         verifiedNanos = now;
@@ -74,6 +89,29 @@ final class Incarnation implements Links.Listener, AutoCloseable {
         troubles.note(status());
       }
     });
+  }
+
+  private void heedDrainRequest() throws IOException {
+    long now = System.nanoTime();
+    if (now - drainLookedNanos < DRAIN_LOOK_NANOS && !stopping) {
+      return;
+    }
+    drainLookedNanos = now;
+    switch (drainRequest.stage()) {
+      case DRAINED -> core.drain(true);
+      case DRAINING -> {
+        core.drain(false);
+        if (core.isDrained()) {
+          drainRequest.markDrained();
+        }
+      }
+      case NONE -> {
+        if (core.isDraining() && !stopping) {
+          stopped = true;
+          loop.execute(onResume);
+        }
+      }
+    }
   }
 
   @Override
@@ -125,6 +163,9 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   AgentStatus status() {
     AgentStatus status = core.status();
+    if (core.isDraining() && !stopping) {
+      return status.withTrouble("the host is drained, until 'fenceline agent resume'");
+    }
     if (!status.trouble().isEmpty()) {
       return status;
     }
@@ -134,7 +175,11 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   }
 
   /** Begins an orderly stop, and returns whether it is over. */
-  boolean stop() {
+  boolean stop(boolean drainFirst) {
+    stopping = true;
+    if (drainFirst) {
+      core.drain(false);
+    }
     core.stop();
     tick();
     return stopped || core.hasStopped();

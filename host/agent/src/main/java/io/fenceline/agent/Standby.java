@@ -1,6 +1,7 @@
 package io.fenceline.agent;
 
 import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.shm.HostDirectory;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.Hello;
@@ -72,7 +73,8 @@ final class Standby implements Links.Listener {
 
   private void awaitLock(FdRecovery recovery, Runnable onReady)
       throws IOException, InterruptedException {
-    try (Descriptor lock = Descriptor.open(recovery.directory().lock(), Descriptor.Access.WRITE)) {
+    try (Descriptor lock = Descriptor.open(recovery.directory().lock(), Descriptor.Access.WRITE);
+        Descriptor _ = showWaitingIn(recovery.directory())) {
       while (!lock.tryLock()) {
         recovery.prefetch();
         if (!ready && isAdmitted(recovery.cluster())) {
@@ -83,6 +85,20 @@ final class Standby implements Links.Listener {
       }
     } catch (NoSuchFileException noAgent) {
       // Nobody can hold a lock that does not exist.
+    }
+  }
+
+  private static Descriptor showWaitingIn(HostDirectory directory) throws IOException {
+    Descriptor sign = HostResources.openLockFile(directory.standbyLock());
+    sign.tryLockShared();
+    return sign;
+  }
+
+  static boolean isWaitingIn(HostDirectory directory) {
+    try (Descriptor sign = Descriptor.open(directory.standbyLock(), Descriptor.Access.READ)) {
+      return sign.isLockedByOthers();
+    } catch (IOException noneEverWaited) {
+      return false;
     }
   }
 

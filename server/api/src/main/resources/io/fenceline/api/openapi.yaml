@@ -402,6 +402,38 @@ paths:
           content:
             application/json: { schema: { $ref: "#/components/schemas/Completion" } }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/standings/{id}:
+    get:
+      operationId: standing
+      summary: The hosts on which a revoke has yet to take effect
+      description: It is no receipt. The role `revoke` reads only those whose requester is the token's name.
+      security: [token: [audit], token: [revoke]]
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/Id" } }
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The answer, once the receipt is complete, only silent hosts are left, or the wait is over.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, complete, stopped_by, except_on]
+                properties:
+                  id: { $ref: "#/components/schemas/Id" }
+                  complete: { type: boolean }
+                  stopped_by: { type: string, format: date-time, description: When every host must have stopped. }
+                  except_on:
+                    description: Guarded work has stopped on every host but these.
+                    type: array
+                    items:
+                      type: object
+                      required: [host, components, silent]
+                      properties:
+                        host: { type: string }
+                        components: { type: integer, description: How many are not accounted for. }
+                        silent: { type: boolean, description: It has not renewed its lease for 0.4 s. }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/summary:
     get:
       operationId: summary

@@ -280,7 +280,7 @@ class ApiTest extends OnThreeNodes {
     fresh.post("/v1/grants/history", "{'patient':'hal'}");
     assertThat(Path.of(fresh.post("/v1/backups", "").json().get("directory").asText()))
         .isNotEmptyDirectory();
-    "/v1/completion?first=1&last=1 /v1/summary?first=1&last=1 /v1/registry /v1/checkpoint /v1/consistency?from=1&to=1 /v1/public-key /v1/status /v1/tokens /v1/withdrawals /v1/archive /healthz /readyz /metrics"
+    "/v1/completion?first=1&last=1 /v1/standings/1?wait=5s /v1/summary?first=1&last=1 /v1/registry /v1/checkpoint /v1/consistency?from=1&to=1 /v1/public-key /v1/status /v1/tokens /v1/withdrawals /v1/archive /healthz /readyz /metrics"
         .replace(' ', '\n')
         .lines()
         .forEach(fresh::get);

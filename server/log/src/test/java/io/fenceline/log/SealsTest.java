@@ -25,6 +25,8 @@ import io.fenceline.protocol.pb.ToAgent;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SealsTest extends OnOneNode {
   private static final int FENCE_WAIT_MILLIS = 4_400;
@@ -330,6 +332,26 @@ class SealsTest extends OnOneNode {
     node.connect("a", 1, 2).say(FromAgent.newBuilder().setJoin(Join.getDefaultInstance()));
     renew(a, 1, node.ledger.recent().digest());
     assertThat(a.heard(ToAgent::hasLease, ToAgent::getLease)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true, 1", "33, true, 34", "1, false, 2"})
+  void hostsThatVanishLeaveAfterFiveMinutesUnlessTheySeemCutOff(
+      int vanished, boolean oneRenews, int left) {
+    var survivor = host("survivor", 1);
+    for (int i = 0; i < vanished; i++) {
+      host("h" + i, 2);
+    }
+    for (int seconds = 2; seconds <= 304; seconds += 2) {
+      node.pass(1_989);
+      if (oneRenews) {
+        renew(survivor, 0, 0);
+      }
+      if (seconds == 290) {
+        assertThat(node.ledger.registry().tables()).hasSize(vanished + 1);
+      }
+    }
+    assertThat(node.ledger.registry().tables()).hasSize(left);
   }
 
   @Test

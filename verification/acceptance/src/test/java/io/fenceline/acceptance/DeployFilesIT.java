@@ -17,7 +17,7 @@ class DeployFilesIT {
   void systemdFindsNothingWrongWithTheUnits(@TempDir Path directory) throws Exception {
     assumeTrue(Files.exists(Path.of("/usr/bin/systemd-analyze")), "needs systemd-analyze");
     List<String> command = new ArrayList<>(List.of("systemd-analyze", "verify", "--man=no"));
-    for (String unit : List.of("log", "feeder", "agent@", "component@")) {
+    for (String unit : List.of("log", "feeder", "agent@", "host", "component@")) {
       String name = "fenceline-" + unit + ".service";
       // It checks that each program exists.
       String text =

@@ -84,6 +84,12 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
     input(AgentCore::stop);
   }
 
+  /** The same after a drain. */
+  void drainFor(long nanos) {
+    downNanos = nanos;
+    input(running -> running.drain(false));
+  }
+
   String complaint() {
     return core.status().trouble();
   }

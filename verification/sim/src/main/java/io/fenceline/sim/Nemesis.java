@@ -154,7 +154,9 @@ final class Nemesis {
   /** Often with a worker stopped inside its check, and a revoke of that grant to follow. */
   private void stopAgent(Host host, long nanos) {
     long downNanos = time.chance(0.5) ? time.span(MILLIS, SECONDS) : nanos;
-    time.after(0, () -> host.agent().stopFor(downNanos));
+    boolean drains = downNanos % 3 == 0;
+    time.after(
+        0, drains ? () -> host.agent().drainFor(downNanos) : () -> host.agent().stopFor(downNanos));
     if (time.chance(0.5) && !host.living().isEmpty()) {
       pauseInCheck(time.pick(host.living()), SECONDS, time.span(MILLIS, SECONDS));
     }

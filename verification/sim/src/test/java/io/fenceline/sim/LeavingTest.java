@@ -14,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent that is told to stop gives its lease back, but only once nothing can land. */
@@ -168,6 +169,34 @@ class LeavingTest {
     assertThat(own.complete()).isFalse();
     scene.time.pass(4 * SECONDS);
     assertThat(own.complete()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DIRECT, false, 1500, 2", "DIRECT, true, 4600, 1", "STUBBORN, false, 5600, 1"})
+  void aDrainEndsALongEffectAndHoldsNoReceipt(
+      Effect.Kind kind, boolean frozen, int millis, int survivors) {
+    scene.attempt(scene.worker, scene.job, kind, 20 * SECONDS);
+    scene.worker.program.pause(frozen ? 20 * SECONDS : 0);
+    agent.drainFor(FOR_GOOD);
+
+    assertThatNoReceiptWaitsFor(millis * MILLIS);
+
+    assertThatItGaveItsLeaseBack(survivors);
+    Receipt own = scene.revoke(Scene.GRANT);
+    scene.time.pass(50 * MILLIS);
+    assertThat(own.complete()).isTrue();
+  }
+
+  @Test
+  void aDrainOutlastsACutOffAndRefusesJobsMeanwhile() {
+    scene.world.network.isolate(List.of(scene.host.machine), 2 * SECONDS);
+    agent.drainFor(FOR_GOOD);
+    scene.time.pass(100 * MILLIS);
+
+    assertThat(scene.keepTrying(1_800 * MILLIS)).containsOnly(Outcome.LEASE_EXPIRED);
+    assertThat(agent.program.alive()).isTrue();
+    scene.time.pass(1_500 * MILLIS);
+    assertThatItGaveItsLeaseBack(2);
   }
 
   @Test

@@ -72,7 +72,7 @@ public final class AgentCore {
   private long sealedThrough;
   private int cellsToScrub;
   private String linkTrouble = "";
-  private @Nullable Shutdown shutdown;
+  private @Nullable Leaving leaving;
 
   /** The outbox numbers the feeders first, and then the log's nodes. */
   public AgentCore(
@@ -270,7 +270,7 @@ public final class AgentCore {
     guards.poll();
     chooseParents(now);
     boolean inTouch = nodes.primaryState().getInTouch();
-    long due = shutdown == null ? Times.NEVER : stepShutdown(shutdown, now, inTouch);
+    long due = leaving == null ? Times.NEVER : stepLeaving(leaving, now, inTouch);
     if (isJoined() && !hasStopped()) {
       if (inTouch && isTimeToRenew(now)) {
         reporter.owe(nodes.primary());
@@ -289,16 +289,38 @@ public final class AgentCore {
 
   /** Begins an orderly stop. Go on as before until {@link #hasStopped}. */
   public void stop() {
-    if (shutdown == null) {
-      shutdown = new Shutdown(guards, lease.terms(), clock.bootNanos());
+    if (leaving == null) {
+      leaving = new Shutdown(guards, lease.terms(), clock.bootNanos());
+    } else if (leaving instanceof Drain drain) {
+      drain.mustExit(clock.bootNanos());
     }
   }
 
-  public boolean hasStopped() {
-    return shutdown != null && shutdown.isOver();
+  /**
+   * Begins to take the host out of service, unless the agent is stopping already.
+   *
+   * @param hasLeft an earlier agent has done so, and this one only keeps the host out
+   */
+  public void drain(boolean hasLeft) {
+    if (leaving == null) {
+      leaving = new Drain(guards, hasLeft, clock.bootNanos());
+    }
   }
 
-  private long stepShutdown(Shutdown stopping, long now, boolean inTouch)
+  public boolean isDraining() {
+    return leaving instanceof Drain;
+  }
+
+  /** Whether the log has recorded the end of a drain. */
+  public boolean isDrained() {
+    return leaving instanceof Drain drain && drain.hasLeft();
+  }
+
+  public boolean hasStopped() {
+    return leaving != null && leaving.isOver();
+  }
+
+  private long stepLeaving(Leaving stopping, long now, boolean inTouch)
       throws DamagedFileException {
     boolean wasLeaving = stopping.isLeaving();
     long due = stopping.step(now, isJoined(), inTouch && nodes.hearsPrimary(now));
@@ -422,9 +444,9 @@ public final class AgentCore {
   private void amend(long now) {
     // A component of a host that is not serving would only be listed as fenced.
     // And a newcomer's effect could keep a stopping agent from giving its lease back.
-    boolean enrol = lease.leftNanos(now) > 0 && shutdown == null;
+    boolean enrol = lease.leftNanos(now) > 0 && leaving == null;
     Amend amend =
-        shutdown != null && shutdown.isLeaving()
+        leaving != null && leaving.isLeaving()
             ? guards.lastAmendment(roster.getVersion())
             : guards.amendment(roster.getVersion(), enrol);
     boolean empty = amend.getEnrolCount() + amend.getDepartCount() == 0 && !amend.getLeave();

@@ -10,6 +10,7 @@ import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.base.Clock;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.LinkTimings;
+import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.Enrolment;
@@ -82,6 +83,7 @@ final class GuardSet {
   private long lastKillNanos;
   private boolean recalled;
   private boolean recallIsFinal;
+  private boolean inService = true;
 
   GuardSet(TableWriter table, Slots slots, AgentLease lease, Clock clock, Pace pace) {
     this.table = table;
@@ -195,6 +197,15 @@ final class GuardSet {
     byId.values().forEach(guard -> guard.recalled(nowNanos));
   }
 
+  /** Has the guards abort their effects and refuse new ones at once, and gives no further lease. */
+  void endService(long nowNanos) {
+    table.setState(Table.State.DRAINED);
+    if (inService) {
+      inService = false;
+      wakeAll(nowNanos);
+    }
+  }
+
   void resumeLeases(long nowNanos) throws DamagedFileException {
     recalled = false;
     recallIsFinal = false;
@@ -255,7 +266,7 @@ final class GuardSet {
     }
     // Read again, since a guard counts its lease from before its request and we from after.
     long now = clock.bootNanos();
-    boolean leased = lease.leftNanos(now) > 0;
+    boolean leased = inService && lease.leftNanos(now) > 0;
     toWake.clear();
     pollAtNanos = NEVER;
     for (GuardState guard : byId.values()) {

@@ -16,7 +16,7 @@ import io.fenceline.guard.internal.shm.DamagedFileException;
  * is final: nothing more can start, so it leaves with a list of the cells that still have effects
  * open. If it cannot make that list, it stops as it is.
  */
-final class Shutdown {
+final class Shutdown implements Leaving {
   /** The longest that one try holds up the host's jobs. */
   private static final long DRAIN_NANOS = 1_000 * MILLIS;
 
@@ -27,10 +27,7 @@ final class Shutdown {
   private static final long SPARE_NANOS = 1_000 * MILLIS;
 
   /** Within the 30 s that Kubernetes allows a pod by default. */
-  private static final long LONGEST_NANOS = 25_000 * MILLIS;
-
-  /** Outlasts an election. */
-  private static final long LOG_PATIENCE_NANOS = 700 * MILLIS;
+  static final long LONGEST_NANOS = 25_000 * MILLIS;
 
   private enum Phase {
     SERVING,
@@ -56,13 +53,8 @@ final class Shutdown {
     sinceNanos = nowNanos - REST_NANOS;
   }
 
-  /**
-   * Call after each poll of the guards. Returns when to call again.
-   *
-   * @param joined whether the registry has this incarnation
-   * @param inTouch whether the log could record a change now
-   */
-  long step(long nowNanos, boolean joined, boolean inTouch) throws DamagedFileException {
+  @Override
+  public long step(long nowNanos, boolean joined, boolean inTouch) throws DamagedFileException {
     inTouchNanos = inTouch ? nowNanos : inTouchNanos;
     Phase next = next(nowNanos, joined, inTouch);
     if (next != phase) {
@@ -112,12 +104,13 @@ final class Shutdown {
         Math.max(beganNanos, guards.lastEndedNanos()) + patienceNanos, beganNanos + LONGEST_NANOS);
   }
 
-  /** Whether the log should be asked to take the host's lease back. */
-  boolean isLeaving() {
+  @Override
+  public boolean isLeaving() {
     return phase == Phase.LEAVING;
   }
 
-  boolean isOver() {
+  @Override
+  public boolean isOver() {
     return phase == Phase.OVER;
   }
 }

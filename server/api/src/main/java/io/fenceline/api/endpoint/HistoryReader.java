@@ -113,13 +113,16 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
 
   /** A receipt that is pending here, as the leader sees it: complete, or with every component. */
   Future<Receipt> current(ApiCall call, long id) {
-    return call.await(log.service().progress(id))
-        .recover(
-            _ -> Future.failedFuture(unavailable("no leader says how far the receipt has come")))
-        .compose(progress -> withProgress(call, id, progress));
+    return progress(call, id).compose(progress -> withProgress(call, id, progress));
   }
 
-  private Future<Receipt> withProgress(ApiCall call, long id, Progress progress) {
+  Future<Progress> progress(ApiCall call, long id) {
+    return call.await(log.service().progress(id))
+        .recover(
+            _ -> Future.failedFuture(unavailable("no leader says how far the receipt has come")));
+  }
+
+  Future<Receipt> withProgress(ApiCall call, long id, Progress progress) {
     return progress.getSealed()
         ? held(call, progress.getEvent()).compose(_ -> compact(call, id))
         : call.offload(workers, () -> history.pending(id, progress).orElseThrow());

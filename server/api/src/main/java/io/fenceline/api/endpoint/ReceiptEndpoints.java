@@ -40,6 +40,11 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
         Endpoint.of("GET /v1/receipts/{id}?wait&format", roles, RequestKind.RECEIPT, this::receipt),
         Endpoint.of(
             "GET /v1/completion?first&last&wait", roles, RequestKind.WAIT, this::completion),
+        Endpoint.of(
+            "GET /v1/standings/{id}?wait",
+            roles,
+            RequestKind.WAIT,
+            new StandingEndpoint(receipts)::standing),
         Endpoint.of("GET /v1/summary?first&last", roles, RequestKind.QUERY, this::summary));
   }
 

@@ -292,8 +292,8 @@ public final class HostState {
     }
   }
 
-  /** Adds where this host's members stand on one open revoke. */
-  void addToProgress(long position, boolean expired, Progress.Builder progress) {
+  /** Adds where this host's members stand on one open revoke, and says whether any is pending. */
+  boolean addToProgress(long position, boolean expired, Progress.Builder progress) {
     boolean doubted = doubts.contains(position, accountedThrough);
     if (doubted || position > report.getThrough()) {
       if (!doubted && position <= recalledThrough) {
@@ -302,16 +302,20 @@ public final class HostState {
         progress.addExpiredTables(row.getNumber());
       } else {
         progress.addPendingTables(row.getNumber());
+        return position > firstJoinedAt;
       }
-      return;
+      return false;
     }
+    boolean anyPending = false;
     Cause otherwise = expired ? Cause.CAUSE_LEASE_EXPIRED : Cause.CAUSE_UNSPECIFIED;
     for (Laggard laggard : laggards) {
       boolean held = laggard.getHeldList().contains(position);
       if (held || laggard.getBlockedThrough() < position) {
         progress.putComponents(laggard.getComponent(), cause(laggard, held, otherwise));
+        anyPending |= cause(laggard, held, otherwise) == Cause.CAUSE_UNSPECIFIED;
       }
     }
+    return anyPending;
   }
 
   /** One by one, since a receipt takes an expired table for one whose open work is not known. */

@@ -30,6 +30,14 @@ public final class HostStates {
   /** Long enough that no cut-off worth riding out makes a whole fleet enrol again. */
   private static final long EVICT_AFTER_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  /** Each seal lists a silent host, so one that vanished by itself goes sooner. */
+  private static final long EVICT_VANISHED_AFTER_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+  /** More silent hosts than this, and than that share of the fleet, are taken to be cut off. */
+  private static final int MOST_VANISHED = 32;
+
+  private static final double MOST_VANISHED_SHARE = 0.05;
+
   /** How long the members of an agent that stopped in order stay listed for the next one. */
   private static final long EVICT_RECALLED_AFTER_NANOS = TimeUnit.MINUTES.toNanos(1);
 
@@ -207,9 +215,9 @@ public final class HostStates {
    */
   public List<HostState> evictable(long nowNanos) {
     List<HostState> evictable = new ArrayList<>();
+    long ifSilentNanos = seemsCutOff(nowNanos) ? EVICT_AFTER_NANOS : EVICT_VANISHED_AFTER_NANOS;
     for (HostState host : byKey.values()) {
-      long patienceNanos =
-          host.row().getRecalled() ? EVICT_RECALLED_AFTER_NANOS : EVICT_AFTER_NANOS;
+      long patienceNanos = host.row().getRecalled() ? EVICT_RECALLED_AFTER_NANOS : ifSilentNanos;
       if (host.lapsed(nowNanos)
           && (host.nanosSinceRenewal(nowNanos) > patienceNanos
               || namesakes(host).stream().anyMatch(other -> other.hasReplaced(host)))) {
@@ -217,5 +225,12 @@ public final class HostStates {
       }
     }
     return evictable;
+  }
+
+  private boolean seemsCutOff(long nowNanos) {
+    long silent =
+        all().stream().filter(host -> !host.row().getRecalled() && host.lapsed(nowNanos)).count();
+    return silent == all().size()
+        || silent > Math.max(MOST_VANISHED, MOST_VANISHED_SHARE * all().size());
   }
 }

@@ -23,6 +23,9 @@ public final class Sealer {
   /** Keeps one log entry small when thousands of hosts expire together. */
   private static final int EXCEPTIONS_PER_ENTRY = 100_000;
 
+  /** A host renews every 250 ms. Only the answer to a caller who will not wait depends on this. */
+  private static final long SILENT_NANOS = 400_000_000;
+
   private final Ledger ledger;
   private final HostStates hosts;
 
@@ -96,7 +99,14 @@ public final class Sealer {
     }
     hosts.doubted().forEach(host -> host.reviewDoubts(ledger));
     for (HostState host : hosts.all()) {
-      host.addToProgress(position, position <= host.expiredThrough(nowNanos), progress);
+      if (!host.addToProgress(position, position <= host.expiredThrough(nowNanos), progress)) {
+        continue;
+      }
+      if (host.nanosSinceRenewal(nowNanos) > SILENT_NANOS) {
+        progress.addAwaitedSilentTables(host.row().getNumber());
+      } else {
+        progress.addAwaitedLiveTables(host.row().getNumber());
+      }
     }
     departures(ledger, position, position)
         .forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));

@@ -103,6 +103,7 @@ final class TableCheck {
     return switch (table.state()) {
       case SERVING -> lease.fits(table) ? null : DAMAGED;
       case CLOCK_FAULT -> "the host's clock runs too fast or too slow";
+      case DRAINED -> "the host is drained";
       case RETIRED -> "the host's table is being replaced";
     };
   }

@@ -25,6 +25,11 @@ public record HostDirectory(Path root, String suffix) {
     return root.resolve("agent.lock" + suffix);
   }
 
+  /** Each standby has a shared lock on it. */
+  public Path standbyLock() {
+    return root.resolve("standby.lock");
+  }
+
   /** Holds the {@link GenerationFile}. Each guard has a shared lock on it. */
   public Path generationFile() {
     return root.resolve("table" + suffix);

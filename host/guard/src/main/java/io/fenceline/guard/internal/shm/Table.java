@@ -36,7 +36,9 @@ public final class Table {
     /** The host's clock is suspect, so leases on it count for nothing. */
     CLOCK_FAULT,
     /** A new generation is taking over. */
-    RETIRED
+    RETIRED,
+    /** The host is being taken out of service. A guard of 0.4.0 reads this as retired. */
+    DRAINED
   }
 
   public static final List<State> STATES = List.of(State.values());

@@ -190,8 +190,15 @@ public final class FencelineClient implements AutoCloseable {
    */
   public CompletableFuture<Receipt> hold(
       Target target, String caseReference, String reason, String idempotencyKey) {
+    return beginHold(target, caseReference, reason, idempotencyKey)
+        .thenCompose(this::completeReceipt);
+  }
+
+  /** As {@link #hold}, but it yields the hold's id as soon as the log has accepted it. */
+  public CompletableFuture<Long> beginHold(
+      Target target, String caseReference, String reason, String idempotencyKey) {
     byte[] body = Bodies.hold(target, caseReference, reason);
-    return completed(Exchange.post("/v1/holds", body).withKey(idempotencyKey));
+    return accepted(Exchange.post("/v1/holds", body).withKey(idempotencyKey));
   }
 
   /** Revokes a whole app, and refuses it new grants until the receipt's id is {@link #lift}ed. */
@@ -203,7 +210,12 @@ public final class FencelineClient implements AutoCloseable {
 
   /** Closes one hold or bar. A repeat gives the first receipt. The reason may be empty. */
   public CompletableFuture<Receipt> lift(long hold, String reason) {
-    return completed(Exchange.post("/v1/holds/lift", Bodies.closing(hold, reason)));
+    return beginLift(hold, reason).thenCompose(this::completeReceipt);
+  }
+
+  /** As {@link #lift}, but it yields the receipt's id as soon as the log has accepted it. */
+  public CompletableFuture<Long> beginLift(long hold, String reason) {
+    return accepted(Exchange.post("/v1/holds/lift", Bodies.closing(hold, reason)));
   }
 
   /** Revokes a hold's target and closes the hold in one step, so that access never returns. */
@@ -217,8 +229,21 @@ public final class FencelineClient implements AutoCloseable {
   }
 
   private CompletableFuture<Receipt> completed(Exchange request) {
-    return quick(query(request, Receipt.class))
-        .thenCompose(receipt -> completeReceipt(receipt.id()));
+    return accepted(request).thenCompose(this::completeReceipt);
+  }
+
+  private CompletableFuture<Long> accepted(Exchange request) {
+    return quick(query(request, Receipt.class)).thenApply(Receipt::id);
+  }
+
+  /**
+   * All open holds that name a patient. It fails with {@link Problem.Kind#HOLDS_OFF} if there can
+   * be none yet.
+   */
+  public CompletableFuture<List<Hold>> holdsOf(String patient) {
+    byte[] body = ApiProtocol.encode(Map.of("patient", patient));
+    return bulk(query(Exchange.post("/v1/holds/list", body), Hold.Page.class))
+        .thenApply(Hold.Page::holds);
   }
 
   /**

@@ -6,6 +6,7 @@ import io.fenceline.cli.common.TextTable;
 import io.fenceline.client.GrantHistory;
 import io.fenceline.client.HeldBy;
 import io.fenceline.client.HistoryGap;
+import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Receipt;
@@ -104,7 +105,11 @@ public final class GrantText {
   }
 
   private static String state(boolean live, @Nullable Instant ends, @Nullable HeldBy hold) {
-    String state = !live ? "revoked" : ends == null ? "live" : "live until " + ends;
+    boolean withdrawn = hold != null && hold.caseReference().equals(Hold.WITHDRAWN);
+    String state =
+        withdrawn
+            ? "to be revoked"
+            : !live ? "revoked" : ends == null ? "live" : "live until " + ends;
     return hold == null ? state : state + ", under " + hold.describe();
   }
 

@@ -24,6 +24,21 @@ public record Hold(
     boolean bar,
     boolean needsAdmin) {
   /**
+   * The case of a connector's hold on one grant that may have to end. If that grant has ended, the
+   * hold does not keep it from being given again.
+   */
+  public static final String IN_DOUBT = "(in doubt)";
+
+  /** The same for a grant that may rest on no consent. Granting it again lifts the hold. */
+  public static final String UNCONFIRMED = "(unconfirmed)";
+
+  /**
+   * The same for a grant that is withdrawn, unless a replacement turns up. Lookups give no ticket
+   * for it. The hold becomes a revoke after a day, or when anyone asks for the grant.
+   */
+  public static final String WITHDRAWN = "(withdrawn)";
+
+  /**
    * Open holds in order of id. A page may be short, or even empty, and not be the last.
    *
    * @param next what to list after for the next page; null on the last

@@ -572,6 +572,9 @@ paths:
               additionalProperties: false
               properties:
                 case: { $ref: "#/components/schemas/Text" }
+                patient:
+                  type: string
+                  description: Only the holds that name this patient. The answer is `holds-off` if there can be none.
                 after: { type: integer, minimum: 0, description: The last page's `next`. }
                 limit: { type: integer, minimum: 1, maximum: 1000, default: 1000 }
       responses:

@@ -4,20 +4,27 @@ import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.api.endpoint.DueWithdrawals;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
 import io.fenceline.client.HeldBy;
 import io.fenceline.client.Hold;
+import io.fenceline.client.ListedGrant;
 import io.fenceline.client.Problem.Kind;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 /** Who may hold and lift, what a repeat does, and that no reader takes a hold for a revoke. */
@@ -123,6 +130,68 @@ class HoldCallsTest extends OnThreeNodes {
     await(client.lift(bar, ""));
     refused(client.revokeAndBar("breached", "bars", "leak", "bar"), Kind.NOT_DONE);
     assertThat(await(client.grant(grant))).isNotEmpty();
+  }
+
+  @Test
+  void aHoldInDoubtStopsItsOwnTicketAndNoLaterConsent() throws Exception {
+    Grant grant = Grant.of("ed", "diary", "labs");
+    await(client.grant(grant));
+    refused(client.hold(Targets.patient("ed"), Hold.IN_DOUBT, "why"), Kind.INVALID);
+    List<Long> holds =
+        Stream.generate(() -> await(client.hold(grant.target(), Hold.IN_DOUBT, "why")).id())
+            .limit(3)
+            .toList();
+    await(cluster.client(cluster.profile("connector", Role.REVOKE)).lift(holds.getFirst(), ""));
+    assertThat(await(client.grantState(grant)).hold()).isNotNull();
+    client.revoke(grant.target()).await();
+    refused(client.grant(grant), Kind.EPOCH_MISMATCH);
+    assertThat(await(client.holdsOf("ed"))).map(Hold::id).isEqualTo(holds.subList(1, 3));
+
+    Grant anew = new Grant(grant.target(), 1).until(Instant.now().plusSeconds(3_600));
+    assertThat(
+            await(client.grantBatch(List.of(Grant.of("ed", "other", "labs"), anew), true))
+                .granted())
+        .isEqualTo(2);
+    assertThat(await(client.holdsOf("ed"))).isEmpty();
+  }
+
+  @Test
+  void grantingAgainConfirmsAnUnconfirmedGrantAndNeverRevivesAWithdrawnOne() {
+    Grant grant = Grant.of("fay", "diary", "labs");
+    GrantState made = await(client.grantState(grant));
+    await(client.hold(grant.target(), Hold.UNCONFIRMED, "why"));
+    assertThat(await(client.grantState(grant))).isEqualTo(made);
+
+    await(client.hold(grant.target(), Hold.WITHDRAWN, "why"));
+    assertThat(await(client.lookUp(grant.target())).ticket()).isNull();
+    assertThat(await(client.grantsOf(Targets.patient("fay")))).noneMatch(ListedGrant::live);
+    refused(client.grant(grant), Kind.EPOCH_MISMATCH);
+    assertThat(await(client.lookUp(grant.target()))).isEqualTo(new GrantState(1, null));
+  }
+
+  @Test
+  void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
+    Grant withdrawn = Grant.of("gus", "diary", "labs");
+    Grant doubted = Grant.of("gus", "diary", "meds");
+    await(client.grantBatch(List.of(withdrawn, doubted), false));
+    await(client.hold(doubted.target(), Hold.IN_DOUBT, "why"));
+    await(client.hold(withdrawn.target(), Hold.WITHDRAWN, "why"));
+    AtomicInteger hours = new AtomicInteger(23);
+    Runnable sweep =
+        new DueWithdrawals(
+            cluster.log.servers().get("n2").service(),
+            () -> Instant.now().plus(Duration.ofHours(hours.get())));
+    sweep.run();
+    assertThat(await(client.holdsOf("gus"))).hasSize(2);
+    hours.set(25);
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> {
+          sweep.run();
+          return await(client.holdsOf("gus")).size() == 1;
+        });
+    assertThat(await(client.lookUp(withdrawn.target()))).isEqualTo(new GrantState(1, null));
+    assertThat(await(client.lookUp(doubted.target())).ticket()).isNotNull();
   }
 
   private static List<Long> open(String caseReference) {

@@ -108,7 +108,12 @@ public final class Limits {
       case MANIFEST -> checkCase(request.getManifest().getCaseReference());
       case HOLD -> check(request.getHold());
       case LIFT -> check(request.getLift());
-      case LIST_HOLDS -> checkCount(request.getListHolds().getLimit());
+      case LIST_HOLDS -> {
+        checkCount(request.getListHolds().getLimit());
+        if (!request.getListHolds().getPatient().isEmpty()) {
+          Texts.checkName("the patient", request.getListHolds().getPatient());
+        }
+      }
       case CONFIRM -> {
         Texts.check("the requester", request.getConfirm().getRequester());
         targets(Requests.targets(request), false);

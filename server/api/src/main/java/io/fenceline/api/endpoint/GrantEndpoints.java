@@ -20,6 +20,7 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
 import io.fenceline.client.HeldBy;
+import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
@@ -66,8 +67,14 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
         .compose(item ->
             log.submit(call, once.apply(grants(List.of(item))))
-                .compose(answer -> onceEnded(call, List.of(item), answer))
+                .compose(answer -> settled(call, List.of(item), answer))
                 .map(answer -> issued(item, answer)));
+  }
+
+  private Future<Answer> settled(ApiCall call, List<GrantItem> items, Answer first) {
+    return new ConnectorHolds(log, workers)
+        .giveWay(call, items, first)
+        .compose(answer -> onceEnded(call, items, answer));
   }
 
   /**
@@ -141,7 +148,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
             call.offload(workers, () -> RequestReader.batch(body, "grants", GRANT_WITH_EPOCH)))
         .compose(items ->
             log.submit(call, workers, () -> once.apply(grants(items)))
-                .compose(answer -> onceEnded(call, items, answer)))
+                .compose(answer -> settled(call, items, answer)))
         .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
   }
 
@@ -177,7 +184,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
             new ListedGrant(
                 new Target(name, g.getApp(), g.getScope()),
                 g.getEpoch(),
-                g.getLive(),
+                g.getLive() && !g.getHoldCase().equals(Hold.WITHDRAWN),
                 ApiProtocol.end(g.getEndsMicros()),
                 time(g.getGrantedMillis()),
                 time(g.getGrantedBeforeMillis()),
@@ -193,11 +200,11 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     return millis == 0 ? null : Instant.ofEpochMilli(millis);
   }
 
-  private static Request.Builder grants(List<GrantItem> items) {
+  static Request.Builder grants(List<GrantItem> items) {
     return Request.newBuilder().setGrant(GrantRequest.newBuilder().addAllItems(items));
   }
 
-  private static Request.Builder lookups(List<GrantItem> items) {
+  static Request.Builder lookups(List<GrantItem> items) {
     return Request.newBuilder()
         .setLookup(
             LookupRequest.newBuilder().addAllTargets(Lists.transform(items, GrantItem::getTarget)));
@@ -228,10 +235,11 @@ public record GrantEndpoints(LogClient log, Executor workers) {
 
   private static GrantState state(Answer answer, int index) {
     var state = answer.getGrants(index);
+    boolean withdrawn = state.getHoldCase().equals(Hold.WITHDRAWN);
     return new GrantState(
         state.getEpoch(),
-        state.getTicket().isEmpty() ? null : state.getTicket(),
-        ApiProtocol.end(state.getEndsMicros()),
+        withdrawn || state.getTicket().isEmpty() ? null : state.getTicket(),
+        withdrawn ? null : ApiProtocol.end(state.getEndsMicros()),
         heldBy(state.getHold(), state.getHoldCase()));
   }
 }

@@ -9,6 +9,7 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
+import io.fenceline.base.Texts;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Hold;
 import io.fenceline.protocol.pb.Answer;
@@ -33,7 +34,7 @@ import java.util.concurrent.Executor;
  */
 public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor workers) {
   /** The log stores these with each hold, and closes one only for the same rank or a higher. */
-  private static final int RANK_REVOKE = 1;
+  static final int RANK_REVOKE = 1;
 
   private static final int RANK_ADMIN = 2;
   private static final int MAX_PAGE = 1_000;
@@ -68,6 +69,7 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
               .setCaseReference(caseOf(fields))
               .setReason(fields.requiredText("reason"))
               .setRank(rank(call));
+          ConnectorHolds.admit(request.getHoldBuilder());
           return open(call, request);
         });
   }
@@ -101,7 +103,7 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
 
   private Future<Answer> stillOpen(ApiCall call, Answer repeated) {
     long id = repeated.getFirstPosition();
-    return holdsAfter(call, id - 1, 1)
+    return holdsAfter(call, "", id - 1, 1)
         .map(now -> {
           if (now.getHoldsCount() == 0 || now.getHolds(0).getId() != id) {
             throw NOT_DONE.because(
@@ -168,18 +170,20 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
   private Future<Reply> list(ApiCall call) {
     return call.body()
         .compose(body -> {
-          RequestFields fields = RequestReader.fields(body, List.of("case", "after", "limit"));
+          RequestFields fields =
+              RequestReader.fields(body, List.of("case", "patient", "after", "limit"));
           Optional<String> wanted = fields.caseReference();
           int limit = (int) fields.number("limit", 1, MAX_PAGE, MAX_PAGE);
-          return holdsAfter(call, fields.number("after", 0, Long.MAX_VALUE, 0), limit)
+          String patient = Texts.canonical(fields.text("patient").orElse(""));
+          return holdsAfter(call, patient, fields.number("after", 0, Long.MAX_VALUE, 0), limit)
               .compose(
                   answer -> call.offload(workers, () -> Reply.json(page(answer, limit, wanted))));
         });
   }
 
-  private Future<Answer> holdsAfter(ApiCall call, long after, int limit) {
+  private Future<Answer> holdsAfter(ApiCall call, String patient, long after, int limit) {
     Request.Builder request = Request.newBuilder();
-    request.getListHoldsBuilder().setAfter(after).setLimit(limit);
+    request.getListHoldsBuilder().setPatient(patient).setAfter(after).setLimit(limit);
     return log.submit(call, request);
   }
 

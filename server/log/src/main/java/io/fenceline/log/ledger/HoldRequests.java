@@ -1,5 +1,7 @@
 package io.fenceline.log.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -9,6 +11,7 @@ import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClosedHold;
 import io.fenceline.protocol.pb.Hold;
+import io.fenceline.protocol.pb.HoldQuery;
 import io.fenceline.protocol.pb.HoldRequest;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.KeyRow;
@@ -69,6 +72,24 @@ record HoldRequests(
       revokes.keys().remember(key, outcome.setTally(answer.getTally()));
     }
     revokes.revoked().accept(event);
+  }
+
+  /** A connector asks this before it relies on holds, so it also says if there can be none. */
+  void listOfPatient(HoldQuery query, Answer.Builder answer) {
+    Target target = Target.newBuilder().setPatient(query.getPatient()).build();
+    Patient patient = new Patients(rows, List.of(target)).of(0);
+    if (patient.holdCount() == 0 && !holds.mustBeKnown()) {
+      answer.setRejection(
+          Requests.rejection(
+              Rejection.Kind.KIND_HOLDS_OFF,
+              "no patient can be held until the fleet is declared upgraded"));
+    }
+    patient
+        .holdIds()
+        .filter(id -> id > query.getAfter())
+        .sorted()
+        .limit(query.getLimit())
+        .forEach(id -> answer.addHolds(requireNonNull(holds.get(id))));
   }
 
   /** The hold that an item of this event opens. */

@@ -274,6 +274,8 @@ public final class Ledger {
       answer.addAllListed(grants.list(request.getList())).setPosition(position());
       answer.addAllStillLive(
           revokes.nearMisses().ofAll(List.of(request.getList()), Tally.getDefaultInstance()));
+    } else if (!request.getListHolds().getPatient().isEmpty()) {
+      holdRequests.listOfPatient(request.getListHolds(), answer);
     } else if (request.hasListHolds()) {
       long after = Math.clamp(request.getListHolds().getAfter(), 0, position());
       answer.addAllHolds(holds.from(after + 1, request.getListHolds().getLimit()));

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One patient's row while a request works on it. */
@@ -129,6 +130,11 @@ final class Patient {
 
   int holdCount() {
     return holds == null ? 0 : holds.size();
+  }
+
+  /** The ids of its open holds. */
+  LongStream holdIds() {
+    return holds == null ? LongStream.empty() : holds.all().stream().mapToLong(HoldMark::getId);
   }
 
   /** An open hold that names this patient and covers that grant, or null. */

@@ -74,9 +74,13 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   OneNode(Path directory, int recentRevokes) throws IOException {
+    this(directory, new Ledger.Retention(recentRevokes, 4));
+  }
+
+  OneNode(Path directory, Ledger.Retention retention) throws IOException {
     store = new RocksStore(directory);
     writes = new WriteBehind(store);
-    ledger = new Ledger(writes, events::add, new Ledger.Retention(recentRevokes, 4));
+    ledger = new Ledger(writes, events::add, retention);
     var meters = new SimpleMeterRegistry();
     var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =

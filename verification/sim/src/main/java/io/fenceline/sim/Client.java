@@ -16,7 +16,9 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -38,6 +40,7 @@ final class Client {
   int unanswered;
   private final World world;
   private final Timeline time;
+  private final Map<Integer, Target> owners = new HashMap<>();
   private int keys;
 
   Client(World world) {
@@ -164,7 +167,12 @@ final class Client {
         LOST_EPOCH,
         () -> "{%s} got {%s}; the epoch was at least %d".formatted(item, state, leastEpoch));
     if (issued) {
-      jobs.add(new Job(Ticket.parse(state.getTicket()), item.getTarget(), epoch));
+      Job job = new Job(Ticket.parse(state.getTicket()), item.getTarget(), epoch);
+      jobs.add(job);
+      Target before = owners.put(job.ticket().grant(), job.grant());
+      if (before != null && !before.equals(job.grant())) {
+        world.judge.tally.add("numbers reused");
+      }
     }
   }
 

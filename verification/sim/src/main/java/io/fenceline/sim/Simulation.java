@@ -19,6 +19,11 @@ final class Simulation {
   /** Seeds from here on add holds and lifts to the traffic. */
   static final long FIRST_SEED_WITH_HOLDS = 1_000_000_000;
 
+  /**
+   * A hundred million seeds from here on also reuse each ended grant's number as soon as they may.
+   */
+  static final long FIRST_SEED_WITH_REUSE = 1_500_000_000;
+
   private static final long CALM_NANOS = 2 * SECONDS;
   private static final long STORM_NANOS = 14 * SECONDS;
   private static final long ONE_AT_A_TIME_NANOS = 5 * SECONDS;
@@ -50,7 +55,8 @@ final class Simulation {
             time.pick(List.of(1_500 * MILLIS, 60 * SECONDS)),
             time.chance(0.4) ? time.random.nextInt(1, 4) : 0);
     time.trace(() -> shape + ", harm " + harm);
-    world = new World(time, shape);
+    boolean withReuse = seed >= FIRST_SEED_WITH_REUSE && seed - FIRST_SEED_WITH_REUSE < 100_000_000;
+    world = withReuse ? new World(time, shape, 0) : new World(time, shape);
     nemesis = new Nemesis(world);
   }
 

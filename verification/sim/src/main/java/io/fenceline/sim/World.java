@@ -52,9 +52,13 @@ final class World {
   Receipts receipts = new Receipts();
 
   World(Timeline time, Shape shape) {
+    this(time, shape, Ledger.Retention.DEFAULT.idleNumbers());
+  }
+
+  World(Timeline time, Shape shape, int idleNumbers) {
     this.time = time;
     terms = shape.terms;
-    retention = new Ledger.Retention(shape.recentRevokes, 1_000_000);
+    retention = new Ledger.Retention(shape.recentRevokes, 1_000_000, idleNumbers);
     hangUpNanos = shape.hangUpNanos;
     network = new Network(time);
     truth = new Truth(time);

@@ -56,6 +56,15 @@ class SimulatorTest {
   }
 
   @Test
+  void reusedNumbersKeepThemToo() {
+    Tally tally = new Tally();
+    assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_REUSE, 100, tally))
+        .as("replay with verification/sim/run SEED")
+        .isEmpty();
+    assertThat(tally.count("numbers reused")).isGreaterThan(100);
+  }
+
+  @Test
   void aKillIsNotDatedEarlyByAnAgentThatWasPausedInItsPoll() {
     assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_HOLDS + 512, 1, new Tally())).isEmpty();
   }

@@ -11,6 +11,7 @@ import io.fenceline.log.intake.Reads;
 import io.fenceline.log.intake.RequestPacer;
 import io.fenceline.log.intake.RequestWeigher;
 import io.fenceline.log.intake.RevokeGatherer;
+import io.fenceline.log.intake.Tidier;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.Registry;
@@ -91,6 +92,7 @@ final class Leader {
   private final Expirer expirer;
   private final AppRevokes appRevokes;
   private final HoldsStarter holdsStarter;
+  private final Tidier tidier;
   private final StageTimers stages;
   private final Intake intake;
   private final RequestWeigher weigher;
@@ -140,6 +142,11 @@ final class Leader {
                     _ -> settled.run()));
     this.appRevokes = new AppRevokes(ledger.endDates());
     this.holdsStarter = new HoldsStarter(ledger);
+    this.tidier =
+        new Tidier(
+            ledger,
+            (tidy, settled) -> propose(LogEntry.newBuilder().setTidy(tidy), _ -> settled.run()),
+            nowNanos);
     this.stages = stages;
     this.reads = reads;
     this.pacer = new RequestPacer(nowNanos);
@@ -263,6 +270,7 @@ final class Leader {
     if (holdsStarter.isDue(nowNanos)) {
       propose(LogEntry.newBuilder().setBeginHolds(true), _ -> {});
     }
+    tidier.step(nowNanos);
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();
@@ -369,7 +377,7 @@ final class Leader {
   private void propose(LogEntry.Builder builder, Consumer<@Nullable Answer> then) {
     LogEntry entry =
         builder.setVersion(Ledger.FORMAT_VERSION).setSettledIndex(ledger.appliedIndex()).build();
-    boolean reads = ReadAhead.serves(entry.getRequest().getRequest());
+    boolean reads = ReadAhead.serves(entry);
     boolean fedByFollowers =
         (Requests.isFed(entry.getRequest().getRequest()) || entry.hasExpiry())
             && Placement.usesFollowers(hosts.all().size());

@@ -35,6 +35,7 @@ final class Grants {
 
   private final Rows rows;
   private final Epochs epochs;
+  private final GrantNumbers numbers;
   private final HeadRow.Builder head;
   private final Apps apps;
   private final RequestCosts costs;
@@ -46,6 +47,7 @@ final class Grants {
   Grants(
       Rows rows,
       Epochs epochs,
+      GrantNumbers numbers,
       RequestCosts costs,
       EndDates ends,
       OpenHolds holds,
@@ -54,6 +56,7 @@ final class Grants {
     this.holds = holds;
     this.ends = ends;
     this.rows = rows;
+    this.numbers = numbers;
     this.epochs = epochs;
     this.head = epochs.head();
     this.apps = epochs.apps();
@@ -236,12 +239,14 @@ final class Grants {
     if (app == null) {
       app = apps.add(target.getApp(), epochs.revokesOfApp(target.getApp()));
     }
-    int number = head.getGrantCount();
-    head.setGrantCount(number + 1);
-    return patient.add(app.number, target.getScope(), number, epochs.base(patient, target));
+    return patient.add(
+        app.number, target.getScope(), Epochs.NO_NUMBER, epochs.base(patient, target));
   }
 
   private void makeLive(Patient patient, int place, int epoch, long nowMicros) {
+    if (!Epochs.hasNumber(patient.get(place))) {
+      patient.replace(place, numbers.numbered(patient.get(place)));
+    }
     if (isRecording()) {
       patient.grantAndRecordIn(place, epoch, nowMicros / 1_000);
     } else {
@@ -294,7 +299,15 @@ final class Grants {
     for (int i = 0; i < targets.size(); i++) {
       Target target = targets.get(i);
       Patient patient = patients.of(i);
-      if (!epochs.find(patient, target).isEmpty()) {
+      List<Integer> places = epochs.find(patient, target);
+      boolean numbered =
+          !places.isEmpty() && places.stream().map(patient::get).allMatch(Epochs::hasNumber);
+      if (!numbered && ++newGrants > numbers.left()) {
+        throw full(
+            i,
+            "a cluster can have " + Limits.GRANTS + " grants that are live or have ended lately");
+      }
+      if (!places.isEmpty()) {
         continue;
       }
       Growth before = growths.computeIfAbsent(patient, _ -> new Growth(new HashSet<>(4), 0));
@@ -309,9 +322,6 @@ final class Grants {
       }
       if (patient.scopeBytes() + after.scopeBytes() > Limits.SCOPE_BYTES_PER_PATIENT) {
         throw full(i, "a patient's scopes can take " + Limits.SCOPE_BYTES_PER_PATIENT + " bytes");
-      }
-      if (head.getGrantCount() + ++newGrants > Limits.GRANTS) {
-        throw full(i, "a cluster can have " + Limits.GRANTS + " distinct grants");
       }
       if (apps.named(target.getApp()).isEmpty()
           && newApps.add(target.getApp())

@@ -50,6 +50,10 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
   }
 
   private void update(GrantRow grant, Patient patient, RevokedItem.Builder item) {
+    item.setKnown(item.getKnown() || grant.hasGrantedIn());
+    if (!Epochs.hasNumber(grant)) {
+      return;
+    }
     String app = Texts.canonical(epochs.apps().get(grant.getApp()).name);
     boolean live = epochs.isLive(grant);
     int before = epochs.cells().get(grant.getNumber());
@@ -59,7 +63,6 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
     epochs.cells().raiseTo(grant.getNumber(), cell);
     recent.change(grant.getNumber(), cell);
     item.setCovered(item.getCovered() + (live ? 1 : 0));
-    item.setKnown(item.getKnown() || grant.hasGrantedIn());
   }
 
   private boolean canBeHeld(int cell) {

@@ -58,9 +58,14 @@ public final class Ledger {
    *
    * @param recentRevokes how far back an agent can resume without being sent the whole table
    * @param idempotencyKeys a key outlives at least this many later ones; the same on every node
+   * @param idleNumbers so many ended grants keep their numbers, however few are live
    */
-  public record Retention(int recentRevokes, long idempotencyKeys) {
+  public record Retention(int recentRevokes, long idempotencyKeys, int idleNumbers) {
     public static final Retention DEFAULT = new Retention(1 << 21, 20_000_000);
+
+    public Retention(int recentRevokes, long idempotencyKeys) {
+      this(recentRevokes, idempotencyKeys, 10_000_000);
+    }
   }
 
   /**
@@ -89,6 +94,7 @@ public final class Ledger {
   private final Epochs epochs;
   private final EndDates ends;
   private final Grants grants;
+  private final Tidying tidying;
   private final Revokes revokes;
   private final Migration migration;
   private final IdempotencyKeys keys;
@@ -135,7 +141,8 @@ public final class Ledger {
     apps = new Apps(rows, stamps);
     costs = new RequestCosts(rows);
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
-    revokes = new Revokes(rows, epochs, apps, epochs.early(), recent);
+    GrantNumbers numbers = new GrantNumbers(rows, epochs, recent);
+    revokes = new Revokes(rows, epochs, apps, epochs.early(), recent, numbers);
 
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
     calls =
@@ -145,7 +152,9 @@ public final class Ledger {
     ends = new EndDates(rows, epochs, costs, revokeRequests, readers);
     recoveries = new Recoveries(rows, epochs, () -> commit(appliedIndex()));
     confirmations = new Confirmations(rows, epochs, recoveries, holds, ends, revokeRequests);
-    grants = new Grants(rows, epochs, costs, ends, holds, recoveries);
+
+    tidying = new Tidying(rows, epochs, numbers, ends, readers, retention.idleNumbers());
+    grants = new Grants(rows, epochs, numbers, costs, ends, holds, recoveries);
     holdRequests =
         new HoldRequests(
             rows, holds, new HeldCells(epochs, holds, recent), revokeRequests, ends, costs);
@@ -200,10 +209,9 @@ public final class Ledger {
   /** Does an entry's slowest part before its turn. Any thread may call. */
   public ReadAhead readAhead(LogEntry entry) {
     ReadAhead.AsOf asOf = stored;
-    Request request = entry.getRequest().getRequest();
-    return asOf == null || !ReadAhead.serves(request)
+    return asOf == null || !ReadAhead.serves(entry)
         ? ReadAhead.NONE
-        : ReadAhead.of(request, rows, apps, costs, keys, calls, asOf);
+        : ReadAhead.of(entry, rows, apps, costs, keys, calls, asOf);
   }
 
   /** Has other threads bring these patients' rows from the disk into the kernel's cache. */
@@ -255,6 +263,10 @@ public final class Ledger {
         }
       }
       case RENEWALS -> {}
+      case TIDY -> {
+        ahead.confirm(asOf(), epochs::isLive);
+        tidying.apply(entry.getTidy(), ahead, firstOpen());
+      }
       case BEGIN_HOLDS -> holds.reach(HoldsStage.HOLDS_STAGE_ON);
       case KIND_NOT_SET -> throw new IllegalStateException("a log entry is of an unknown kind");
     }
@@ -366,6 +378,10 @@ public final class Ledger {
 
   public Recoveries recoveries() {
     return recoveries;
+  }
+
+  public Tidying tidying() {
+    return tidying;
   }
 
   public OpenHolds holds() {
@@ -633,6 +649,10 @@ public final class Ledger {
 
   private ReadAhead.AsOf asOf() {
     return new ReadAhead.AsOf(
-        rows, rows.commits(), grants.grantedAgain(), head.getKeyedRequests(), head.getKeyedCalls());
+        rows,
+        rows.commits(),
+        grants.grantedAgain() + tidying.releases(),
+        head.getKeyedRequests(),
+        head.getKeyedCalls());
   }
 }

@@ -75,7 +75,12 @@ final class Migration {
       leaveVersion1();
     }
     if (entryVersion > version()) {
+      boolean werePacked = rows.arePacked();
       head.setVersion(RowsVersion.forEntries(entryVersion));
+      if (!werePacked && rows.arePacked() && head.getGrantCount() > 0) {
+        // Rewriting them here would outlast every lease, so that is left to Tidying.
+        head.setUnpackedRows(true);
+      }
       commit.run();
     }
   }

@@ -1,5 +1,7 @@
 package io.fenceline.log.ledger;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Utf8;
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantRow;
@@ -43,9 +45,18 @@ final class Patient {
   private boolean earlyRevokes;
   private boolean canonical = true;
   private boolean changed;
+  private boolean unpacked;
 
   Patient(String name) {
     this.name = name;
+  }
+
+  /** The patient whose row this is. */
+  static Patient stored(Store.Put stored) {
+    Patient patient = new Patient(new String(stored.key(), 1, stored.key().length - 1, UTF_8));
+    PatientRow row = patient.parse(stored.value());
+    patient.take(row, !row.getCanonical());
+    return patient;
   }
 
   /** Reads the row, with each scope in its canonical form. */
@@ -76,6 +87,15 @@ final class Patient {
 
   boolean changed() {
     return changed;
+  }
+
+  void markChanged() {
+    changed = true;
+  }
+
+  /** Whether it was read from a row in the form of an earlier release. */
+  boolean isUnpacked() {
+    return unpacked;
   }
 
   Store.Put row(boolean packed) {
@@ -181,6 +201,12 @@ final class Patient {
     return grants.get(place);
   }
 
+  /** Takes a row with the same app and scope. */
+  void replace(int place, GrantRow grant) {
+    grants.set(place, grant);
+    changed = true;
+  }
+
   void grantIn(int place, int epoch) {
     grants.set(place, grants.get(place).toBuilder().setGrantedIn(epoch).build());
     changed = true;
@@ -245,7 +271,12 @@ final class Patient {
 
   private PatientRow stored(Rows rows) {
     byte[] stored = rows.get(key());
-    return stored == null ? PatientRow.getDefaultInstance() : PackedRows.patient(stored);
+    return stored == null ? PatientRow.getDefaultInstance() : parse(stored);
+  }
+
+  private PatientRow parse(byte[] stored) {
+    unpacked = !PackedRows.isPacked(stored);
+    return PackedRows.patient(stored);
   }
 
   private void take(PatientRow row, boolean respell) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * The rows of a request's grants or patients, and its keys, read while it commits or while earlier
  * entries are still applied. Whatever it lacks is read when the entry's turn comes.
  *
- * <p>Apart from its end date, only one part of a grant's row can change, the epoch in which it was
- * last granted, and only once the grant has ended. So a row that is live when its turn comes is
- * right, however early it was read. So is any other, unless something has been granted again
+ * <p>Apart from its end date, a grant's row changes only once the grant has ended: it is granted
+ * again, or it gives up its number. So a row that is live when its turn comes is right, however
+ * early it was read. So is any other that has a number, unless some row has changed in those ways
  * meanwhile. A target that is not one known grant, or that ends nothing, needs its patient's whole
  * row, which is right unless it has been written since.
  */
@@ -35,10 +36,14 @@ public final class ReadAhead {
    * Counts as of an entry that the store holds, by which to tell what has changed since.
    *
    * @param rows what was read. Loading a snapshot makes another, whose counts begin anew.
-   * @param grantedAgain see {@link Grants#grantedAgain}
+   * @param endedRowsChanged rises whenever a grant is granted again or gives up its number
    */
   record AsOf(
-      @Nullable Rows rows, long commits, long grantedAgain, long keyedRequests, long keyedCalls) {}
+      @Nullable Rows rows,
+      long commits,
+      long endedRowsChanged,
+      long keyedRequests,
+      long keyedCalls) {}
 
   private final @Nullable GrantRow[] grants;
   private final @Nullable Patient[] patients;
@@ -61,32 +66,35 @@ public final class ReadAhead {
     return ahead;
   }
 
-  public static boolean serves(Request request) {
-    return Requests.revokes(request) || request.hasGrant();
+  public static boolean serves(LogEntry entry) {
+    Request request = entry.getRequest().getRequest();
+    return Requests.revokes(request) || request.hasGrant() || entry.hasTidy();
   }
 
   /** Reads the rows, but for large ones, which a request may name many times. */
   static ReadAhead of(
-      Request request,
+      LogEntry entry,
       Rows rows,
       Apps apps,
       RequestCosts costs,
       IdempotencyKeys keys,
       CallKeys calls,
       AsOf asOf) {
+    Request request = entry.getRequest().getRequest();
     if (!request.getCallKey().isEmpty()) {
       // It is read again in its turn, but then from the kernel's cache.
       calls.generations().get(request.getCallKey().toByteArray(), asOf.keyedCalls());
     }
-    List<Target> targets = Requests.targets(request);
+    List<Target> targets =
+        entry.hasTidy() ? Tidying.targets(entry.getTidy()) : Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
     IntStream.range(0, Math.ceilDiv(targets.size(), SLICE))
         .parallel()
         .forEach(slice -> {
           for (int i = slice * SLICE; i < Math.min(targets.size(), (slice + 1) * SLICE); i++) {
             if (!costs.mayBeLarge(targets.get(i).getPatient())) {
-              if (request.hasGrant()) {
-                ahead.readToGrant(i, targets, rows);
+              if (!Requests.revokes(request)) {
+                ahead.readPatient(i, targets, rows);
               } else {
                 ahead.read(i, targets.get(i), rows, apps);
               }
@@ -120,7 +128,7 @@ public final class ReadAhead {
       Arrays.fill(unusedKeys, null);
     }
     for (int i = 0; i < grants.length; i++) {
-      if (now.grantedAgain() != asOf.grantedAgain() && has(i) && !isLive.test(grant(i))) {
+      if (now.endedRowsChanged() != asOf.endedRowsChanged() && has(i) && !isLive.test(grant(i))) {
         grants[i] = null;
       }
     }
@@ -160,7 +168,7 @@ public final class ReadAhead {
   }
 
   /** Only a patient's first item is asked for the row, and its others usually follow that one. */
-  private void readToGrant(int item, List<Target> targets, Rows rows) {
+  private void readPatient(int item, List<Target> targets, Rows rows) {
     String name = targets.get(item).getPatient();
     if (item == 0 || !name.equals(targets.get(item - 1).getPatient())) {
       Patient patient = new Patient(name);
@@ -178,7 +186,7 @@ public final class ReadAhead {
     List<Integer> places =
         target.getScope().isEmpty() ? List.of() : patient.find(target, apps.named(target.getApp()));
     patients[item] = patient;
-    if (places.size() == 1) {
+    if (places.size() == 1 && Epochs.hasNumber(patient.get(places.getFirst()))) {
       grants[item] = patient.get(places.getFirst());
     }
   }

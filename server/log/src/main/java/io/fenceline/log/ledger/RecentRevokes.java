@@ -169,6 +169,11 @@ public final class RecentRevokes {
     add(cell, epoch, true);
   }
 
+  /** Adds the change of a cell that no grant has, which that revoke only carries. */
+  void carry(int cell, int epoch) {
+    add(cell, epoch, true);
+  }
+
   /** Each change's new place is its old one in either half, so both halves get a copy. */
   private void grow() {
     int length = cells.length;

@@ -18,12 +18,20 @@ import java.util.function.ToIntFunction;
  * Revoking. No limit on what is stored can stop it.
  *
  * <p>A revoke raises the cell of every grant that it covers, live or not. An effect under an older
- * ticket may still be open, and the changed cell is what makes this receipt wait for it too.
+ * ticket may still be open, and the changed cell is what makes this receipt wait for it too. A
+ * grant gives up its number only once no such effect is left, and its row then counts its revokes.
  */
-record Revokes(Rows rows, Epochs epochs, Apps apps, EarlyRevokes early, RecentRevokes recent) {
+record Revokes(
+    Rows rows,
+    Epochs epochs,
+    Apps apps,
+    EarlyRevokes early,
+    RecentRevokes recent,
+    GrantNumbers numbers) {
 
   /** Gives each target the next position. */
   List<RevokedItem> revoke(List<Target> targets, ReadAhead ahead, long acceptedMicros) {
+    numbers.raiseWith(targets.size());
     Patients patients = new Patients(rows, targets, ahead, Patient::read);
     List<RevokedItem> items = new ArrayList<>(targets.size());
     for (int i = 0; i < targets.size(); i++) {
@@ -160,7 +168,14 @@ record Revokes(Rows rows, Epochs epochs, Apps apps, EarlyRevokes early, RecentRe
   private void revokeOfPatient(Patient patient, Target target, RevokedItem.Builder item) {
     List<Integer> places = epochs.find(patient, target);
     for (int place : places) {
-      raise(patient.get(place), item);
+      GrantRow grant = patient.get(place);
+      if (Epochs.hasNumber(grant)) {
+        raise(grant, item);
+      } else {
+        patient.replace(
+            place, grant.toBuilder().setOffset(TicketMaker.oneMore(grant.getOffset())).build());
+        item.setKnown(item.getKnown() || grant.hasGrantedIn());
+      }
     }
     if (target.getApp().isEmpty()) {
       patient.countRevoke();

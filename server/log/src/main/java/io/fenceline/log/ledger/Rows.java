@@ -22,6 +22,8 @@ final class Rows {
   static final byte CHANGED_CELLS = 'c';
   static final byte DEPARTED = 'd';
   static final byte EARLY_REVOKES = 'e';
+  static final byte UNRAISED_NUMBERS = 'F';
+  static final byte FREE_NUMBERS = 'f';
   static final byte PAGE = 'g';
   static final byte HEAD = 'h';
   static final byte KEY = 'k';

@@ -90,6 +90,22 @@ final class Browser implements AutoCloseable {
     return driver.findElement(By.cssSelector(selector));
   }
 
+  /** A refresh may draw the element anew just after it was found, and the click then misses. */
+  void click(String selector) {
+    soon(() -> find(selector).click());
+  }
+
+  /** The open receipt's HTML, read in one step since its frame may be replaced at any time. */
+  String receiptPage() {
+    return (String) driver.executeScript("return document.getElementById('page')?.srcdoc ?? ''");
+  }
+
+  /** Goes into the open receipt's frame, once the roll call has replaced it for the last time. */
+  void enterReceipt() {
+    soon(() -> assertThat(receiptPage()).contains(">roll call<"));
+    driver.switchTo().frame("page");
+  }
+
   int count(String selector) {
     return driver.findElements(By.cssSelector(selector)).size();
   }

@@ -143,9 +143,8 @@ class ConsoleCaseIT {
   private void open(long id) {
     browser.search(Map.of("id", "" + id));
     soon(() -> assertThat(browser.text("#receipts button")).isEqualTo("" + id));
-    browser.find("#receipts button").click();
-    soon(() -> assertThat(browser.find("#page").getDomProperty("srcdoc")).contains(">roll call<"));
-    browser.driver.switchTo().frame("page");
+    browser.click("#receipts button");
+    browser.enterReceipt();
   }
 
   private void assertWordsAreWhole(String picture) throws Exception {

@@ -142,9 +142,9 @@ class ConsoleIT {
     Awaitility.await()
         .until(
             () -> browser.count("#receipts tr") == 1 && browser.text("#receipts").contains(MARKUP));
-    browser.driver.findElement(By.cssSelector("#receipts button")).click();
+    browser.click("#receipts button");
     Awaitility.await().until(() -> browser.find("#save").isEnabled());
-    browser.driver.switchTo().frame("page");
+    browser.enterReceipt();
     browser.shows("body", "" + id, "<img src=x", "importer-0");
     assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
     browser.driver.switchTo().defaultContent();

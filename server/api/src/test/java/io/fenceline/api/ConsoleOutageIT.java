@@ -80,7 +80,7 @@ class ConsoleOutageIT {
     nodes.get(leader).signal("CONT");
     browser.shows("#health", "Healthy");
     soon(() -> assertThat(browser.text("#search-note")).isEmpty());
-    browser.find("#receipts button").click();
+    browser.click("#receipts button");
     soon(() -> assertThat(browser.find("#save").isEnabled()).isTrue());
     nodes.get(leader).close();
     showsNothingAsCurrent("dead");

@@ -114,8 +114,8 @@ class ConsoleReceiptsIT {
     soon(() -> assertThat(browser.text("#grants")).contains("LIVE").doesNotContain("coach"));
     browser.shows("#receipts", "the grant is live now");
     assertThat(browser.count("#grants .good, #receipts .good")).isZero();
-    browser.find("#grants button").click();
-    soon(() -> assertThat(browser.find("#page").getDomProperty("srcdoc")).contains("tracker"));
+    browser.click("#grants button");
+    soon(() -> assertThat(browser.receiptPage()).contains("tracker"));
     browser.find("#close").click();
 
     browser.search(Map.of("patient", "Patient/ida", "app", "tracker"));
@@ -158,14 +158,13 @@ class ConsoleReceiptsIT {
     try (Permit _ = Cluster.beginStubbornEffect(worker, ticket)) {
       id = await(client.revoke(Targets.patient("cy")).accepted()).first();
       browser.shows("#receipts", "pending");
-      browser.find("#receipts button").click();
+      browser.click("#receipts button");
       browser.shows("#receipt-note", "no proof to save yet");
       assertThat(browser.find("#save").isEnabled()).isFalse();
     }
     browser.shows("#receipts .warn", "complete", "exporter-1 had work open");
     soon(() -> assertThat(browser.find("#save").isEnabled()).isTrue());
-    assertThat(browser.find("#page").getDomProperty("srcdoc"))
-        .doesNotContainIgnoringCase("pending");
+    assertThat(browser.receiptPage()).isNotEmpty().doesNotContainIgnoringCase("pending");
 
     browser.find("#save").click();
     Path file = downloads.resolve("receipt-" + id + ".json");
@@ -175,8 +174,7 @@ class ConsoleReceiptsIT {
     Verifier verifier = Verifier.parse(Files.readString(cluster.files.publicKeyFile()));
     verifier.verifyRollCall(Files.readAllBytes(call), verifier.verify(Files.readAllBytes(file)));
     soon(() ->
-        assertThat(browser.find("#page").getDomProperty("srcdoc"))
-            .containsPattern("All . stopped; . confirmed; . silent"));
+        assertThat(browser.receiptPage()).containsPattern("All . stopped; . confirmed; . silent"));
   }
 
   @Test
@@ -197,9 +195,9 @@ class ConsoleReceiptsIT {
           return response;
         };
         """);
-    browser.find("#receipts button").click();
+    browser.click("#receipts button");
     soon(() -> assertThat(browser.driver.executeScript("return window.lostPage")).isEqualTo(true));
-    assertThat(browser.find("#page").getDomProperty("srcdoc")).contains("hal");
+    assertThat(browser.receiptPage()).contains("hal");
 
     browser.find("#save").click();
     browser.driver.executeAsyncScript("setTimeout(arguments[0], 1200)");
@@ -251,17 +249,19 @@ class ConsoleReceiptsIT {
     grantAndRevoke(Targets.grant("e\u202eve", "two  spaces", "labs"));
 
     browser.shows("#receipts", "e<U+202E>ve", "two  spaces");
-    List<Integer> lefts =
-        IntStream.rangeClosed(3, 5)
-            .mapToObj(i -> browser.find("#receipts tr:nth-child(2) td:nth-child(" + i + ") bdi"))
-            .map(part -> part.getRect().x)
-            .toList();
-    assertThat(lefts).isSorted().doesNotHaveDuplicates();
+    soon(() -> {
+      List<Integer> lefts =
+          IntStream.rangeClosed(3, 5)
+              .mapToObj(i -> browser.find("#receipts tr:nth-child(2) td:nth-child(" + i + ") bdi"))
+              .map(part -> part.getRect().x)
+              .toList();
+      assertThat(lefts).isSorted().doesNotHaveDuplicates();
+    });
     browser.screenshot("console-names");
 
-    browser.find("#receipts button").click();
+    browser.click("#receipts button");
     soon(() -> assertThat(browser.find("#save").isEnabled()).isTrue());
-    browser.driver.switchTo().frame("page");
+    browser.enterReceipt();
     browser.shows("body", "e<U+202E>ve", "two  spaces");
   }
 

@@ -117,8 +117,8 @@ class ConsoleSignOutIT {
     browser.shows("#cluster", "leader");
     browser.search(Map.of("patient", PATIENT));
     browser.shows("#grants", "revoked");
-    browser.find("#grants button").click();
-    soon(() -> assertThat(browser.find("#page").getDomProperty("srcdoc")).contains(PATIENT));
+    browser.click("#grants button");
+    soon(() -> assertThat(browser.receiptPage()).contains(PATIENT));
     browser.driver.switchTo().frame("page");
     browser.shows("body", PATIENT);
     browser.driver.switchTo().defaultContent();

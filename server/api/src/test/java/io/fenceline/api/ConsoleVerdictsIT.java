@@ -179,11 +179,11 @@ class ConsoleVerdictsIT {
           return real(path, request);
         };
         """);
-    browser.find("#receipts tr:first-child button").click();
+    browser.click("#receipts tr:first-child button");
     soon(() -> assertThat(browser.find("#save").isEnabled()).isTrue());
     browser.find("#save").click();
     browser.find("#close").click();
-    browser.find("#receipts tr:last-child button").click();
+    browser.click("#receipts tr:last-child button");
     browser.shows("#receipt-note", "ended nothing");
 
     browser.driver.executeScript("release()");

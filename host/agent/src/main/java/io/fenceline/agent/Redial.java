@@ -41,6 +41,11 @@ final class Redial {
   /** With a hundred hosts to a feeder, the whole fleet makes at most 1,000 attempts a second. */
   private static final long FALLBACK_SPREAD_PER_FEEDER_NANOS = 200 * MILLIS;
 
+  /**
+   * After its last feeder has gone, a host makes this many attempts on the log before any other.
+   */
+  private static final int LOG_ATTEMPTS_FIRST = 2;
+
   /** Opens and closes connections. Either call may report {@link #ended} before it returns. */
   interface Dialler {
     void dial(int node);
@@ -77,6 +82,7 @@ final class Redial {
   private boolean failedEarly;
   private boolean started;
   private int turn;
+  private int logAttemptsFirst;
   private long tendedNanos;
   private long gapFromNanos;
   private double jitter = 1;
@@ -127,7 +133,11 @@ final class Redial {
   void ended(int node) {
     failedEarly |= searching[node] && isUnanswered(node);
     searching[node] = false;
+    boolean hadFeeder = isServedBy(feeders);
     phases[node] = Phase.IDLE;
+    if (hadFeeder && !isServed()) {
+      logAttemptsFirst = Math.min(LOG_ATTEMPTS_FIRST, phases.length - feeders);
+    }
   }
 
   void visitLogNodes(long nowNanos) {
@@ -169,10 +179,15 @@ final class Redial {
   }
 
   private void dialNext(long nowNanos, boolean inTurn) {
+    boolean logFirst =
+        logAttemptsFirst > 0
+            && !isServed()
+            && IntStream.range(feeders, phases.length).anyMatch(node -> mayDial(node, nowNanos));
     for (int i = 0; i < phases.length; i++) {
       int node = (turn + i) % phases.length;
-      if (isWanted(node) && isDue(node, nowNanos) && !mustWaitForFeeders(node, nowNanos)) {
+      if (mayDial(node, nowNanos) && (node >= feeders || !logFirst)) {
         if (node >= feeders) {
+          logAttemptsFirst--;
           postponeFallback(nowNanos);
         }
         boolean wasLong = phases[node] == Phase.LONG_DIAL;
@@ -187,6 +202,10 @@ final class Redial {
         return;
       }
     }
+  }
+
+  private boolean mayDial(int node, long nowNanos) {
+    return isWanted(node) && isDue(node, nowNanos) && !mustWaitForFeeders(node, nowNanos);
   }
 
   /** A feeder that answers and does not serve means that the log is in trouble. */

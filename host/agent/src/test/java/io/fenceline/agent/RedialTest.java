@@ -171,10 +171,10 @@ class RedialTest {
     for (int seed = 0; seed < 1_000; seed++) {
       Network network = new Network(FEEDERS + 5, 100, seed);
       network.run(5_000);
-      network.deadBelow = FEEDERS;
+      network.deadBelow = FEEDERS + seed % 2;
       IntStream.range(0, FEEDERS).forEach(network::hangUp);
 
-      network.run(1_000);
+      network.run(100);
 
       assertThat(network.up()).as("seed %d", seed).isPositive();
     }

@@ -39,6 +39,9 @@ final class Nodes {
   /** After an outage, this gives a host's feeders the time to return before it goes to the log. */
   private static final long FALLBACK_NANOS = 500 * MILLIS;
 
+  /** About the length of a lease. */
+  private static final long JUST_DIED_NANOS = 3_000 * MILLIS;
+
   private static final class Node {
     final int number;
     NodeState state = NodeState.getDefaultInstance();
@@ -181,7 +184,7 @@ final class Nodes {
         state.getPosition() >= (speaker.introduced ? speaker.tableAtLastState : tablePosition);
     speaker.tableAtLastState = tablePosition;
     boolean returned = state.getInTouch() && !(speaker.introduced && speaker.state.getInTouch());
-    if (returned && expectsFeeder && !isFeeder(node)) {
+    if (returned && expectsFeeder && !isFeeder(node) && !feedersJustDied(speaker.heardNanos)) {
       speaker.busyUntilNanos =
           Math.max(speaker.busyUntilNanos, speaker.heardNanos + FALLBACK_NANOS);
     }
@@ -194,6 +197,15 @@ final class Nodes {
         || state.getAppliedIndex() > furthest.getAppliedIndex()) {
       furthest = state;
     }
+  }
+
+  /** Then there was no outage of the log for them to return from, and the lease is running out. */
+  private boolean feedersJustDied(long nowNanos) {
+    List<Node> own = nodes.subList(0, feeders);
+    return own.stream().noneMatch(feeder -> feeder.introduced)
+        && own.stream()
+            .anyMatch(feeder ->
+                feeder.state.getInTouch() && nowNanos - feeder.heardNanos < JUST_DIED_NANOS);
   }
 
   /** How far any node has said that the log goes, which a log that has lost entries must hear. */

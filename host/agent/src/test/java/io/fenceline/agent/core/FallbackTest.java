@@ -34,6 +34,22 @@ class FallbackTest {
     assertThat(nodes.primary()).isEqualTo(OTHER_NODE);
   }
 
+  @Test
+  void aHostWhoseFeederHasJustDiedDoesNotWaitForIt() {
+    hear(FEEDER, true, 0);
+    nodes.lost(FEEDER);
+    hear(NODE, true, 100);
+    assertThat(nodes.primary()).isEqualTo(NODE);
+  }
+
+  @Test
+  void afterALongCutOffItDoes() {
+    hear(FEEDER, true, 0);
+    nodes.lost(FEEDER);
+    hear(NODE, true, 10_000);
+    assertThat(nodes.primary()).isEqualTo(Nodes.NONE);
+  }
+
   private void hear(int node, boolean inTouch, long millis) {
     nodes.heard(node, millis * MILLIS);
     nodes.introduced(node, NodeState.newBuilder().setInTouch(inTouch).build(), 0);

@@ -57,9 +57,9 @@ public final class Checker {
     Presence presence = new Presence(history, revokes, fleet, faults);
     ReceiptRules receipts = new ReceiptRules(history, revokes, fleet, presence);
     receipts.judge(findings);
+    work.holds.judgeTheRest(fleet, presence);
     judgeValidity(work.tally);
-    return new Summary(history, fleet, faults, latency, series)
-        .json(findings, work.tally, receipts);
+    return new Summary(history, fleet, faults, latency, series).json(findings, work, receipts);
   }
 
   /** A run that did less than its workload asks must not pass for one that kept its promises. */

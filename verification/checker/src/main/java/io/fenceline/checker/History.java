@@ -91,6 +91,6 @@ final class History {
     return text.startsWith("Effect\t")
         || text.startsWith("JobQueued\t")
         || text.startsWith("Refused\t")
-        || text.startsWith("ProbeRead\t");
+        || text.startsWith("Probe");
   }
 }

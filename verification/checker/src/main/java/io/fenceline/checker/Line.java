@@ -127,6 +127,24 @@ public sealed interface Line {
       @Added IdSet twice)
       implements Line {}
 
+  /** Written before the first attempt is sent. Holds are numbered apart from revokes. */
+  record HoldSent(long at, int hold, Scope scope, int grant, int patient, int app)
+      implements Line {}
+
+  /**
+   * The client got a hold's complete receipt. The two other times are as in {@link Completed}.
+   *
+   * @param problem what was wrong with the receipt when it was verified offline; else empty
+   */
+  record HoldCompleted(long at, int hold, long acceptedAt, long lastStaleAt, String problem)
+      implements Line {}
+
+  /** Written before the first attempt is sent. */
+  record LiftSent(long at, int hold) implements Line {}
+
+  /** The client got a lift's receipt. */
+  record LiftCompleted(long at, int hold, String problem) implements Line {}
+
   /** How a grant request ended. */
   enum GrantOutcome {
     GRANTED,
@@ -161,7 +179,9 @@ public sealed interface Line {
     REVOKED,
     LEASE_EXPIRED,
     /** The drill's effect overran the time that it had asked for, and was aborted. */
-    OVER_BUDGET
+    OVER_BUDGET,
+    /** As lease expired, with a hold as the cause. */
+    HELD
   }
 
   /**
@@ -184,6 +204,12 @@ public sealed interface Line {
   /** The probe began a read at {@code at}. The epoch is that of the record it got, or -1. */
   record ProbeRead(long at, String store, int grant, int patient, int app, int epoch)
       implements Line {}
+
+  /** In a workload with holds: the probe had got a record by {@code at}, in a read of that long. */
+  record ProbeServed(long at, long tookMicros, int grant, int patient, int app) implements Line {}
+
+  /** A machine's wall clock jumped by this much within the second before {@code at}. */
+  record ClockJumped(long at, long byMicros) implements Line {}
 
   /** Timed before the component's process is started. */
   record ComponentStarted(long at, int component, String kind, String host) implements Line {}

@@ -20,7 +20,7 @@ final class Presence {
   private static final long SIGNAL_MICROS = 100_000;
 
   /** How long a component may take to recover from a fault and still not count as healthy. */
-  private static final long RECOVERY_MICROS = 1_000_000;
+  static final long RECOVERY_MICROS = 1_000_000;
 
   final Spans registered = new Spans();
 

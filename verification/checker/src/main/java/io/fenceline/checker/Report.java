@@ -15,6 +15,7 @@ final class Report {
       complete  p50 {/revokes/complete_ms/p50} ms, p99 {/revokes/complete_ms/p99} ms, max {/revokes/complete_ms/max} ms, worst 10 s p99 {/revokes/complete_ms/worst_10s_p99} ms
       roll call p50 {/revokes/roll_call_ms/p50} ms, p99 {/revokes/roll_call_ms/p99} ms
       jobs      {/jobs/ran} ran, {/jobs/refused_revoked} refused as revoked, {/jobs/refused_lease_expired} as lease expired, {/jobs/valid_refused} refused while valid
+      lost work {/lost_work/total_ms} ms for each component, at most {/lost_work/longest_ms} ms at a time
       """;
 
   private Report() {}
@@ -34,6 +35,9 @@ final class Report {
           FIELD
               .matcher(FIGURES)
               .replaceAll(field -> Matcher.quoteReplacement(summary.at(field.group(1)).asText())));
+    }
+    if (summary.path("timings_void").asBoolean()) {
+      text.append("The timings are void, because a machine's own clock jumped.");
     }
     return text.toString().stripTrailing();
   }

@@ -2,7 +2,6 @@ package io.fenceline.checker;
 
 import io.fenceline.checker.Line.Completed;
 import io.fenceline.checker.Line.RevokeSent;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** All that the client saw of one revoke request. What it never saw is {@link Stamp#NEVER}. */
@@ -33,21 +32,15 @@ final class Revoke {
 
   /** Milliseconds from the due time; infinite if that moment never came. */
   double millisTo(Stamp moment) {
-    return moment.happened() ? (moment.micros() - due.micros()) / 1e3 : Double.POSITIVE_INFINITY;
+    return due.millisTo(moment);
   }
 
-  /** The number of the grant, the patient or the app. */
-  int target() {
-    return switch (request.scope()) {
-      case GRANT -> request.grant();
-      case PATIENT -> request.patient();
-      case APP -> request.app();
-    };
+  Target target() {
+    return Target.of(request.scope(), request.grant(), request.patient(), request.app());
   }
 
   @Override
   public String toString() {
-    String scope = request.scope().name().toLowerCase(Locale.ROOT);
-    return "revoke %d (%s %d, receipt %d)".formatted(request.request(), scope, target(), position);
+    return "revoke %d (%s, receipt %d)".formatted(request.request(), target(), position);
   }
 }

@@ -16,8 +16,6 @@ import java.util.TreeMap;
 
 /** Every revoke request, by number and by what it covers. */
 final class Revokes {
-  private record Target(Scope scope, int number) {}
-
   private final Map<Integer, Revoke> byRequest = new LinkedHashMap<>();
   private final Map<Target, List<Revoke>> byTarget = new HashMap<>();
   private final Map<Integer, Epochs> epochsOfRevokedGrants = new HashMap<>();
@@ -56,8 +54,7 @@ final class Revokes {
         revoke.called = call.getValue().at();
         revoke.rollCall = call.getValue().line();
       }
-      Target target = new Target(revoke.request.scope(), revoke.target());
-      byTarget.computeIfAbsent(target, _ -> new ArrayList<>(1)).add(revoke);
+      byTarget.computeIfAbsent(revoke.target(), _ -> new ArrayList<>(1)).add(revoke);
     }
   }
 

@@ -14,6 +14,11 @@ record Stamp(long micros, long errorMicros, String machine) {
     return new Stamp(micros + laterMicros, errorMicros, machine);
   }
 
+  /** Infinite if that moment never came. */
+  double millisTo(Stamp moment) {
+    return moment.happened() ? (moment.micros - micros) / 1e3 : Double.POSITIVE_INFINITY;
+  }
+
   boolean happened() {
     return micros < NEVER.micros / 2;
   }

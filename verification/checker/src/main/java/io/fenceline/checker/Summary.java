@@ -32,7 +32,8 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
     return json;
   }
 
-  ObjectNode json(Findings findings, WorkRules.Tally work, ReceiptRules receipts) {
+  ObjectNode json(Findings findings, WorkRules rules, ReceiptRules receipts) {
+    WorkRules.Tally work = rules.tally;
     ObjectNode json = verdict(findings);
     json.put("workload", history.run.name()).put("seed", history.run.seed());
     json.put("bound_ms", history.run.boundMillis());
@@ -44,6 +45,9 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
         .put("applied", faults.planned - faults.missed.size());
     revokes(json.putObject("revokes").put("sent", latency.measured.size()), receipts);
     jobs(json.putObject("jobs"), work);
+    rules.holds.summarise(json.putObject("holds"), rules.settled);
+    new LostWork(history, fleet, faults).summarise(json.putObject("lost_work"));
+    json.put("timings_void", !history.all(Line.ClockJumped.class).isEmpty());
     json.putObject("probe")
         .put("reads", work.probeReads)
         .put("of_revoked", work.probeReadsOfRevoked);
@@ -103,6 +107,7 @@ record Summary(History history, Fleet fleet, Faults faults, Latency latency, Ser
         .put("ran", work.ran)
         .put("refused_revoked", work.refusedRevoked)
         .put("refused_lease_expired", work.refusedLeaseExpired)
+        .put("refused_held", work.refusedHeld)
         .put("valid_refused", work.validRefused)
         .put("aborted", work.aborted)
         .put("over_budget", work.overBudget)

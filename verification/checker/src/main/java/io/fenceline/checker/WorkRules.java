@@ -27,6 +27,7 @@ final class WorkRules {
     long ranAgain;
     long refusedRevoked;
     long refusedLeaseExpired;
+    long refusedHeld;
     long overBudget;
     long aborted;
     long validRefused;
@@ -38,7 +39,8 @@ final class WorkRules {
 
   final Tally tally = new Tally();
   private final BitSet queued = new BitSet();
-  private final BitSet settled = new BitSet();
+  final BitSet settled = new BitSet();
+  final HoldRules holds;
   private final History history;
   private final Revokes revokes;
   private final Fleet fleet;
@@ -51,6 +53,7 @@ final class WorkRules {
     this.fleet = fleet;
     this.series = series;
     this.findings = findings;
+    this.holds = new HoldRules(history, findings);
   }
 
   void judge() {
@@ -60,6 +63,7 @@ final class WorkRules {
         case Effect effect -> judge(effect, at);
         case Refused refusal -> judge(refusal, at);
         case ProbeRead read -> judge(read, at);
+        case Line.ProbeServed read -> holds.judge(read, at);
         default -> throw new IllegalArgumentException("not work: " + line);
       }
     });
@@ -72,6 +76,7 @@ final class WorkRules {
     settled.set(effect.job());
     series.count(Series.Column.EFFECTS, at);
     fleet.sawWorking(effect.component(), at.micros() - effect.openMicros());
+    holds.judge(effect, at);
     List<Revoke> later =
         revokes.epochsOf(effect.grant(), effect.patient(), effect.app()).above(effect.epoch());
     if (later.isEmpty()) {
@@ -91,7 +96,7 @@ final class WorkRules {
   private void judge(Refused refusal, Stamp at) {
     Epochs epochs = revokes.epochsOf(refusal.grant(), refusal.patient(), refusal.app());
     boolean valid = !epochs.possiblyEnded(refusal.epoch(), at);
-    tally.validRefused += valid ? 1 : 0;
+    tally.validRefused += valid && refusal.reason() != Reason.HELD ? 1 : 0;
     if (refusal.openMicros() > 0) {
       tally.aborted++;
       noteOpen(epochs.above(refusal.epoch()), at, refusal.openMicros());
@@ -105,6 +110,10 @@ final class WorkRules {
       case LEASE_EXPIRED -> {
         tally.refusedLeaseExpired++;
         series.count(Series.Column.REFUSED_LEASE_EXPIRED, at);
+      }
+      case HELD -> {
+        tally.refusedHeld++;
+        holds.judgeHeld(refusal, at);
       }
       case OVER_BUDGET -> tally.overBudget++;
     }

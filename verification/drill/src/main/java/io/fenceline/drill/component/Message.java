@@ -39,6 +39,7 @@ public record Message(Verb verb, int id, long at, long micros, String ticket) {
     /** Refused at {@code at}, with its permit open for {@code micros}. */
     REVOKED,
     LEASE_EXPIRED,
+    HELD,
     /** From a probe: its guard let the row through, in a read that began at {@code at}. */
     SERVED,
     WITHHELD

@@ -84,7 +84,7 @@ final class Worker {
       if (!revoked) {
         noteLease(guard.awaitLease(options, Duration.ZERO));
       }
-      Verb verb = revoked ? Verb.REVOKED : Verb.LEASE_EXPIRED;
+      Verb verb = revoked ? Verb.REVOKED : refused.isHeld() ? Verb.HELD : Verb.LEASE_EXPIRED;
       socket.tell(Message.of(verb, job.id(), at, openedAt == 0 ? 0 : at - openedAt));
       if (!revoked) {
         awaitLease(options);

@@ -84,7 +84,7 @@ public final class Driver implements AutoCloseable {
     Duration patience = DELIVERY_PATIENCE;
     try (Traffic traffic = new Traffic(stage, parts, tickets, queue)) {
       measure(traffic, setUp(traffic, hosts));
-      audit(traffic.revoker());
+      audit(traffic);
     } catch (RuntimeException e) {
       voided(PartContext.causeOf(e));
       patience = BRIEF_PATIENCE;
@@ -192,10 +192,13 @@ public final class Driver implements AutoCloseable {
     }
   }
 
-  private void audit(Revoker revoker) throws IOException {
+  private void audit(Traffic traffic) throws IOException {
+    Revoker revoker = traffic.revoker();
     String publicKey = Files.readString(stage.site().secrets().files().publicKeyFile());
     long startNanos = System.nanoTime();
-    new Audit(client, Verifier.parse(publicKey), tickets, recorder)
+    Verifier verifier = Verifier.parse(publicKey);
+    traffic.holder().audit(client, verifier);
+    new Audit(client, verifier, tickets, recorder)
         .run(revoker.requests(), revoker.rollCalls().heard());
     new EndDates(stage, client).requireEnded();
     stage.say("audited in %.1f s".formatted((System.nanoTime() - startNanos) / 1e9));

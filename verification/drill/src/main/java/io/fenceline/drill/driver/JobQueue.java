@@ -34,6 +34,9 @@ final class JobQueue implements Parts.Borrowers {
   private static final int KINDS = Kind.values().length;
   private static final int MAX_FRESH_GRANTS = 10_000;
 
+  /** How long a job that met a hold waits before it is tried again. */
+  private static final double SET_ASIDE_S = 1;
+
   private record Held(double untilS, Job job) {}
 
   private static final class Borrower {
@@ -56,9 +59,11 @@ final class JobQueue implements Parts.Borrowers {
       Stream.<Deque<Job>>generate(ArrayDeque::new).limit(KINDS).toList();
   private final List<Borrower> borrowers;
   private final Queue<Held> held = new ArrayDeque<>();
+  private final Queue<Held> setAside = new ArrayDeque<>();
   private final Queue<Integer> freshGrants = new ArrayDeque<>();
   private final GrantBag waitingGrants;
   private final GrantBag heldGrants = new GrantBag(0);
+  private double filledS;
   private int made;
   private int warmUpJobs;
   private int nextBorrower;
@@ -74,8 +79,12 @@ final class JobQueue implements Parts.Borrowers {
     waitingGrants = new GrantBag(spec.backlog());
   }
 
-  /** Makes the jobs that are due by now, the backlog first, and lets late imports in. */
+  /** Makes the jobs that are due by now, the backlog first, and lets those in that waited. */
   void fill(double nowS) {
+    filledS = nowS;
+    while (setAside.peek() instanceof Held first && first.untilS() <= nowS) {
+      takeBack(setAside.remove().job());
+    }
     while (made < spec.backlog() + (long) (nowS * spec.perS())) {
       make(nowS);
     }
@@ -118,6 +127,9 @@ final class JobQueue implements Parts.Borrowers {
     Borrower borrower = borrowers.get(host);
     borrower.last = tally;
     tally.getDoneList().forEach(id -> settle(borrower, id, job -> {}));
+    for (int id : tally.getHeldList()) {
+      settle(borrower, id, job -> setAside.add(new Held(filledS + SET_ASIDE_S, job)));
+    }
     tally.getReturnedList().forEach(id -> settle(borrower, id, this::takeBack));
   }
 
@@ -141,7 +153,7 @@ final class JobQueue implements Parts.Borrowers {
   }
 
   int depth() {
-    return held.size() + queues.stream().mapToInt(Deque::size).sum();
+    return held.size() + setAside.size() + queues.stream().mapToInt(Deque::size).sum();
   }
 
   /** The jobs that are queued, held back or on loan. */
@@ -150,6 +162,7 @@ final class JobQueue implements Parts.Borrowers {
         Stream.of(
                 queues.stream().flatMap(Deque::stream),
                 held.stream().map(Held::job),
+                setAside.stream().map(Held::job),
                 borrowers.stream().flatMap(borrower -> borrower.loans.values().stream()))
             .flatMap(jobs -> jobs)
             .mapToInt(Job::getId)

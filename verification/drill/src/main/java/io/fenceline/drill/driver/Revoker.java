@@ -9,7 +9,6 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
-import io.fenceline.client.Targets;
 import io.fenceline.drill.part.PartContext;
 import io.fenceline.drill.pb.Notices;
 import io.fenceline.drill.workload.Population;
@@ -118,22 +117,16 @@ final class Revoker implements AutoCloseable {
   }
 
   private void prepare(double atS, Scope scope, int grant, double regrantAfterS) {
-    int patient = scope == Scope.APP ? -1 : population.patientOf(grant);
-    int app = scope == Scope.PATIENT ? -1 : population.appOf(grant);
+    Covered covered = new Covered(tickets, scope, grant);
     Line.RevokeSent sent =
         new Line.RevokeSent(
             stage.microsAt(atS),
             requests.size(),
             scope,
-            scope == Scope.GRANT ? grant : -1,
-            patient,
-            app);
-    Target target =
-        switch (scope) {
-          case GRANT -> tickets.targetOf(grant);
-          case PATIENT -> Targets.patient(Tickets.patientName(patient));
-          case APP -> Targets.app(Tickets.appName(app));
-        };
+            covered.grant(),
+            covered.patient(),
+            covered.app());
+    Target target = covered.target();
     Request request = new Request(sent, grant);
     requests.add(request);
     open.incrementAndGet();
@@ -203,14 +196,7 @@ final class Revoker implements AutoCloseable {
       Receipts.Fenced fenced = Receipts.Fenced.among(receipt.fenced());
       stage.recorder().buffer(Receipts.completed(request, receipt, fenced));
     }
-    switch (request.sent.scope()) {
-      case GRANT -> notices.addGrants(request.witness).addEpochs(receipt.epoch());
-      case PATIENT ->
-          population
-              .grantsOf(request.sent.patient())
-              .forEach(g -> notices.addGrants(g).addEpochs(0));
-      case APP -> notices.addApps(request.sent.app());
-    }
+    new Covered(tickets, request.sent.scope(), request.witness).addTo(notices, receipt.epoch());
   }
 
   private void failed(Request request, long at, Throwable failure) {

@@ -18,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The measured run's jobs, grants and revokes, and the faults on the revoking client's links. */
+/** The measured run's jobs, grants, revokes and holds, and the faults on the client's links. */
 final class Traffic implements AutoCloseable {
   /** How long after the last second a revoke may still complete. */
   static final Duration DRAIN = Duration.ofSeconds(30);
@@ -34,6 +34,7 @@ final class Traffic implements AutoCloseable {
   private final FencelineClient client;
   private final Granter granter;
   private final Revoker revoker;
+  private final Holder holder;
   private volatile boolean ended;
 
   Traffic(PartContext stage, Parts parts, Tickets tickets, JobQueue queue) throws IOException {
@@ -51,6 +52,7 @@ final class Traffic implements AutoCloseable {
     client = stage.site().secrets().client(nodes, patience);
     granter = new Granter(stage, client, tickets, queue);
     revoker = new Revoker(stage, client, tickets, new Picker(queue), granter);
+    holder = new Holder(stage, parts, client, tickets);
   }
 
   void warmUp(double seconds) {
@@ -60,14 +62,19 @@ final class Traffic implements AutoCloseable {
   /** On the stage's thread, once it knows second 0. */
   void begin() {
     leaders.schedule();
+    holder.schedule();
     strikes.schedule(this::strike);
     stage.at(-0.1, this::tick);
     stage.gauge(() -> stage.run(this::recordDepth));
   }
 
-  /** Whether the last second is over, and every revoke and roll call has come or been given up. */
+  /** Whether the last second is over, and every receipt and roll call has come or been given up. */
   boolean isSettled() {
-    return ended && revoker.open() == 0 && revoker.rollCalls().isSettled();
+    return ended && revoker.open() == 0 && revoker.rollCalls().isSettled() && holder.isSettled();
+  }
+
+  Holder holder() {
+    return holder;
   }
 
   Revoker revoker() {

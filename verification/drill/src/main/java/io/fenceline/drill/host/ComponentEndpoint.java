@@ -93,7 +93,7 @@ final class ComponentEndpoint implements ComponentSocket.End {
   public void receive(Message message) {
     switch (message.verb()) {
       case COMMIT -> toSink.send(() -> commit(message));
-      case REVOKED, LEASE_EXPIRED -> refuse(message);
+      case REVOKED, LEASE_EXPIRED, HELD -> refuse(message);
       case LEASE_HELD, LEASE_LOST -> leased = message.verb() == Verb.LEASE_HELD;
       case IN_EFFECT -> {
         awaitsThaw = true;
@@ -163,7 +163,7 @@ final class ComponentEndpoint implements ComponentSocket.End {
     if (!(loan instanceof Job job) || job.getId() != refusal.id()) {
       return;
     }
-    boolean revoked = refusal.verb() == Verb.REVOKED;
+    Line.Reason reason = Line.Reason.valueOf(refusal.verb().name());
     refused = true;
     if (job.getId() >= 0) {
       Population population = hub.population();
@@ -178,12 +178,15 @@ final class ComponentEndpoint implements ComponentSocket.End {
               population.patientOf(grant),
               population.appOf(grant),
               job.getEpoch(),
-              revoked ? Line.Reason.REVOKED : Line.Reason.LEASE_EXPIRED));
+              reason));
     }
     toQueue.send(() -> {
       loan = null;
-      if (revoked) {
+      if (reason == Line.Reason.REVOKED) {
         hub.depot().done(job);
+        offer();
+      } else if (reason == Line.Reason.HELD) {
+        hub.depot().setAside(job);
         offer();
       } else {
         hub.depot().putBack(job);

@@ -149,6 +149,10 @@ final class ComponentServer {
     return population;
   }
 
+  boolean hasHolds() {
+    return !stage.workload().holds().isEmpty();
+  }
+
   DelayLine line(Place from, Place to) {
     return new DelayLine(loop, network.path(from, to));
   }

@@ -49,6 +49,10 @@ final class HostJobQueue {
     tally.addDone(job.getId());
   }
 
+  void setAside(Job job) {
+    tally.addHeld(job.getId());
+  }
+
   String ticketOf(Job job) {
     return tags.issue(job.getTicketGrant(), job.getTicketApp(), job.getTicketStamp()).toString();
   }

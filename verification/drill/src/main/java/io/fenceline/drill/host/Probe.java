@@ -1,6 +1,7 @@
 package io.fenceline.drill.host;
 
 import io.fenceline.checker.Line;
+import io.fenceline.checker.Recorder;
 import io.fenceline.drill.component.Message;
 import io.fenceline.drill.component.Message.Verb;
 import io.fenceline.drill.workload.Names;
@@ -39,14 +40,20 @@ final class Probe implements ComponentSocket.End {
     if (message.verb() == Verb.SERVED || message.verb() == Verb.WITHHELD) {
       Stores.Row row = asked.remove();
       int grant = row.job().getGrant();
+      int patient = hub.population().patientOf(grant);
+      int app = hub.population().appOf(grant);
       hub.record(
           new Line.ProbeRead(
               message.at(),
               Names.of(row.store()),
               grant,
-              hub.population().patientOf(grant),
-              hub.population().appOf(grant),
+              patient,
+              app,
               message.verb() == Verb.SERVED ? row.job().getEpoch() : -1));
+      if (message.verb() == Verb.SERVED && hub.hasHolds()) {
+        long at = Recorder.now();
+        hub.record(new Line.ProbeServed(at, at - message.at(), grant, patient, app));
+      }
     }
   }
 

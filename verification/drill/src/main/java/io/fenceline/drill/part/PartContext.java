@@ -102,6 +102,7 @@ public final class PartContext implements AutoCloseable {
     startNanos = System.nanoTime() + 1000 * (micros - Recorder.now());
     startMicros = micros;
     gauge(CpuGauge.ofThisProcess(recorder, "drill/" + name));
+    gauge(new JumpGauge(Recorder::now, System::nanoTime, recorder::write));
   }
 
   public double nowS() {

@@ -1,5 +1,6 @@
 package io.fenceline.drill.workload;
 
+import io.fenceline.checker.Line.Scope;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,6 +26,7 @@ public record Workload(
     List<Phase> revokes,
     List<BulkRevoke> bulkRevokes,
     List<Ends> ends,
+    List<Holds> holds,
     List<Fault> faults) {
 
   /** What a component does. */
@@ -85,6 +87,14 @@ public record Workload(
 
   /** Further grants, whose end dates are spread evenly over a stretch. */
   public record Ends(double fromS, double toS, int count) {}
+
+  /**
+   * Holds that are placed evenly over a stretch, on grants or patients drawn with the jobs' skew or
+   * on the app with the n-th most grants.
+   *
+   * @param forS the time from each one's receipt to its lift; infinite if it stays
+   */
+  public record Holds(double fromS, double toS, int count, Scope of, int appRank, double forS) {}
 
   /**
    * Reads a workload file.

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.fenceline.checker.Line.Scope;
 import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Direction;
 import io.fenceline.drill.workload.Fault.Target;
@@ -27,6 +28,7 @@ final class WorkloadReader {
   private static final int MAX_GRANTS = 1_000_000_000;
   private static final int MAX_PROCESSES = 100_000;
   private static final int MAX_FEEDERS = 1_000;
+  private static final int MAX_HOLDS = 100_000;
   private static final int MAX_ZIPF = 10;
 
   private WorkloadReader() {}
@@ -52,11 +54,13 @@ final class WorkloadReader {
   private static void checkVictims(Workload workload) {
     var unused = new Plan(workload);
     Population population = new Population(workload);
-    for (Workload.BulkRevoke bulk : workload.bulkRevokes()) {
-      if (population.sizeOf(bulk.appRank() - 1) == 0) {
-        throw new IllegalArgumentException("app_rank " + bulk.appRank() + " has no grants");
-      }
-    }
+    Stream.concat(
+            workload.bulkRevokes().stream().map(Workload.BulkRevoke::appRank),
+            workload.holds().stream().map(Workload.Holds::appRank))
+        .filter(rank -> population.sizeOf(rank - 1) == 0)
+        .forEach(rank -> {
+          throw new IllegalArgumentException("app_rank " + rank + " has no grants");
+        });
   }
 
   private static Workload workload(Fields fields) {
@@ -83,6 +87,7 @@ final class WorkloadReader {
                 new Workload.BulkRevoke(
                     bulk.number("at_s", 0, lastS), bulk.count("app_rank", 1, grants.apps()))),
         fields.list("ends", ends -> ends(ends, lastS)),
+        fields.list("holds", holds -> holds(holds, lastS, grants.apps())),
         fields.list("faults", fault -> fault(fault, lastS)));
   }
 
@@ -141,6 +146,18 @@ final class WorkloadReader {
     double fromS = fields.number("from_s", 0, lastS);
     return new Workload.Ends(
         fromS, fields.number("to_s", fromS, lastS), fields.count("count", 1, MAX_GRANTS));
+  }
+
+  private static Workload.Holds holds(Fields fields, double lastS, int apps) {
+    double fromS = fields.number("from_s", 0, lastS);
+    Scope of = fields.choice("of", List.of(Scope.values()));
+    return new Workload.Holds(
+        fromS,
+        fields.number("to_s", fromS, lastS, fromS),
+        fields.count("count", 1, MAX_HOLDS, 1),
+        of,
+        of == Scope.APP ? fields.count("app_rank", 1, apps) : 1,
+        fields.number("for_s", 0, DAY_S, POSITIVE_INFINITY));
   }
 
   private enum Order {

@@ -13,15 +13,18 @@ final class HeapGoal {
   private static final String OPTION = "SoftMaxHeapSize";
   private static final long BASE_BYTES = 1L << 30;
   private static final long BYTES_PER_GRANT = 2 * Integer.BYTES;
+  private static final long BYTES_PER_END = 300;
 
   private final HotSpotDiagnosticMXBean jvm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
 
-  void fit(int grants) {
+  void fit(int grants, int endsInMemory) {
     VMOption.Origin origin = jvm.getVMOption(OPTION).getOrigin();
     if (origin != VMOption.Origin.VM_CREATION && origin != VMOption.Origin.ENVIRON_VAR) {
       long bytes =
-          Math.min(Runtime.getRuntime().maxMemory(), BASE_BYTES + BYTES_PER_GRANT * grants);
+          Math.min(
+              Runtime.getRuntime().maxMemory(),
+              BASE_BYTES + BYTES_PER_GRANT * grants + BYTES_PER_END * endsInMemory);
       jvm.setVMOption(OPTION, Long.toString(bytes));
     }
   }

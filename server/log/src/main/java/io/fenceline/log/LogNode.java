@@ -77,6 +77,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   private final PeerSignatures signatures;
   private final HistoryRepair repair;
+  private final StallRecorder stalls;
   private final LoggedWithdrawals loggedWithdrawals = new LoggedWithdrawals();
   private final Closer parts;
   private final Gauges gauges = new Gauges();
@@ -122,6 +123,19 @@ public final class LogNode implements Service, AutoCloseable {
     parts.register(host::close);
     log = RaftLog.start(raft, host);
     parts.register(log::close);
+    stalls =
+        new StallRecorder(
+            options.directory().resolve("stalls"),
+            () ->
+                "term "
+                    + log.term()
+                    + ", leader "
+                    + log.leader().orElse("unknown")
+                    + ", "
+                    + log.nodes(),
+            System.nanoTime());
+    parts.register(stalls::close);
+    stalls.start();
     signatures = new PeerSignatures(name, log, state.history(), options.signer());
     parts.register(signatures::close);
     repair = new HistoryRepair(name, log, state, this::inTouch, this::snapshotNow);
@@ -183,7 +197,8 @@ public final class LogNode implements Service, AutoCloseable {
     } else if (request.hasLift()) {
       stamped.getLiftBuilder().setRequested(now());
     }
-    return call(Call.newBuilder().setRequest(stamped).setToken(token))
+    return stalls
+        .watch(call(Call.newBuilder().setRequest(stamped).setToken(token)))
         .thenApply(reply ->
             reply.hasRejection()
                 ? Answer.newBuilder().setRejection(reply.getRejection()).build()
@@ -359,7 +374,7 @@ public final class LogNode implements Service, AutoCloseable {
       var _ = catchUp();
     }
     gauges.update(core.ownStatus(), core.oldestOpenNanos());
-    heap.fit(state.ledger().grantCount());
+    heap.fit(state.ledger().grantCount(), state.ledger().endDates().inMemory());
   }
 
   /** After every step, since a snapshot that was just loaded may lack the archived eras. */

@@ -38,6 +38,13 @@ class BulkLoadTest extends OnOneNode {
   }
 
   @Test
+  void andWhileSingleGrantsCome() {
+    node.grant(OTHER, 0);
+    offerBatches(3);
+    assertThat(proposedByAStep()).isEqualTo(1);
+  }
+
+  @Test
   void onlySoManyBatchesWait() {
     assertThat(offerBatches(33))
         .filteredOn(CompletableFuture::isDone)

@@ -83,6 +83,9 @@ class EpochsTest extends OnOneNode {
     for (int i = 0; i < 5; i++) {
       assertThat(node.offer(revoking("", batch))).isNotDone();
     }
+    for (int i = 0; i < 750; i++) {
+      assertThat(node.offer(granting(NOTES, 0))).as("the share of small grants").isNotDone();
+    }
     assertThat(node.offer(granting(OTHER, 0)).resultNow().getRejection().getKind())
         .isEqualTo(Rejection.Kind.KIND_OVERLOADED);
     CompletableFuture<Reply> sixth = node.offer(revoking("", batch));

@@ -65,6 +65,10 @@ final class OneNode implements ReplicatedLog, Clock {
   boolean commits = true;
   boolean clockAtFault;
   long wallErrorMicros;
+
+  /** How far the clock moves while a revoke is applied. */
+  long nanosPerRevoke;
+
   private int applied;
   private long nanos;
   private long term = 1;
@@ -80,7 +84,7 @@ final class OneNode implements ReplicatedLog, Clock {
   OneNode(Path directory, Ledger.Retention retention) throws IOException {
     store = new RocksStore(directory);
     writes = new WriteBehind(store);
-    ledger = new Ledger(writes, events::add, retention);
+    ledger = new Ledger(writes, this::record, retention);
     var meters = new SimpleMeterRegistry();
     var random = new SplittableRandom(directory.getFileName().toString().hashCode());
     core =
@@ -98,6 +102,11 @@ final class OneNode implements ReplicatedLog, Clock {
                 Runnable::run,
                 entry -> CompletableFuture.completedFuture(ledger.readAhead(entry))),
             ledger);
+  }
+
+  private void record(Event event) {
+    events.add(event);
+    nanos += nanosPerRevoke * event.getRevoked().getItemsCount();
   }
 
   static OneNode leading(Path directory) throws IOException {

@@ -16,19 +16,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No grant or lookup is let in while a batch of revokes waits for the log. */
+/** While a batch of revokes waits for the log, grants and lookups get only a small share of it. */
 class RevokesFirstTest extends OnOneNode {
   private static final LookupRequest ONE = LookupRequest.newBuilder().addTargets(LABS).build();
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void smallGrantsAndQueriesAreRefusedUntilTheBatchesAreIn(boolean singlesComeToo) {
+  void smallGrantsAndQueriesBeyondTheirShareAreRefusedUntilTheBatchesAreIn(boolean singlesComeToo) {
     if (singlesComeToo) {
       node.revoke(OTHER);
     }
     List<CompletableFuture<Reply>> batches = offerBatches(8);
+
+    List<CompletableFuture<Reply>> share =
+        Stream.generate(() -> node.offer(granting(NOTES, 0))).limit(750).toList();
 
     assertThat(
             Stream.of(
@@ -40,7 +44,26 @@ class RevokesFirstTest extends OnOneNode {
         .containsOnly(Rejection.Kind.KIND_OVERLOADED);
     node.pass(1);
     assertThat(batches).allMatch(batch -> batch.resultNow().hasAnswer());
+    assertThat(share)
+        .noneMatch(grant -> grant.resultNow().getAnswer().getGrants(0).getTicket().isEmpty());
     assertThat(node.grant(LABS, 0).getTicket()).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5", "10, 2", "100, 1"})
+  void aSlowNodeLetsOnlyAQuarterOfASecondOfBatchesAheadOfARenewal(int microsPerRevoke, int ahead) {
+    node.nanosPerRevoke = microsPerRevoke * 1_000L;
+    for (int i = 0; i < 10; i++) {
+      offerBatches(1);
+      node.pass(1);
+    }
+    node.pass(2_000);
+    int before = node.entries.size();
+
+    offerBatches(8);
+    node.core.step();
+
+    assertThat(node.entries).hasSize(before + ahead);
   }
 
   @Test

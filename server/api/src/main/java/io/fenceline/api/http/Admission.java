@@ -46,7 +46,7 @@ public final class Admission {
 
   /** Takes so many permits, or throws a refusal with a retry hint. */
   void enter(Permits caller, RequestKind kind, int count) {
-    if (kind.yieldsToRevokes && revokesAreQueuing()) {
+    if (kind.yieldsToRevokes && mustYield(caller, kind)) {
       throw OVERLOADED.retryAfter(kind.retryMillis, "revokes are queuing, and they go first");
     }
     if (!tryEnter(caller, kind, count)) {
@@ -80,8 +80,13 @@ public final class Admission {
     return all.add(kind, 0);
   }
 
-  private boolean revokesAreQueuing() {
+  /**
+   * A bulk revoke may go on for minutes, and nobody waits for any one part of it. So it leaves room
+   * for small requests, and for one batch of each token.
+   */
+  private boolean mustYield(Permits caller, RequestKind kind) {
+    boolean bulkRevoke = open(RequestKind.REVOKE_BATCH) > RequestKind.REVOKE_BATCH.maxOpen / 2;
     return open(RequestKind.REVOKE) > QUEUING_REVOKES
-        || open(RequestKind.REVOKE_BATCH) > RequestKind.REVOKE_BATCH.maxOpen / 2;
+        || (bulkRevoke && kind.isBatch() && caller.add(kind, 0) > 0);
   }
 }

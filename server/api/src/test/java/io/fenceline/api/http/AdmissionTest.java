@@ -3,7 +3,6 @@ package io.fenceline.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.fenceline.harness.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,7 +23,6 @@ class AdmissionTest {
   }
 
   @Test
-  @KnownBug(name = "bulk-revoke-refuses-grants", failsWith = "another caller's grant")
   void aBulkRevokeLeavesRoomForAGrant() {
     Admission admission = new Admission(ApiLimits.DEFAULT);
     admission.enter(
@@ -33,5 +31,9 @@ class AdmissionTest {
     assertThat(catchThrowable(() -> admission.enter(admission.of("portal"), RequestKind.GRANT, 1)))
         .as("another caller's grant")
         .isNull();
+    Admission.Permits loader = admission.of("loader");
+    admission.enter(loader, RequestKind.GRANT_BATCH, 1);
+    assertThat(catchThrowable(() -> admission.enter(loader, RequestKind.GRANT_BATCH, 1)))
+        .hasMessageContaining("revokes are queuing");
   }
 }

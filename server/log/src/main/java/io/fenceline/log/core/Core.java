@@ -126,7 +126,11 @@ public final class Core {
   }
 
   public void apply(Committed entry) {
+    long startNanos = clock.bootNanos();
     Answer answer = ledger.holds(entry.index()) ? null : applyNew(entry);
+    if (leader != null) {
+      leader.appliedIn(clock.bootNanos() - startNanos);
+    }
     if (entry.proposal() instanceof Leader.Proposal proposal) {
       proposal.appliedOrAbandoned().accept(answer);
     }

@@ -112,6 +112,7 @@ final class Leader {
 
   private long lastEvictionNanos;
   private boolean sealWaits;
+  private long applyNanos;
 
   Leader(
       long term,
@@ -166,6 +167,11 @@ final class Leader {
     reads.stop();
   }
 
+  /** Call before the proposer of the entry hears of its answer. */
+  void appliedIn(long nanos) {
+    applyNanos = nanos;
+  }
+
   Sealer sealer() {
     return sealer;
   }
@@ -193,7 +199,7 @@ final class Leader {
     Request request = pending.request();
     Consumer<@Nullable Answer> then =
         answer -> {
-          intake.settled(pending);
+          intake.settled(pending, answer == null || Requests.isRead(request) ? 0 : applyNanos);
           pending
               .reply()
               .accept(

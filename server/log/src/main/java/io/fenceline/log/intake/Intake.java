@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  * every later revoke and renewal. Work is weighed in items: see {@link RequestWeigher}.
  *
  * <p>A small request is admitted or refused at once. A large one queues, since sending it again
- * would cost more than applying it. While a revoke queues for the log, no grant or lookup passes.
+ * would cost more than applying it. While a revoke queues for the log, only small grants and
+ * lookups pass, and only within a share that is kept for them.
  */
 public final class Intake {
   public static final Rejection AT_CAPACITY =
@@ -38,6 +39,15 @@ public final class Intake {
 
   private static final int GRANT_BUDGET = 30_000;
 
+  /** Small grants and lookups always have this much: 3,000 a second, behind the longest backlog. */
+  private static final int SMALL_GRANTS_SHARE = 8_250;
+
+  /**
+   * The budgets are counts, which take longer on a starved machine. So batches are also limited by
+   * the time that recent ones took to apply. One is always let in.
+   */
+  private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** Large grants and lookups count apart. This keeps the network, disks and ledger all busy. */
   private static final int BULK_BUDGET = 45_000;
 
@@ -50,7 +60,7 @@ public final class Intake {
 
   private static final int SMALL_EFFORT_BUDGET = 4 * Limits.REQUEST_LOAD;
 
-  /** How long after a revoke more are expected, so that batches leave them capacity. */
+  /** How long after a request more are expected, so that batches leave them capacity. */
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final int MAX_QUEUED = 32;
@@ -81,6 +91,11 @@ public final class Intake {
       return !Requests.isFed(request) && isLarge();
     }
 
+    /** Small lookups count as such too. */
+    boolean isSmallGrant() {
+      return yieldsToRevokes() && !isLarge();
+    }
+
     /** Receipts wait for a sync, and bulk revokes for records. The API has few of those open. */
     boolean yieldsToRevokes() {
       return request.hasGrant()
@@ -96,6 +111,10 @@ public final class Intake {
   private int inFlight;
   private int bulkInFlight;
   private int effortInFlight;
+  private int largeInFlight;
+  private int smallGrantsInFlight;
+  private long nanosPerItem;
+  private long noSmallGrantsFromNanos;
   private long askHostsNanos;
   private long noRevokesFromNanos;
   private long noSmallRevokesFromNanos;
@@ -107,6 +126,7 @@ public final class Intake {
     this.refuse = refuse;
     this.hosts = hosts;
     askHostsNanos = nowNanos;
+    noSmallGrantsFromNanos = nowNanos;
     noRevokesFromNanos = nowNanos;
     noSmallRevokesFromNanos = nowNanos;
   }
@@ -116,6 +136,8 @@ public final class Intake {
     if (Requests.isFed(pending.request())) {
       noRevokesFromNanos = nowNanos + QUIET_NANOS;
       noSmallRevokesFromNanos = pending.isLarge() ? noSmallRevokesFromNanos : noRevokesFromNanos;
+    } else if (pending.isSmallGrant()) {
+      noSmallGrantsFromNanos = nowNanos + QUIET_NANOS;
     }
     Deque<PendingRequest> queue = pending.isBulk() ? bulk : largeRevokes;
     if (pending.isLarge() && queue.size() < MAX_QUEUED) {
@@ -128,7 +150,11 @@ public final class Intake {
     }
   }
 
-  public void settled(PendingRequest pending) {
+  /** Takes how long the core's thread took to apply it, or 0 if it was no entry. */
+  public void settled(PendingRequest pending, long applyNanos) {
+    if (pending.isLarge() && applyNanos > 0) {
+      nanosPerItem += (applyNanos / pending.weight() - nanosPerItem) / 4;
+    }
     count(pending, -1);
     checkState(inFlight >= 0 && bulkInFlight >= 0, "a request was settled twice");
   }
@@ -147,6 +173,8 @@ public final class Intake {
 
   private void count(PendingRequest pending, int sign) {
     effortInFlight += sign * pending.effort();
+    largeInFlight += pending.isLarge() ? sign * pending.weight() : 0;
+    smallGrantsInFlight += pending.isSmallGrant() ? sign * pending.weight() : 0;
     if (pending.isBulk()) {
       bulkInFlight += sign * pending.weight();
     } else {
@@ -177,6 +205,14 @@ public final class Intake {
     if (pending.effort() > 0 && effortInFlight + pending.effort() > effortBudget) {
       return false;
     }
+    if (pending.isLarge()
+        && largeInFlight > 0
+        && (largeInFlight + pending.weight()) * nanosPerItem > BACKLOG_NANOS) {
+      return false;
+    }
+    if (pending.isSmallGrant() && smallGrantsInFlight + pending.weight() <= SMALL_GRANTS_SHARE) {
+      return true;
+    }
     int after = inFlight + pending.weight();
     if (pending.yieldsToRevokes()) {
       // A revoke that waits only for the hosts would gain nothing by their refusal.
@@ -190,9 +226,9 @@ public final class Intake {
     return after <= (shared ? SHARED_REVOKE_BUDGET : LARGE_REVOKE_BUDGET);
   }
 
-  /** While revokes are coming, one goes in at a time. */
+  /** While revokes or small grants are coming, one goes in at a time. */
   private boolean bulkFits(PendingRequest batch, long nowNanos) {
-    boolean quiet = nowNanos - noRevokesFromNanos >= 0;
+    boolean quiet = nowNanos - noRevokesFromNanos >= 0 && nowNanos - noSmallGrantsFromNanos >= 0;
     return bulkInFlight == 0 || (quiet && bulkInFlight + batch.weight() <= BULK_BUDGET);
   }
 }

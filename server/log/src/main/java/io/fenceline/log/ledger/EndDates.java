@@ -75,6 +75,10 @@ public final class EndDates {
     return stored.first().micros();
   }
 
+  public int inMemory() {
+    return stored.inMemory();
+  }
+
   /** Has the ends that come soon read into memory. Call it often, between entries. */
   public void readAhead(long nowMicros) {
     stored.readAhead(nowMicros);

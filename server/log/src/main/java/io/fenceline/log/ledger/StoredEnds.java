@@ -55,6 +55,10 @@ final class StoredEnds {
     note(new Change(end, false));
   }
 
+  int inMemory() {
+    return early.size();
+  }
+
   /** The earliest end, or {@link End#LAST}. */
   End first() {
     if (early.isEmpty() && bound.isBefore(End.LAST)) {

@@ -2,6 +2,8 @@ package io.fenceline.raft;
 
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.jraft.SnapshotSender;
+import io.fenceline.raft.storage.LogStore;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -11,27 +13,34 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when to take a snapshot. Each one drops the entries that the one before it covered, so a
- * follower that lags by less than an interval needs none.
+ * Decides when to take a snapshot, which bounds what a start must replay, and how long to keep the
+ * entries that snapshots cover, which spares a node that was away from copying one.
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
 
-  /**
-   * While a follower installs a snapshot, the entries after it must stay, or it would need another
-   * and might never catch up. The log may grow to this many times its usual size for that.
-   */
-  private static final int GROWTH_WHILE_SENDING = 8;
+  /** Entries are kept for so many intervals, which by default is 15 minutes. */
+  private static final int RETAINED_INTERVALS = 60;
+
+  /** And up to so many times the size that starts a snapshot, which by default is 4 GiB. */
+  private static final int RETAINED_SIZES = 16;
 
   private final RaftOptions options;
   private final JRaftNode jraft;
   private final ReplicaDriver driver;
   private final SnapshotSender sender;
+  private final LogStore store;
   private @Nullable CompletableFuture<Void> requested;
   private boolean stopped;
   private long dueNanos;
 
-  Compactor(RaftOptions options, JRaftNode jraft, ReplicaDriver driver, SnapshotSender sender) {
+  Compactor(
+      RaftOptions options,
+      JRaftNode jraft,
+      ReplicaDriver driver,
+      SnapshotSender sender,
+      LogStore store) {
+    this.store = store;
     this.options = options;
     this.jraft = jraft;
     this.driver = driver;
@@ -68,6 +77,7 @@ final class Compactor {
       if (request != null) {
         // The library drops what a snapshot covers when it is asked for the next.
         JRaftNode.await("take a snapshot", jraft.node()::snapshot).get();
+        store.forgetCovered();
         request.complete(null);
       }
     } catch (ExecutionException e) {
@@ -84,6 +94,14 @@ final class Compactor {
     }
   }
 
+  /** One thread calls this, about once a second. */
+  void dropOldEntries() throws IOException {
+    sender.offeredIndexes().forEach(store.retained()::want);
+    store.compact(
+        options.snapshotInterval().multipliedBy(RETAINED_INTERVALS),
+        options.snapshotBytes() * RETAINED_SIZES);
+  }
+
   private synchronized @Nullable CompletableFuture<Void> takeRequest() {
     CompletableFuture<Void> request = requested;
     requested = null;
@@ -92,9 +110,6 @@ final class Compactor {
 
   private boolean isDue() {
     long bytes = driver.unsavedBytes();
-    if (sender.isSending()) {
-      return bytes / GROWTH_WHILE_SENDING >= options.snapshotBytes();
-    }
     return bytes >= options.snapshotBytes() || (bytes > 0 && System.nanoTime() - dueNanos >= 0);
   }
 

@@ -20,7 +20,6 @@ import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.startup.TrustRequest;
 import io.fenceline.raft.storage.DataDirectory;
 import io.fenceline.raft.storage.DiskMonitor;
-import io.fenceline.raft.storage.LogStore;
 import io.fenceline.raft.storage.MarkFiles;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.Storage;
@@ -151,7 +150,8 @@ public final class RaftLog implements ReplicatedLog {
             mark,
             self,
             replica,
-            new SnapshotBorrower(options, self, peers, mark, timeout, replica));
+            new SnapshotBorrower(options, self, peers, mark, timeout, replica),
+            options.snapshotBytes());
     parts.push(storage.log());
     storage.begin(replica, self.configured());
 
@@ -192,7 +192,7 @@ public final class RaftLog implements ReplicatedLog {
             standing);
     election =
         new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
-    compactor = new Compactor(options, jraft, driver, sender);
+    compactor = new Compactor(options, jraft, driver, sender, storage.log());
     leaderTransfer = new LeaderTransfer(self.member(), jraft, peers, probes, standing);
     PauseShare pauses = new PauseShare();
     service =
@@ -210,7 +210,8 @@ public final class RaftLog implements ReplicatedLog {
     changes = new MemberChanges(jraft, peers, probes, replica);
     parts.push(compactor::stop);
     parts.push(() -> jraft.stop().get(10, SECONDS));
-    OutboundRpc outbound = new OutboundRpc(self.member(), peers, gate, sender, jraft::membership);
+    OutboundRpc outbound =
+        new OutboundRpc(self.member(), peers, gate, sender, storage.log().retained(), jraft);
     jraft.start(
         driver, outbound, directory.snapshots(), election::isLeaderless, peers::hears, timeout);
     replica.checkOrigin();
@@ -239,7 +240,8 @@ public final class RaftLog implements ReplicatedLog {
             fatalErrors);
     parts.push(new PeerServer(options, self.member(), timeout, images, inbound));
     fatalErrors.onFailure(this::failed);
-    startJobs(recovery, storage.log());
+    fatalErrors.spawn("raft-check", () -> storage.deferred().finish(replica::mends));
+    startJobs(recovery);
   }
 
   private Executor pool(String name, int maxThreads, BlockingQueue<Runnable> queue) {
@@ -250,7 +252,7 @@ public final class RaftLog implements ReplicatedLog {
     return pool;
   }
 
-  private void startJobs(StartupRecovery recovery, LogStore store) {
+  private void startJobs(StartupRecovery recovery) {
     fatalErrors.spawn(
         "raft-gate",
         () -> {
@@ -275,7 +277,7 @@ public final class RaftLog implements ReplicatedLog {
         UPKEEP_MILLIS,
         () -> {
           peers.dropIdle();
-          store.compact();
+          compactor.dropOldEntries();
         });
   }
 

@@ -22,7 +22,8 @@ import java.util.function.Predicate;
  * @param site where this node stands, or empty
  * @param leadingSite where the leader should stand while a node there is fit, or empty
  * @param beforeSync runs before each sync of the log or the vote; a test stalls the disk with it
- * @param snapshotBytes how much log starts a snapshot before the interval is over
+ * @param snapshotBytes how much log starts a snapshot before the interval is over. A start reads no
+ *     more than this of its tables before it serves.
  * @param withdrawn whether the credential with this id has been withdrawn. It must not block.
  * @param onFatal told, once, why the node has stopped. The owner should then close it.
  */

@@ -20,7 +20,6 @@ import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.PeerServer;
 import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
-import io.fenceline.raft.transport.ReplyHandler;
 import io.fenceline.raft.transport.pb.Kind;
 import io.fenceline.raft.transport.pb.LoanReply;
 import io.fenceline.raft.transport.pb.LoanRequest;
@@ -31,11 +30,11 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.commons.io.function.IOConsumer;
 import org.slf4j.Logger;
@@ -52,6 +51,10 @@ import org.slf4j.LoggerFactory;
 final class SnapshotBorrower implements Storage.Lenders {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotBorrower.class);
   private static final int PAUSE_MILLIS = 200;
+
+  /** Enough for a chunk on a slow link. A lender with a stalled disk must not hold it for long. */
+  private static final int LOAN_TIMEOUT_MILLIS = 30_000;
+
   private static final int ROUNDS_PER_WARNING = 50;
   private static final int QUIET_ROUNDS = 10;
   private static final String TROUBLE =
@@ -154,7 +157,7 @@ final class SnapshotBorrower implements Storage.Lenders {
     return answers;
   }
 
-  /** Files that an earlier try brought are kept, since a lender replaces its snapshot often. */
+  /** What an earlier try brought is kept, since a lender replaces its snapshot often. */
   private boolean borrowFrom(Member lender, long least, Path directory, IOConsumer<Path> check)
       throws IOException, InterruptedException {
     Offer offer;
@@ -171,7 +174,10 @@ final class SnapshotBorrower implements Storage.Lenders {
       copy(offer, SnapshotFiles.LIST, directory);
       copy(offer, SnapshotFiles.CONTENTS, directory);
       for (Map.Entry<String, String> file : SnapshotFiles.listed(directory).entrySet()) {
-        Path copy = directory.resolve(file.getKey());
+        Path copy = SnapshotFiles.within(directory, file.getKey());
+        if (Files.exists(copy) && Files.size(copy) < SnapshotFiles.size(file.getValue())) {
+          appendRest(offer, file.getKey(), copy);
+        }
         if (Files.notExists(copy) || !SnapshotFiles.syncAndRead(copy).equals(file.getValue())) {
           copy(offer, file.getKey(), directory);
         }
@@ -191,15 +197,18 @@ final class SnapshotBorrower implements Storage.Lenders {
 
   private void copy(Offer offer, String name, Path directory)
       throws IOException, InterruptedException, ExecutionException {
-    Path file = directory.resolve(name).normalize();
-    if (!file.startsWith(directory)) {
-      throw new CorruptionException(name + " is outside the snapshot");
-    }
+    Path file = SnapshotFiles.within(directory, name);
     MoreFiles.createParentDirectories(file);
     // A new file, since the checksum of one that was checked is remembered.
     Files.deleteIfExists(file);
-    LoanRequest.Builder request = LoanRequest.newBuilder().setIndex(offer.index()).setName(name);
-    try (OutputStream out = Files.newOutputStream(file)) {
+    appendRest(offer, name, Files.createFile(file));
+  }
+
+  private void appendRest(Offer offer, String name, Path file)
+      throws IOException, InterruptedException, ExecutionException {
+    LoanRequest.Builder request =
+        LoanRequest.newBuilder().setIndex(offer.index()).setName(name).setOffset(Files.size(file));
+    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
       ByteString chunk;
       do {
         chunk = lend(offer.lender(), request).getChunk();
@@ -216,15 +225,10 @@ final class SnapshotBorrower implements Storage.Lenders {
 
   private ByteString call(Member member, Kind kind, MessageLite request)
       throws InterruptedException, ExecutionException {
-    CompletableFuture<ByteString> answer = new CompletableFuture<>();
-    peers
+    int timeoutMillis = kind == Kind.KIND_LOAN ? LOAN_TIMEOUT_MILLIS : PeerTimings.CALL_TIMEOUT;
+    return peers
         .link(member, Peers.Lane.FILES)
-        .call(
-            kind,
-            request.toByteString(),
-            PeerTimings.CALL_TIMEOUT,
-            new ReplyHandler(
-                answer::complete, reason -> answer.completeExceptionally(new IOException(reason))));
-    return answer.get();
+        .call(kind, request.toByteString(), timeoutMillis)
+        .get();
   }
 }

@@ -312,4 +312,43 @@ class DamageTest {
           .isDirectoryRecursivelyContaining("glob:**/bad.sst");
     }
   }
+
+  @Test
+  void aLargeSnapshotIsReadAfterTheStartAndItsDamageStillStopsTheNodeOnce() throws Exception {
+    CompletableFuture<Void> read = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Path table = TableReplica.install(cluster, root, 200_000);
+      List<String> accepted = new ArrayList<>(cluster.start().commit(10));
+      cluster.assertAgree(cluster.nodes, accepted);
+      Node node = cluster.others(cluster.leader()).getFirst();
+      node.log.compact().get(20, SECONDS);
+      node.stop();
+      flipABit(file(node, "1\\.sst"));
+      node.settings =
+          options -> options.snapshotBytes(100_000).snapshotInterval(Duration.ofDays(1));
+      node.replicas =
+          () ->
+              new TableReplica(table) {
+                @Override
+                public void checkFile(Path file) throws IOException {
+                  read.orTimeout(60, SECONDS).join();
+                  super.checkFile(file);
+                }
+              };
+
+      node.start();
+      accepted.addAll(cluster.commit(10));
+      cluster.assertAgree(cluster.nodes, accepted);
+      read.complete(null);
+
+      assertThat(node.fatal.get(20, SECONDS)).hasMessageEndingWith("1.sst is damaged");
+      assertThat(node.log.leader()).isEmpty();
+      node.stop();
+      node.start();
+      assertThat(node.directory.resolve("damaged-1")).isDirectory();
+      cluster.assertAgree(cluster.nodes, accepted);
+      await().until(() -> Files.notExists(node.directory.resolve("data/unchecked")));
+      assertThat(node.fatal).isNotDone();
+    }
+  }
 }

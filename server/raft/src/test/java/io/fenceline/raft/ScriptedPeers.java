@@ -60,7 +60,8 @@ final class ScriptedPeers implements Outbound, AutoCloseable {
     parts.register(marks::close);
     var disk = new DiskMonitor(() -> beforeSync.run(), _ -> {});
     storage =
-        Storage.open(directory, disk, marks.mark(), local, new ListReplica(), (_, _, _) -> false);
+        Storage.open(
+            directory, disk, marks.mark(), local, new ListReplica(), (_, _, _) -> false, 0);
     parts.register(storage.log()::close);
     jraft = new JRaftNode(local, storage);
     parts.register(() -> jraft.stop().join());

@@ -1,6 +1,7 @@
 package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,12 +10,14 @@ import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.jraft.SnapshotSender;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SnapshotTest {
+  private static final int SNAPSHOT_BYTES = 100_000;
+
   @TempDir Path root;
 
   @Test
@@ -132,5 +137,118 @@ class SnapshotTest {
       cluster.assertAgree(cluster.nodes, accepted);
       assertThat(lagging.replica.loads).hasValue(0);
     }
+  }
+
+  /** It led, so its log ends in an entry that the others never had. */
+  @Test
+  void aNodeThatMissedManySnapshotsNeedsNoneEvenIfTheOthersHaveRestarted() throws Exception {
+    try (TestCluster cluster = withFrequentSnapshots(1, SNAPSHOT_BYTES)) {
+      List<String> accepted = new ArrayList<>(cluster.commit(10));
+      cluster.assertAgree(cluster.nodes, accepted);
+      Node away = cluster.leader();
+      List<Node> others = cluster.others(away);
+      cluster.isolate(away);
+      var _ = away.propose("stranded".getBytes(UTF_8));
+      accepted.addAll(commitThroughSnapshots(cluster, others));
+      for (Node node : others) {
+        await().until(() -> Files.exists(node.directory.resolve("data/entries/first")));
+        node.stop();
+        node.start();
+        await().until(() -> node.log.leader().isPresent());
+        accepted.addAll(cluster.commitAmong(others, 10));
+      }
+
+      cluster.heal();
+
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(away.replica.loads).hasValue(0);
+      assertThat(away.replica.texts()).doesNotContain("stranded");
+    }
+  }
+
+  @Test
+  void entriesBeyondTheLimitGoAndTheirNodeGetsASnapshot() throws Exception {
+    try (TestCluster cluster = withFrequentSnapshots(1, 1)) {
+      List<String> accepted = new ArrayList<>(cluster.commit(10));
+      Node away = cluster.others(cluster.leader()).getFirst();
+      List<Node> others = cluster.others(away);
+      cluster.isolate(away);
+      // Each change of the file is one round of trimming.
+      for (int round = 0; round < 4; round++) {
+        List<Long> before = firstFilesTimes(others);
+        await()
+            .until(() -> {
+              accepted.addAll(commitThroughSnapshots(cluster, others));
+              return Collections.disjoint(before, firstFilesTimes(others));
+            });
+      }
+
+      cluster.heal();
+
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(away.replica.loads).hasPositiveValue();
+    }
+  }
+
+  @Test
+  void aCopyGoesOnAfterARestartAndANewerSnapshotAndIsFollowedByNoOther() throws Exception {
+    try (TestCluster cluster =
+        withFrequentSnapshots(6 * SnapshotSender.CHUNK_BYTES, SNAPSHOT_BYTES)) {
+      Node empty = cluster.others(cluster.leader()).getFirst();
+      List<Node> others = cluster.others(empty);
+      empty.stop();
+      empty.wipeDisk();
+      List<String> accepted = new ArrayList<>(commitThroughSnapshots(cluster, others));
+      others.forEach(other -> cluster.proxy(empty, other).limit(SnapshotSender.CHUNK_BYTES / 2));
+      empty.start();
+      File incoming = empty.directory.resolve("data/incoming").toFile();
+      File[] begun =
+          await()
+              .until(
+                  () -> incoming.listFiles(file -> file.length() >= SnapshotSender.CHUNK_BYTES),
+                  files -> files != null && files.length > 0);
+      Path sameFile = Files.createLink(root.resolve("begun"), begun[0].toPath());
+      empty.stop();
+      accepted.addAll(commitThroughSnapshots(cluster, others));
+
+      empty.start();
+      await().until(() -> Files.size(sameFile) >= 2 * SnapshotSender.CHUNK_BYTES);
+      accepted.addAll(commitThroughSnapshots(cluster, others));
+      others.forEach(other -> cluster.proxy(empty, other).limit(Integer.MAX_VALUE));
+
+      cluster.assertAgree(cluster.nodes, accepted);
+      assertThat(Files.mismatch(sameFile, root.resolve("table"))).isNegative();
+      assertThat(empty.replica.loads).hasValue(1);
+    }
+  }
+
+  private TestCluster withFrequentSnapshots(int tableBytes, int snapshotBytes) throws IOException {
+    TestCluster cluster = new TestCluster(root, 3, 0);
+    TableReplica.install(cluster, root, tableBytes);
+    cluster.nodes.forEach(node -> node.settings = options -> options.snapshotBytes(snapshotBytes));
+    return cluster.start();
+  }
+
+  /** Commits until the Raft library on each of these nodes has given up all earlier entries. */
+  private static List<String> commitThroughSnapshots(TestCluster cluster, List<Node> nodes) {
+    List<String> accepted = cluster.commitAmong(nodes, 10);
+    cluster.assertAgree(nodes, accepted);
+    for (int round = 0; round < 3; round++) {
+      nodes.forEach(node -> ((TableReplica) node.replica).saves.set(0));
+      await()
+          .ignoreExceptions()
+          .untilAsserted(
+              () -> cluster.leaderAmong(nodes).propose(new byte[SNAPSHOT_BYTES]).get(20, SECONDS));
+      await()
+          .until(
+              () -> nodes.stream().allMatch(node -> ((TableReplica) node.replica).saves.get() > 0));
+    }
+    return accepted;
+  }
+
+  private static List<Long> firstFilesTimes(List<Node> nodes) {
+    return nodes.stream()
+        .map(node -> node.directory.resolve("data/entries/first").toFile().lastModified())
+        .toList();
   }
 }

@@ -5,19 +5,21 @@ import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileRequest;
+import com.alipay.sofa.jraft.rpc.RpcRequests.GetFileResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.InstallSnapshotResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowResponse;
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.fenceline.raft.election.Election;
 import io.fenceline.raft.election.VoteConfirmer;
 import io.fenceline.raft.group.Member;
-import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.startup.StartGate;
+import io.fenceline.raft.storage.RetainedEntries;
 import io.fenceline.raft.transport.ClientConnection;
 import io.fenceline.raft.transport.PeerLink;
 import io.fenceline.raft.transport.PeerTimings;
@@ -25,32 +27,39 @@ import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.Peers.Lane;
 import io.fenceline.raft.transport.ReplyHandler;
 import io.fenceline.raft.transport.pb.Kind;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries the Raft library's calls to other nodes, as far as the start gate allows. */
 public final class OutboundRpc implements Outbound {
+  /** The library would at once send a megabyte more to a follower that has no room. */
+  private static final Duration BACKFILL_PAUSE = Duration.ofMillis(200);
 
   private final Peers peers;
   private final StartGate gate;
   private final VoteConfirmer votes;
   private final SnapshotSender snapshots;
-  private final SnapshotFetcher fetcher = new SnapshotFetcher();
-  private final Supplier<Membership> membership;
+  private final RetainedEntries retained;
+  private final JRaftNode jraft;
 
   public OutboundRpc(
       Member self,
       Peers peers,
       StartGate gate,
       SnapshotSender snapshots,
-      Supplier<Membership> membership) {
+      RetainedEntries retained,
+      JRaftNode jraft) {
     this.peers = peers;
     this.gate = gate;
     this.votes = new VoteConfirmer(self);
     this.snapshots = snapshots;
-    this.membership = membership;
+    this.retained = retained;
+    this.jraft = jraft;
   }
 
   /** The library marks a probe, which must keep its place among the entries, with empty data. */
@@ -87,21 +96,40 @@ public final class OutboundRpc implements Outbound {
               timeoutMillis,
               done.with(TimeoutNowResponse.parser()));
       case InstallSnapshotRequest install ->
-          control.call(
-              Kind.KIND_INSTALL_SNAPSHOT,
-              install.toByteString(),
-              timeoutMillis,
-              snapshots.offer(install, done.with(InstallSnapshotResponse.parser())));
-      case GetFileRequest file -> fetchChunk(to, file, timeoutMillis, done);
+          Thread.ofPlatform()
+              .daemon()
+              .name("raft-backfill")
+              .start(() -> bringUp(to, install, timeoutMillis, done));
+      case GetFileRequest file ->
+          peers
+              .link(to, Lane.FILES)
+              .call(
+                  Kind.KIND_GET_FILE,
+                  file.toByteString(),
+                  timeoutMillis,
+                  done.with(GetFileResponse.parser()));
       default -> done.fail("nodes do not send " + request.getClass().getSimpleName());
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes go to the library.
-  private void fetchChunk(Member from, GetFileRequest request, long timeoutMillis, Done done) {
-    fetcher
-        .fetch(peers.link(from, Lane.FILES), request, timeoutMillis)
-        .whenComplete(done::complete);
+  /** Sends the entries that a follower lacks if they are retained, and otherwise the snapshot. */
+  private void bringUp(Member to, InstallSnapshotRequest install, long timeoutMillis, Done done) {
+    long term = install.getTerm();
+    BooleanSupplier leading = () -> jraft.role() == Election.Role.LEADER && jraft.term() == term;
+    try {
+      if (new Backfill(install, retained, peers.link(to, Lane.ENTRIES), leading).run()) {
+        done.complete(
+            InstallSnapshotResponse.newBuilder().setTerm(term).setSuccess(true).build(), null);
+      } else {
+        ReplyHandler reply = snapshots.offer(install, done.with(InstallSnapshotResponse.parser()));
+        peers
+            .link(to, Lane.CONTROL)
+            .call(Kind.KIND_INSTALL_SNAPSHOT, install.toByteString(), timeoutMillis, reply);
+      }
+    } catch (IOException | ExecutionException | InterruptedException | RuntimeException e) {
+      Uninterruptibles.sleepUninterruptibly(BACKFILL_PAUSE);
+      done.fail(e.toString());
+    }
   }
 
   private void requestVote(Member to, RequestVoteRequest request, Done done) {
@@ -122,7 +150,7 @@ public final class OutboundRpc implements Outbound {
           ReplyHandler counted = new ReplyHandler(probe -> done.complete(vote, null), done::fail);
           Runnable confirm =
               () -> voter.call(Kind.KIND_PROBE, ByteString.EMPTY, timeoutMillis, counted);
-          votes.granted(request.getTerm(), to, membership.get(), confirm).forEach(Runnable::run);
+          votes.granted(request.getTerm(), to, jraft.membership(), confirm).forEach(Runnable::run);
         };
     voter.call(
         Kind.KIND_VOTE,

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +39,7 @@ public final class SnapshotSender {
   /** Serves the request's snapshot until the returned reply has its outcome. */
   ReplyHandler offer(InstallSnapshotRequest request, ReplyHandler reply) {
     long reader = Long.parseLong(request.getUri().substring(request.getUri().lastIndexOf('/') + 1));
-    transfers.put(
-        reader,
-        new Transfer(SnapshotFiles.at(snapshots, request.getMeta().getLastIncludedIndex())));
+    transfers.put(reader, new Transfer(snapshots, request.getMeta().getLastIncludedIndex()));
     return new ReplyHandler(
         body -> {
           transfers.remove(reader);
@@ -52,8 +51,9 @@ public final class SnapshotSender {
         });
   }
 
-  public boolean isSending() {
-    return !transfers.isEmpty();
+  /** The last entries of the snapshots on offer. Their receivers will need all that follows. */
+  public LongStream offeredIndexes() {
+    return transfers.values().stream().mapToLong(transfer -> transfer.index);
   }
 
   public Message read(GetFileRequest request) throws IOException {
@@ -72,15 +72,18 @@ public final class SnapshotSender {
     }
   }
 
-  /** One follower's reading of one snapshot: file by file, each from its start. */
+  /** One follower's reading of one snapshot: file by file, each in order. */
   private static final class Transfer {
     private final Path snapshot;
+    private final long index;
     private final CRC32C crc = new CRC32C();
     private @Nullable Map<String, String> checksums;
+    private String checkedName = "";
     private long checkedBytes;
 
-    Transfer(Path snapshot) {
-      this.snapshot = snapshot;
+    Transfer(Path snapshots, long index) {
+      this.snapshot = SnapshotFiles.at(snapshots, index);
+      this.index = index;
     }
 
     synchronized GetFileResponse read(String name, long offset) throws IOException {
@@ -96,7 +99,7 @@ public final class SnapshotSender {
         file.seek(offset);
         file.readFully(chunk);
         boolean end = offset + chunk.length >= file.length();
-        if (!matchesSoFar(offset, chunk, end, expected)) {
+        if (!matchesSoFar(name, offset, chunk, end, expected)) {
           throw new CorruptionException(snapshot.resolve(name) + " does not match its checksum");
         }
         return GetFileResponse.newBuilder()
@@ -107,9 +110,11 @@ public final class SnapshotSender {
       }
     }
 
-    /** A chunk that is asked for again has been checked already. */
-    private boolean matchesSoFar(long offset, byte[] chunk, boolean end, String expected) {
-      if (offset == 0) {
+    /** Only its receiver can check a file that is resumed. It asks for all of one that fails. */
+    private boolean matchesSoFar(
+        String name, long offset, byte[] chunk, boolean end, String expected) {
+      if (offset == 0 || !name.equals(checkedName)) {
+        checkedName = name;
         crc.reset();
         checkedBytes = 0;
       }

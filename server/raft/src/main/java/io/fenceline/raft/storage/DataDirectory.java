@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * stopped      the {@link RestartMark} of an orderly stop, until the node next takes part
  * repairing    there from when damage or an empty disk was found until the node has caught up
  * damaged-N/   data that was set aside; never read or deleted
- * data/        format, node (whose log it is), vote, entries/, snapshots/
+ * data/        format, node (whose log it is), vote, entries/, snapshots/, incoming/, unchecked/
  * </pre>
  */
 public final class DataDirectory implements AutoCloseable {
@@ -62,6 +62,16 @@ public final class DataDirectory implements AutoCloseable {
 
   public Path snapshots() {
     return data().resolve("snapshots");
+  }
+
+  /** See {@link IncomingFiles}. */
+  Path incoming() {
+    return data().resolve("incoming");
+  }
+
+  /** See {@link DeferredChecks}. */
+  Path unchecked() {
+    return data().resolve("unchecked");
   }
 
   /** Where a snapshot that does not come from the library is put together. */

@@ -15,9 +15,12 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.Range;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.SizeApproximationFlag;
+import org.rocksdb.Slice;
 import org.rocksdb.Status;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
@@ -126,10 +129,10 @@ final class EntryDb implements AutoCloseable {
     return stored == null ? null : decode(index, stored);
   }
 
-  void forEach(Consumer<LogEntry> action) throws IOException {
+  void forEachFrom(long index, Consumer<LogEntry> action) throws IOException {
     use(() -> {
       try (RocksIterator entries = db.newIterator()) {
-        for (entries.seekToFirst(); entries.isValid(); entries.next()) {
+        for (entries.seek(key(index)); entries.isValid(); entries.next()) {
           action.accept(decode(ByteBuffer.wrap(entries.key()).getLong(), entries.value()));
         }
         entries.status();
@@ -158,6 +161,18 @@ final class EntryDb implements AutoCloseable {
     use(() -> {
       db.deleteRange(synced, key(from), key(to));
       return true;
+    });
+  }
+
+  long approximateBytes(long from, long to) throws IOException {
+    return use(() -> {
+      try (Slice start = new Slice(key(from));
+          Slice limit = new Slice(key(to))) {
+        return db.getApproximateSizes(
+                List.of(new Range(start, limit)),
+                SizeApproximationFlag.INCLUDE_FILES,
+                SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
+      }
     });
   }
 

@@ -17,6 +17,7 @@ import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogStore implements LogStorage, AutoCloseable {
   private final EntryDb db;
+  private final RetainedEntries retained;
   private final DiskMonitor disk;
   private final RestartMark mark;
   private final List<LogEntry> configurations = new ArrayList<>();
@@ -52,15 +54,11 @@ public final class LogStore implements LogStorage, AutoCloseable {
   /** The library keeps this up to date, with the latest snapshot and each change of members. */
   private volatile ConfigurationManager members = new ConfigurationManager();
 
-  /** Only the thread that calls {@link #compact} uses these. */
-  private long firstAtLastCompaction = 1;
-
-  private long deletedBefore = 1;
-
   LogStore(Path directory, boolean mayBeNew, DiskMonitor disk, RestartMark mark, Replica replica)
       throws IOException {
     this.mark = mark;
     this.db = new EntryDb(directory, mayBeNew);
+    this.retained = new RetainedEntries(db, directory);
     this.disk = disk;
     try {
       scan(directory, replica);
@@ -72,18 +70,23 @@ public final class LogStore implements LogStorage, AutoCloseable {
 
   private void scan(Path directory, Replica replica) throws IOException {
     var indexes = new LongSummaryStatistics();
-    db.forEach(entry -> {
-      indexes.accept(entry.getId().getIndex());
-      stored = LogEnd.of(entry.getId());
-      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-        configurations.add(entry);
-      } else if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
-        replica.found(entry.getId().getIndex(), entry.getData().asReadOnlyBuffer());
-      }
-    });
+    long from = retained.storedEnd();
+    db.forEachFrom(
+        from,
+        entry -> {
+          indexes.accept(entry.getId().getIndex());
+          stored = LogEnd.of(entry.getId());
+          if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+            configurations.add(entry);
+          } else if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
+            replica.found(entry.getId().getIndex(), entry.getData().asReadOnlyBuffer());
+          }
+        });
     if (indexes.getCount() > 0) {
       first = indexes.getMin();
       last = indexes.getMax();
+    } else if (from > 0) {
+      retained.deleteAll();
     }
     if (indexes.getCount() != last - first + 1) {
       throw new CorruptionException("entries are missing from the log in " + directory);
@@ -204,18 +207,18 @@ public final class LogStore implements LogStorage, AutoCloseable {
     return disk.sync(() -> db.delete(from, Long.MAX_VALUE));
   }
 
-  /**
-   * Deletes the entries that had been given up by the previous call. The delay lets a read that
-   * began just before they were given up succeed: the library takes a failed one for damage.
-   */
-  public void compact() throws IOException {
-    long before = firstAtLastCompaction;
-    firstAtLastCompaction = first;
-    if (before > deletedBefore) {
-      db.delete(0, before);
-      db.reclaim(before);
-      deletedBefore = before;
-    }
+  public RetainedEntries retained() {
+    return retained;
+  }
+
+  /** Deletes the entries that the library has given up, beyond these limits. For one thread. */
+  public void compact(Duration longest, long mostBytes) throws IOException {
+    retained.trim(first, longest, mostBytes);
+  }
+
+  /** Retains none of the entries that the latest snapshot covers. */
+  public void forgetCovered() {
+    retained.forgetBefore(members.getSnapshot().getId().getIndex() + 1);
   }
 
   @Override

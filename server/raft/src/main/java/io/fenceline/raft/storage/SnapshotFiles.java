@@ -9,6 +9,7 @@ import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
+import com.google.common.primitives.Longs;
 import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +51,11 @@ public final class SnapshotFiles {
   private static final int BUFFER_BYTES = 128 << 10;
 
   /** A file on this disk. Names will not do: RocksDB gives one name to different files. */
-  private record Inode(Object key, long size, FileTime modified) {}
+  private record Inode(Object key, long size, FileTime modified) {
+    Inode(BasicFileAttributes file) {
+      this(file.fileKey(), file.size(), file.lastModifiedTime());
+    }
+  }
 
   /** The checksums of the latest snapshot's unchanging files, which are also known to be synced. */
   private Map<Inode, String> known = Map.of();
@@ -93,10 +99,7 @@ public final class SnapshotFiles {
   /** The files that a finished snapshot lists, with their checksums. */
   public static SortedMap<String, String> listed(Path snapshot) throws IOException {
     LocalSnapshotMetaTable table = table(snapshot);
-    SortedMap<String, String> files = new TreeMap<>();
-    for (String name : table.listFiles()) {
-      files.put(name, withAsciiDigits(table.getFileMeta(name).getChecksum()));
-    }
+    SortedMap<String, String> files = checksums(table);
     String contents = new String(readPart(snapshot.resolve(CONTENTS)), UTF_8);
     if (!files.containsKey(CONTENTS)
         || !withAsciiDigits(contents).equals(contents(table.getMeta(), files))) {
@@ -104,6 +107,48 @@ public final class SnapshotFiles {
           snapshot.resolve(LIST) + " does not match " + snapshot.resolve(CONTENTS));
     }
     return files;
+  }
+
+  static SortedMap<String, String> checksums(LocalSnapshotMetaTable table) {
+    SortedMap<String, String> files = new TreeMap<>();
+    for (String name : table.listFiles()) {
+      files.put(name, withAsciiDigits(table.getFileMeta(name).getChecksum()));
+    }
+    return files;
+  }
+
+  /** Resolves a name that another node has listed. */
+  public static Path within(Path snapshot, String name) throws CorruptionException {
+    Path file = snapshot.resolve(name).normalize();
+    if (!file.startsWith(snapshot)) {
+      throw new CorruptionException(name + " is outside the snapshot");
+    }
+    return file;
+  }
+
+  public static long size(String checksum) throws CorruptionException {
+    Long size = Longs.tryParse(checksum.substring(0, Math.max(0, checksum.indexOf(':'))));
+    if (size == null) {
+      throw new CorruptionException("'" + checksum + "' is not a checksum");
+    }
+    return size;
+  }
+
+  static boolean isTableOfSize(Path file, String checksum) throws IOException {
+    return file.toString().endsWith(".sst")
+        && Files.isRegularFile(file)
+        && Files.size(file) == size(checksum);
+  }
+
+  /** Has the next check take these tables, and only these, to match their checksums unread. */
+  synchronized void presume(Path snapshot, Map<String, String> checksums) throws IOException {
+    known = new HashMap<>();
+    for (Map.Entry<String, String> table : checksums.entrySet()) {
+      known.put(
+          new Inode(
+              Files.readAttributes(snapshot.resolve(table.getKey()), BasicFileAttributes.class)),
+          table.getValue());
+    }
   }
 
   /** The last entry that a snapshot covers, and the members as of then. */
@@ -225,7 +270,7 @@ public final class SnapshotFiles {
             return;
           }
           String name = snapshot.relativize(path).toString();
-          Inode inode = new Inode(file.fileKey(), file.size(), file.lastModifiedTime());
+          Inode inode = new Inode(file);
           String sum = known.containsKey(inode) ? known.get(inode) : syncAndRead(path);
           found.sums().put(name, sum);
           if (!name.endsWith(".sst") && !name.endsWith(".seg")) {
@@ -247,7 +292,7 @@ public final class SnapshotFiles {
     return found;
   }
 
-  private boolean isSound(Path file) throws IOException {
+  boolean isSound(Path file) throws IOException {
     try {
       checks.checkFile(file);
       return true;

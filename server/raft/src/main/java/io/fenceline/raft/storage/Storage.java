@@ -5,8 +5,10 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import com.alipay.sofa.jraft.core.DefaultJRaftServiceFactory;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.group.LocalNode;
@@ -26,6 +28,7 @@ public final class Storage extends DefaultJRaftServiceFactory {
   private final VoteStore vote;
   private final LogStore log;
   private final SnapshotFiles snapshots;
+  private final DeferredChecks deferred;
   private final DataDirectory directory;
   private long snapshotIndex;
 
@@ -43,6 +46,9 @@ public final class Storage extends DefaultJRaftServiceFactory {
    * Opens the data. A damaged snapshot is replaced, and the log and the vote are kept. Failing
    * that, or if those are damaged, all is set aside, which leaves an empty disk for the start gate
    * to deal with. A node that has no other to repair it from does neither.
+   *
+   * @param checkedBytes how much of its tables it reads now, and does not leave to {@link
+   *     #deferred}
    */
   public static Storage open(
       DataDirectory directory,
@@ -50,11 +56,13 @@ public final class Storage extends DefaultJRaftServiceFactory {
       RestartMark mark,
       LocalNode self,
       Replica replica,
-      Lenders lenders)
+      Lenders lenders,
+      long checkedBytes)
       throws IOException {
     boolean alone = self.configured().current().size() == 1;
     try {
-      return new Storage(directory, disk, mark, replica, alone ? (_, _, _) -> false : lenders);
+      return new Storage(
+          directory, disk, mark, replica, alone ? (_, _, _) -> false : lenders, checkedBytes);
     } catch (CorruptionException e) {
       if (alone) {
         throw new IOException(
@@ -66,15 +74,21 @@ public final class Storage extends DefaultJRaftServiceFactory {
           self.name(),
           e.getMessage(),
           aside);
-      return new Storage(directory, disk, mark, replica, lenders);
+      return new Storage(directory, disk, mark, replica, lenders, checkedBytes);
     }
   }
 
   private Storage(
-      DataDirectory directory, DiskMonitor disk, RestartMark mark, Replica replica, Lenders lenders)
+      DataDirectory directory,
+      DiskMonitor disk,
+      RestartMark mark,
+      Replica replica,
+      Lenders lenders,
+      long checkedBytes)
       throws IOException {
     this.directory = directory;
     snapshots = new SnapshotFiles(replica);
+    deferred = new DeferredChecks(directory.unchecked(), snapshots);
     directory.prepare();
     vote = new VoteStore(directory.vote(), disk, mark);
     // What a save or an install left behind when it was cut short.
@@ -88,7 +102,7 @@ public final class Storage extends DefaultJRaftServiceFactory {
       if ((snapshotIndex > 0 || log.getLastLogIndex() > 0) && vote.getTerm() == 0) {
         throw new CorruptionException(directory.vote() + " is missing");
       }
-      verifyOrReplaceSnapshot(lenders);
+      verifyOrReplaceSnapshot(lenders, checkedBytes);
       FileUtils.deleteDirectory(directory.nextSnapshot().toFile());
       DurableFiles.sync(directory.entries().resolve(".."));
     } catch (IOException | RuntimeException e) {
@@ -97,7 +111,7 @@ public final class Storage extends DefaultJRaftServiceFactory {
     }
   }
 
-  private void verifyOrReplaceSnapshot(Lenders lenders) throws IOException {
+  private void verifyOrReplaceSnapshot(Lenders lenders, long checkedBytes) throws IOException {
     long beforeLog = log.getFirstLogIndex() - 1;
     try {
       if (beforeLog > snapshotIndex) {
@@ -105,7 +119,7 @@ public final class Storage extends DefaultJRaftServiceFactory {
             "no snapshot in " + directory.snapshots() + " covers the entries through " + beforeLog);
       }
       if (snapshotIndex > 0) {
-        snapshots.verify(SnapshotFiles.at(directory.snapshots(), snapshotIndex));
+        deferred.verify(SnapshotFiles.at(directory.snapshots(), snapshotIndex), checkedBytes);
       }
     } catch (CorruptionException e) {
       LOG.error("{}. Looking for a sound snapshot on the other nodes", e.getMessage());
@@ -180,6 +194,15 @@ public final class Storage extends DefaultJRaftServiceFactory {
 
   public SnapshotFiles snapshots() {
     return snapshots;
+  }
+
+  public DeferredChecks deferred() {
+    return deferred;
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return new SnapshotStore(directory, options.getRaftOptions());
   }
 
   @Override

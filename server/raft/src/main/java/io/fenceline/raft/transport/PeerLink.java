@@ -10,7 +10,9 @@ import io.fenceline.raft.transport.pb.Kind;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
@@ -82,6 +84,18 @@ public final class PeerLink {
       ForkJoinPool.commonPool()
           .execute(() -> reply.fail("no connection to " + Addresses.format(address)));
     }
+  }
+
+  /** The same, with a future that fails with an {@link IOException}. */
+  public CompletableFuture<ByteString> call(Kind kind, ByteString body, long timeoutMillis) {
+    CompletableFuture<ByteString> answer = new CompletableFuture<>();
+    call(
+        kind,
+        body,
+        timeoutMillis,
+        new ReplyHandler(
+            answer::complete, reason -> answer.completeExceptionally(new IOException(reason))));
+    return answer;
   }
 
   /** Sends without waiting for an answer, or drops the message. */

@@ -37,6 +37,9 @@ public final class PeerTimings {
   /** For an append or a probe. A link that has really gone silent closes long before this. */
   public static final int CALL_TIMEOUT = 5 * CONNECTION_SILENCE;
 
+  /** For a few megabytes, on the slowest link that is of any use. */
+  public static final int BULK_TIMEOUT = 600_000;
+
   /** Connections to a node that has had no call for this long are closed. */
   static final int IDLE = 2 * CALL_TIMEOUT;
 

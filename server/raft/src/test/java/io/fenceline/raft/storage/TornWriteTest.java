@@ -161,7 +161,7 @@ class TornWriteTest {
 
   private static List<Long> indexes(EntryDb db) throws IOException {
     List<Long> indexes = new ArrayList<>();
-    db.forEach(entry -> indexes.add(entry.getId().getIndex()));
+    db.forEachFrom(0, entry -> indexes.add(entry.getId().getIndex()));
     return indexes;
   }
 

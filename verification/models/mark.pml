@@ -8,12 +8,23 @@
  * go unheard for any length of time, as a pair in a lost zone does. A survey reaches one node at a
  * time. OLD, NEW and LAST are sets of nodes as bits: the members before, between and after changes.
  *
+ * The nodes in the set HEARSAY may take the first node's lineage from the others. Those of them that
+ * are no subjects may also forget it, as a node does that is added or comes back with no memory.
+ *
  * holds: -DN=5
  * holds: -DN=3 -DSUBJECTS=2
  * holds: -DN=4 -DOLD=7 -DNEW=11
  * holds: -DN=5 -DOLD=31 -DNEW=15 -DONLY_MOVES
  * holds: -DN=4 -DOLD=7 -DNEW=13 -DLAST=7 -DONLY_MOVES
  * holds: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES
+ * holds: -DN=4 -DHEARSAY=4
+ * holds: -DN=5 -DHEARSAY=24 -DONLY_MOVES
+ * holds: -DN=4 -DOLD=7 -DNEW=15 -DHEARSAY=8 -DONLY_MOVES
+ * holds: -DN=4 -DSUBJECTS=2 -DSTARTS=4 -DHEARSAY=2 -DONLY_MOVES
+ * fails: -DN=4 -DHEARSAY=8 -DONLY_MOVES -DONE_VOUCHER
+ * fails: -DN=4 -DHEARSAY=8 -DONLY_MOVES -DNO_BAR
+ * fails: -DN=4 -DHEARSAY=8 -DONLY_MOVES -DASKED_ONCE
+ * fails: -DN=5 -DHEARSAY=16 -DHEARSAY_HOLDS
  * fails: -DN=5 -DNO_COMPARISON
  * fails: -DN=5 -DNO_PEERS
  * fails: -DN=5 -DNO_SPENDING
@@ -25,6 +36,10 @@
  * fails: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES -DNO_MUTUAL
  * fails: -DN=5 -DSUBJECTS=2 -DSTARTS=4 -DONLY_MOVES -DSAME_LINEAGE
  *
+ * ONE_VOUCHER    a lineage is taken on one node's word, and not on a quorum's
+ * NO_BAR         it is taken even by a node that a survey has reached
+ * ASKED_ONCE     a survey counts a node that has restarted since it answered
+ * HEARSAY_HOLDS  a node that took a lineage from others counts as one of its holders
  * NO_COMPARISON  the disk is not compared with the mark
  * NO_PEERS       a mark in memory is enough, without the other nodes
  * NO_SPENDING    a survey leaves what the other node remembers as it was
@@ -93,6 +108,30 @@ Mark none;
 hidden Mark spare;
 hidden byte j, seen;
 
+#ifdef HEARSAY
+typedef Inquiry { byte lineage, vouchers, sets }
+Inquiry inquiry[N];
+byte surveyed;   /* the nodes that the first has asked in their present runs */
+byte secondHand; /* those whose lineage of it is from others */
+byte weak;       /* those of its backers that said so */
+byte forgettings;
+
+inline endInquiry(i) { inquiry[i].lineage = 0; inquiry[i].vouchers = 0; inquiry[i].sets = 0 }
+
+/* A survey's witnesses answer twice, so all of them ran at one moment after their first answers. */
+inline endRun(i) {
+  endInquiry(i); surveyed = surveyed & ~BIT(i);
+#ifndef ASKED_ONCE
+  subject[0].witnesses = subject[0].witnesses & ~BIT(i); subject[0].heard = subject[0].heard & ~BIT(i)
+#endif
+}
+#define WITH_HEARSAY(statements) statements
+#define FIRST_HAND(s) (s == 0 -> ~weak : 255)
+#else
+#define WITH_HEARSAY(statements) skip
+#define FIRST_HAND(s) 255
+#endif
+
 #define ME subject[s]
 #define OTHER (SUBJECTS - 1 - s)
 #define RUN(i) ((i) < SUBJECTS -> subject[(i) % SUBJECTS].state : OPEN)
@@ -114,7 +153,7 @@ inline promise(s) { ME.promises++; ME.disk.promises = ME.promises; mark[s].promi
 inline endSurvey(s) {
   for (j : 0 .. N - 1) { ME.told[j] = 0 }
   ME.witnesses = 0; ME.heard = 0; ME.backers = 0; ME.starting = 0; ME.holders = 0; ME.needed = 0;
-  ME.sets = 0; ME.others = 0
+  ME.sets = 0; ME.others = 0; WITH_HEARSAY(weak = (s == 0 -> 0 : weak))
 }
 
 /* ---- While a node runs ---- */
@@ -122,7 +161,8 @@ inline endSurvey(s) {
 #define PULSE(i, s) :: d_step { \
   i != s && RUN(i) != DOWN && subject[s].state == OPEN \
   && (mark[i].held[s] != mark[s].lineage || mark[i].passed[s]) -> \
-  mark[i].held[s] = mark[s].lineage; mark[i].passed[s] = 0 }
+  mark[i].held[s] = mark[s].lineage; mark[i].passed[s] = 0; \
+  WITH_HEARSAY(secondHand = secondHand & ~(s == 0 -> BIT(i) : 0)) }
 
 /* That the final stage commits would only take choices away. */
 #define COUNTS(next) (next > committed && next < FINAL)
@@ -132,6 +172,7 @@ inline change(i, next) {
     mark[i].passed[j] = (mark[i].held[j] -> mark[i].passed[j] | SETS(mark[i].stage) : 0)
   };
 #endif
+  WITH_HEARSAY(endInquiry(i));
   mark[i].stage = next; changed = changed | (COUNTS(next) -> BIT(i) : 0);
   if
   :: QUORUM(changed, SETS(committed + 1)) -> committed++; changed = 0
@@ -148,7 +189,7 @@ inline change(i, next) {
 
 /* ---- While it is down ---- */
 
-inline crash(s) { ME.state = DOWN; endSurvey(s) }
+inline crash(s) { ME.state = DOWN; endSurvey(s); WITH_HEARSAY(endRun(s)) }
 
 inline stopInOrder(s, set) {
   crash(s);
@@ -182,6 +223,8 @@ inline start(s) {
 
 inline answer(i, s) {
   ME.heard = ME.heard | BIT(i);
+  WITH_HEARSAY(surveyed = surveyed | (s == 0 -> BIT(i) & HEARSAY : 0));
+  WITH_HEARSAY(weak = weak | (s == 0 -> BIT(i) & secondHand : 0));
   ME.witnesses = ME.witnesses | (RUN(i) == OPEN -> BIT(i) : 0);
   seen = mark[i].held[s] && (mark[i].held[s] == mark[s].lineage || mark[i].held[s] == mark[s].predecessor);
 #ifndef NO_SPENDING
@@ -250,8 +293,10 @@ inline passOtherwise(s, next) {
 #endif
 #ifdef NO_HOLDERS
 #define HELD(s) true
-#else
+#elif defined(HEARSAY_HOLDS)
 #define HELD(s) (SIZE(BACKERS(s) & mark[s].holders) >= mark[s].needed)
+#else
+#define HELD(s) (SIZE(BACKERS(s) & FIRST_HAND(s) & mark[s].holders) >= mark[s].needed)
 #endif
 #if defined(NO_PEERS)
 #define PROVEN(s) (CURRENT(s) && !mark[s].predecessor)
@@ -260,6 +305,29 @@ inline passOtherwise(s, next) {
 #else
 #define PROVEN(s) (CURRENT(s) && HELD(s) && QUORUM(BACKERS(s) | BIT(s), NEEDED_SETS(s)))
 #endif
+
+/* ---- A lineage at second hand ---- */
+
+#ifdef NO_BAR
+#define BARRED 0
+#else
+#define BARRED surveyed
+#endif
+#define MAY_INQUIRE(i) (HAS(HEARSAY & ~BARRED, i) && RUN(i) == OPEN && !mark[i].held[0])
+#define VOUCH(k, i) :: d_step { MAY_INQUIRE(i) && RUN(k) == OPEN && mark[k].held[0] -> \
+  seen = inquiry[i].lineage == mark[k].held[0]; inquiry[i].lineage = mark[k].held[0]; \
+  inquiry[i].vouchers = seen * inquiry[i].vouchers | BIT(k); \
+  inquiry[i].sets = seen * inquiry[i].sets | SETS(mark[i].stage) | SETS(mark[k].stage) | mark[k].passed[0] }
+#ifdef ONE_VOUCHER
+#define VOUCHED(i) true
+#else
+#define VOUCHED(i) QUORUM(inquiry[i].vouchers | 1, inquiry[i].sets)
+#endif
+#define INQUIRE(i) EACH(VOUCH, i) \
+  :: d_step { MAY_INQUIRE(i) && inquiry[i].lineage && VOUCHED(i) -> secondHand = secondHand | BIT(i); \
+       mark[i].held[0] = inquiry[i].lineage; mark[i].passed[0] = inquiry[i].sets; endInquiry(i) } \
+  :: d_step { HAS(HEARSAY, i) && i >= SUBJECTS && forgettings < SIZE(HEARSAY) -> \
+       forgettings++; forgetPeers(mark[i]); secondHand = secondHand & ~BIT(i); endRun(i) }
 
 #define IS_DOWN(s) (subject[s].state == DOWN)
 #define MAY_STOP(s) (subject[s].state != DOWN && starts < STARTS)
@@ -320,6 +388,12 @@ active proctype cluster() {
   LIFE(0)
 #if SUBJECTS == 2
   LIFE(1)
+#endif
+#ifdef HEARSAY
+  INQUIRE(1) INQUIRE(2) INQUIRE(3)
+#if N > 4
+  INQUIRE(4)
+#endif
 #endif
 #if OLD != NEW
   EACH(CHANGE, 1) EACH(CHANGE, 2)

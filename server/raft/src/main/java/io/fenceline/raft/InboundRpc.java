@@ -23,6 +23,7 @@ import io.fenceline.raft.jraft.SnapshotSender;
 import io.fenceline.raft.service.TrialRunner;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.startup.StartupRecovery;
+import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.transport.PeerServer;
 import io.fenceline.raft.transport.PeerServer.Call;
 import io.fenceline.raft.transport.pb.EntryId;
@@ -46,6 +47,7 @@ record InboundRpc(
     RaftServerService raft,
     Supplier<Membership> membership,
     StartGate gate,
+    RestartMark mark,
     StartupRecovery recovery,
     PeerProbes probes,
     Election election,
@@ -79,6 +81,13 @@ record InboundRpc(
       case KIND_PROBE -> call.answer(probes.own());
       case KIND_ECHO -> call.answer(Empty.getDefaultInstance());
       case KIND_TRIAL -> trials.run(call, TrialRequest.parseFrom(body));
+      case KIND_PROOF -> {
+        if (gate.isOpen()) {
+          call.answer(mark.proof().toMessage());
+        } else {
+          call.refuse("the start gate is shut");
+        }
+      }
       case KIND_PEER_STATE ->
           offload(
               call,

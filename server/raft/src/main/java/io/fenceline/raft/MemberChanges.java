@@ -52,7 +52,8 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica re
           .thenComposeAsync(ready -> {
             checkArgument(wanted.getAsBoolean(), OVERTAKEN, name);
             return jraft.add(member);
-          });
+          })
+          .thenCompose(_ -> whenAcquainted(member, READY_TRIES));
     });
   }
 
@@ -125,6 +126,27 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica re
       }
       return later(() -> whenReady(member, tries - 1));
     });
+  }
+
+  /** The change is made by now, so a node that falls silent only delays the answer. */
+  private CompletableFuture<Void> whenAcquainted(Member newcomer, int tries) {
+    return later(() ->
+        tries == 1 || areAcquainted(newcomer)
+            ? CompletableFuture.completedFuture(null)
+            : whenAcquainted(newcomer, tries - 1));
+  }
+
+  /** Whether the newcomer could restart on its mark, and could confirm the others' marks. */
+  private boolean areAcquainted(Member newcomer) {
+    Set<String> known = probes.own().getLineagesMap().keySet();
+    return known.contains(newcomer.name())
+        && probes.recent(newcomer).filter(probe -> probe.getTrouble().isEmpty()).isPresent()
+        && jraft.membership().current().stream()
+            .allMatch(each ->
+                probes.recent(each).filter(ProbeReply::hasProspects).stream()
+                    .allMatch(probe ->
+                        probe.getLineagesCount() >= known.size()
+                            && (each.equals(newcomer) || probe.containsLineages(newcomer.name()))));
   }
 
   private Set<Member> leaderMembers() {

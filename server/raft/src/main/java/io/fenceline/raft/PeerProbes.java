@@ -183,7 +183,10 @@ final class PeerProbes {
         .toList();
   }
 
-  /** How long ago each other member last answered. One that has hung up counts as silent. */
+  /**
+   * How long ago each other member last answered. One that has hung up counts as silent, and so
+   * does one that could be no holder of this node's mark.
+   */
   Map<String, Long> silentMillis() {
     Map<String, Long> millis = new HashMap<>();
     long nowNanos = clock.bootNanos();
@@ -191,7 +194,10 @@ final class PeerProbes {
         millis.put(
             member.name(),
             NANOSECONDS.toMillis(nowNanos - answer.reading().answeredNanos())
-                + (peers.isConnected(member) ? 0 : RestartMark.ANSWERING_MILLIS)));
+                + (peers.isConnected(member)
+                        && !answer.probe().getLineagesOrDefault(self.name(), false)
+                    ? 0
+                    : RestartMark.ANSWERING_MILLIS)));
     return millis;
   }
 
@@ -262,6 +268,7 @@ final class PeerProbes {
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
         .setMark(mark.sighting())
+        .putAllLineages(mark.lineages())
         .addAllCannotDial(cannotDial)
         .setSyncedIndex(synced.index())
         .setSyncedTerm(synced.term())

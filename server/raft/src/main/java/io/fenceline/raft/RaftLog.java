@@ -14,6 +14,7 @@ import io.fenceline.raft.jraft.OutboundRpc;
 import io.fenceline.raft.jraft.SnapshotSender;
 import io.fenceline.raft.service.PauseShare;
 import io.fenceline.raft.service.TrialRunner;
+import io.fenceline.raft.startup.HearsayInquiry;
 import io.fenceline.raft.startup.ImageCheck;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.startup.StartupRecovery;
@@ -227,6 +228,7 @@ public final class RaftLog implements ReplicatedLog {
             jraft.node(),
             jraft::membership,
             gate,
+            mark,
             recovery,
             probes,
             election,
@@ -241,6 +243,10 @@ public final class RaftLog implements ReplicatedLog {
     parts.push(new PeerServer(options, self.member(), timeout, images, inbound));
     fatalErrors.onFailure(this::failed);
     fatalErrors.spawn("raft-check", () -> storage.deferred().finish(replica::mends));
+    fatalErrors.repeat(
+        "raft-hearsay",
+        HearsayInquiry.PERIOD_MILLIS,
+        new HearsayInquiry(self.member(), mark, peers)::run);
     startJobs(recovery);
   }
 

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.startup.TrustRequest;
+import io.fenceline.raft.storage.MarkFiles;
+import io.fenceline.raft.storage.pb.Mark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -237,7 +240,6 @@ class RestartMarkTest {
   }
 
   @Test
-  @KnownBug(name = "member-change-voids-restart-mark", failsWith = "three of four members resume")
   void aNodeThatWasAddedMeanwhileCanConfirmAMark() throws Exception {
     try (TestCluster cluster = settled(new TestCluster(root, 3, 1))) {
       Node stopped = cluster.nodes.get(2);
@@ -256,7 +258,6 @@ class RestartMarkTest {
 
   /** The cut holds open the moment after an add in which a member has not yet heard the node. */
   @Test
-  @KnownBug(name = "added-node-cannot-restart", failsWith = "three of four members resume")
   void aNodeThatHasJustBeenAddedCanUseItsMark() throws Exception {
     try (TestCluster cluster = settled(new TestCluster(root, 3, 1))) {
       Node unaware = cluster.nodes.get(2);
@@ -269,6 +270,9 @@ class RestartMarkTest {
       cluster.proxy(unaware, added).drop();
       unaware.start();
       cluster.awaitOpen();
+      await().until(() -> markOf(unaware).containsEarlierPeers(added.name));
+      unaware.replica.warnings = List.of("a later answer");
+      await().until(() -> !added.viewOf(unaware).warnings().isEmpty());
       added.stop();
       cluster.heal();
       cluster.assertAgree(cluster.running(), cluster.commit(1));
@@ -279,15 +283,32 @@ class RestartMarkTest {
     }
   }
 
-  /** Loses the first node, and returns once the other has a leader or has said why it waits. */
+  /** Loses the first node, and returns once the other has a leader. */
   private static void startBesideALoss(TestCluster cluster, Node stopped) throws IOException {
     cluster.nodes.getFirst().stop();
     await().until(() -> cluster.running().stream().noneMatch(Node::leads));
     stopped.start();
-    await()
-        .until(() ->
-            stopped.log.leader().isPresent()
-                || stopped.trouble().contains("too few nodes can confirm"));
+    await().until(() -> stopped.log.leader().isPresent());
+  }
+
+  private static Mark markOf(Node node) throws IOException {
+    return Objects.requireNonNullElse(MarkFiles.read(node.memoryFile()), Mark.getDefaultInstance());
+  }
+
+  @Test
+  void anAddReturnsOnceEveryNodeCouldRestartOnItsMark() throws Exception {
+    try (TestCluster cluster = settled(new TestCluster(root, 3, 1))) {
+      Node added = cluster.nodes.get(3);
+      added.start();
+
+      cluster.leader().log.addNode(added.name, added.address()).get(20, SECONDS);
+
+      assertThat(added.trouble()).doesNotContain("start gate");
+      for (Node node : cluster.nodes) {
+        Mark mark = markOf(node);
+        assertThat(mark.getPeersCount() + mark.getEarlierPeersCount()).isEqualTo(3);
+      }
+    }
   }
 
   /** The one node that is left saw nothing of the other after the image. */

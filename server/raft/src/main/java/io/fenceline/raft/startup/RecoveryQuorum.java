@@ -56,7 +56,8 @@ public final class RecoveryQuorum {
     if (answers.values().stream().anyMatch(each -> each.trusted().contains(own.incarnation()))) {
       return fromRunning(answers, earlier);
     }
-    return fromLeader(self, answers, term(answers)).orElseGet(() -> fromAll(own, answers, earlier));
+    return fromLeader(self, answers, earlier, term(answers))
+        .orElseGet(() -> fromAll(own, answers, earlier));
   }
 
   /**
@@ -140,7 +141,11 @@ public final class RecoveryQuorum {
 
   private static boolean isConfirmed(Member member, PeerState its, Map<Member, PeerState> by) {
     List<String> holders = its.proof().holders();
-    long held = by.keySet().stream().filter(each -> holders.contains(each.name())).count();
+    long held =
+        by.entrySet().stream()
+            .filter(each -> holders.contains(each.getKey().name()))
+            .filter(each -> !each.getValue().proof().hasOnlyHearsayOf(member))
+            .count();
     return held >= its.proof().holdersNeeded()
         && by.entrySet().stream()
             .allMatch(each ->
@@ -151,13 +156,18 @@ public final class RecoveryQuorum {
   /**
    * Nodes that have passed the gate meet every quorum, so no term above theirs has had a leader.
    * The leader of their term holds all that this node ever acknowledged and that can still commit.
+   * They must answer twice. One that restarted during a round could take this node's old lineage
+   * from those that the round had not reached.
    */
   private static Optional<Outcome> fromLeader(
-      Member self, Map<Member, PeerState> answers, long term) {
+      Member self, Map<Member, PeerState> answers, Map<Member, PeerState> earlier, long term) {
     Predicate<Member> recovered =
         member -> {
           PeerState answer = answers.get(member);
-          return !member.equals(self) && answer != null && answer.learned();
+          return !member.equals(self)
+              && answer != null
+              && answer.learned()
+              && answeredTwice(member, answers, earlier);
         };
     return answers.values().stream()
         .filter(answer -> answer.leading() && answer.term() == term)

@@ -85,7 +85,7 @@ public final class MarkFiles implements AutoCloseable {
         .array();
   }
 
-  private static @Nullable Mark read(Path file) throws IOException {
+  public static @Nullable Mark read(Path file) throws IOException {
     if (!Files.isRegularFile(file, NOFOLLOW_LINKS)) {
       return null;
     }

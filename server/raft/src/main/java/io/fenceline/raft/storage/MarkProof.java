@@ -58,9 +58,19 @@ public record MarkProof(
 
   /** Whether this node knows of no later run of the other. */
   public boolean confirms(Member other, MarkProof its) {
+    return its.lineage != 0 && lineageOf(other) == its.lineage;
+  }
+
+  /** The other's latest lineage, or 0 if this node knows of none. */
+  long lineageOf(Member other) {
     EarlierLineage earlier = earlierPeers.get(other.name());
-    Long latest = earlier == null ? peers.get(other.name()) : Long.valueOf(earlier.getLineage());
-    return Long.valueOf(its.lineage).equals(latest);
+    return earlier == null ? peers.getOrDefault(other.name(), 0L) : earlier.getLineage();
+  }
+
+  public boolean hasOnlyHearsayOf(Member other) {
+    return earlierPeers
+        .getOrDefault(other.name(), EarlierLineage.getDefaultInstance())
+        .getHearsay();
   }
 
   /** The members that this node has had since it last saw the other, with its present ones. */

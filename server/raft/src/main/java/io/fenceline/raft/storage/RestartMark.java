@@ -1,5 +1,6 @@
 package io.fenceline.raft.storage;
 
+import com.google.common.collect.Maps;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
@@ -11,8 +12,10 @@ import io.fenceline.raft.transport.pb.PeerStateRequest;
 import io.fenceline.raft.transport.pb.Sighting;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -32,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Under other members, a node could pass its gate without this one hearing of it. So a lineage
  * that outlives a change is kept with all the members that this node has had since.
+ *
+ * <p>A node that was added, or has lost its memory, may take an absent node's lineage from a quorum
+ * that would have confirmed it. Such hearsay counts towards a quorum, but makes the node no holder:
+ * in an earlier run it may have let another copy claim the same mark.
  */
 public final class RestartMark {
   /** A mark is of version 1 unless it has lineages from before a change of members. */
@@ -44,6 +51,10 @@ public final class RestartMark {
   private final Consumer<Mark> memory;
   private final Mark.Builder mark;
   private final Map<String, Long> restartCounts = new HashMap<>();
+
+  /** The nodes whose start-up queries have come in this run. */
+  private final Set<String> askedBy = new HashSet<>();
+
   private Membership membership;
   private boolean learned;
   private boolean proven;
@@ -120,6 +131,7 @@ public final class RestartMark {
 
   /** Another node is starting. Unless it follows on from its latest lineage, that one is over. */
   public synchronized void peerStarting(String node, PeerStateRequest request) {
+    askedBy.add(node);
     EarlierLineage earlier = mark.getEarlierPeersMap().get(node);
     long held = earlier == null ? mark.getPeersOrDefault(node, 0) : earlier.getLineage();
     if (held != 0 && held == request.getLineage()) {
@@ -151,6 +163,54 @@ public final class RestartMark {
         }
       }
     };
+  }
+
+  /** The nodes whose lineages it has, and whether each is only hearsay. */
+  public synchronized Map<String, Boolean> lineages() {
+    Map<String, Boolean> known = new HashMap<>();
+    mark.getPeersMap().keySet().forEach(node -> known.put(node, false));
+    mark.getEarlierPeersMap().forEach((node, earlier) -> known.put(node, earlier.getHearsay()));
+    return known;
+  }
+
+  /** A node that has asked this one may be about to replace the lineage that the others hold. */
+  public synchronized boolean wantsHearsayOf(Member other) {
+    return learned
+        && proven
+        && !askedBy.contains(other.name())
+        && !lineages().containsKey(other.name());
+  }
+
+  /** Call before asking what the others know of a node. Give the result the open nodes' proofs. */
+  public synchronized Consumer<Map<Member, MarkProof>> expectHearsay(Member other) {
+    long before = restartCounts.getOrDefault(other.name(), 0L);
+    return proofs -> {
+      synchronized (this) {
+        for (MarkProof proof : proofs.values()) {
+          if (restartCounts.getOrDefault(other.name(), 0L) == before && wantsHearsayOf(other)) {
+            takeIfVouched(other, proof.lineageOf(other), proofs);
+          }
+        }
+      }
+    };
+  }
+
+  private void takeIfVouched(Member other, long lineage, Map<Member, MarkProof> proofs) {
+    Map<Member, MarkProof> vouchers =
+        Maps.filterValues(proofs, proof -> proof.lineageOf(other) == lineage);
+    List<Membership> passed =
+        Stream.concat(
+                Stream.of(membership),
+                vouchers.values().stream().flatMap(proof -> proof.membersSince(other)))
+            .toList();
+    if (lineage != 0
+        && passed.stream()
+            .allMatch(members ->
+                members.isQuorum(each -> each.equals(other) || vouchers.containsKey(each)))) {
+      var hearsay = EarlierLineage.newBuilder().setLineage(lineage).setHearsay(true).build();
+      mark.putEarlierPeers(other.name(), withPassed(hearsay, passed));
+      save();
+    }
   }
 
   /** The node is about to take part in Raft, or has learned a lower floor. */
@@ -242,17 +302,19 @@ public final class RestartMark {
         .forEach((node, lineage) ->
             known.put(node, EarlierLineage.newBuilder().setLineage(lineage).build()));
     known.keySet().retainAll(next.all().stream().map(Member::name).toList());
-    List<EarlierLineage.Members> present =
-        Stream.of(membership.current(), membership.old())
+    known.replaceAll((_, earlier) -> withPassed(earlier, List.of(membership)));
+    return known;
+  }
+
+  private static EarlierLineage withPassed(EarlierLineage earlier, List<Membership> more) {
+    Stream<EarlierLineage.Members> added =
+        more.stream()
+            .flatMap(members -> Stream.of(members.current(), members.old()))
             .filter(set -> !set.isEmpty())
             .map(set -> Membership.texts(set).stream().sorted().toList())
-            .map(texts -> EarlierLineage.Members.newBuilder().addAllMembers(texts).build())
-            .toList();
-    known.replaceAll((_, earlier) -> {
-      var passed = Stream.concat(earlier.getPassedList().stream(), present.stream()).distinct();
-      return earlier.toBuilder().clearPassed().addAllPassed(passed.toList()).build();
-    });
-    return known;
+            .map(texts -> EarlierLineage.Members.newBuilder().addAllMembers(texts).build());
+    var passed = Stream.concat(earlier.getPassedList().stream(), added).distinct();
+    return earlier.toBuilder().clearPassed().addAllPassed(passed.toList()).build();
   }
 
   /** Never 0, which stands for none. */

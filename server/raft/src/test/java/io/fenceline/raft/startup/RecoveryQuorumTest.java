@@ -41,7 +41,7 @@ class RecoveryQuorumTest {
   }
 
   private RecoveryQuorum.Outcome decide() {
-    return RecoveryQuorum.decide(SELF, answers, Map.of());
+    return RecoveryQuorum.decide(SELF, answers, answers);
   }
 
   @Test
@@ -53,6 +53,8 @@ class RecoveryQuorumTest {
     assertThat(decide()).isInstanceOf(RecoveryQuorum.Waiting.class);
 
     answers.put(N.get(3), follower(6));
+    assertThat(RecoveryQuorum.decide(SELF, answers, Map.of()))
+        .isInstanceOf(RecoveryQuorum.Waiting.class);
     assertThat(decide()).isEqualTo(new RecoveryQuorum.Floor(7, LONG));
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
+import io.fenceline.raft.storage.MarkProof;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.pb.Mark;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
@@ -175,8 +176,24 @@ final class SimulatedGates {
           replicate(other);
         }
       }
+      if (other != node && mark.wantsHearsayOf(other.member)) {
+        inquire(other);
+      }
       if (!leading && nowMillis - heardMillis > 100 && random.nextInt(4) == 0) {
         campaign();
+      }
+    }
+
+    private void inquire(Node absent) {
+      Consumer<Map<Member, MarkProof>> taker = mark.expectHearsay(absent.member);
+      Map<Member, MarkProof> proofs = new LinkedHashMap<>();
+      for (Node other : nodes) {
+        later(() -> {
+          if (node.reaches(other) && other.run.gate.isOpen()) {
+            proofs.put(other.member, other.run.mark.proof());
+            later(() -> taker.accept(proofs));
+          }
+        });
       }
     }
 

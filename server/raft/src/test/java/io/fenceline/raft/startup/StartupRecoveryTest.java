@@ -63,6 +63,85 @@ class StartupRecoveryTest {
   }
 
   @Test
+  void nodesThatLostTheirMemoryWhileOneWasDownCanConfirmItBesideALostZone() {
+    eachSeed(
+        5,
+        SEEDS / 10,
+        gates -> {
+          gates.nodes.getFirst().crash();
+          gates.nodes.subList(1, 3).forEach(node -> forget(gates, node));
+          gates.nodes.subList(3, 5).forEach(Node::crash);
+          gates.nodes.getFirst().start();
+          assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
+        });
+  }
+
+  /** One node missed the stand-in, and tells another that has forgotten it. */
+  @Test
+  void oneNodesWordDoesNotReviveAReplacedMachine() {
+    eachSeed(
+        5,
+        SEEDS / 10,
+        gates -> {
+          Node node = gates.nodes.getFirst();
+          node.crash();
+          Disk original = node.disk;
+          gates.nodes.get(4).side = 1;
+          node.machine = 1;
+          node.replaceDisk(Disk.EMPTY);
+          node.start();
+          gates.run(A_WHILE_MILLIS);
+          node.crash();
+          gates.nodes.get(4).side = 0;
+          forget(gates, gates.nodes.get(3));
+
+          node.machine = 0;
+          node.replaceDisk(original);
+          gates.nodes.subList(1, 3).forEach(each -> each.side = 1);
+          node.start();
+          gates.run(A_WHILE_MILLIS);
+          assertThat(node.run.gate.isLearned()).isFalse();
+        });
+  }
+
+  /** The third node has let the mark in memory be claimed, and then forgets that. */
+  @Test
+  void hearsayDoesNotLetACopyClaimAMarkAgain() {
+    eachSeed(
+        5,
+        SEEDS / 10,
+        gates -> {
+          Node node = gates.nodes.getFirst();
+          node.stop();
+          Disk copy = node.disk;
+          gates.nodes.subList(3, 5).forEach(each -> each.side = 1);
+          node.start();
+          assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
+          int committedBefore = gates.committed.size();
+      halt(node, "power cut");
+      gates.nodes.forEach(each -> each.side = 0);
+          forget(gates, gates.nodes.get(2));
+
+          gates.nodes.get(1).side = 1;
+      int acknowledged = Math.min(node.disk.log().size(), committedBefore);
+      node.replaceDisk(copy);
+      node.start();
+      // The three others have a leader, from which it may learn how far to catch up.
+      for (int step = 0; step < A_WHILE_MILLIS && !node.run.gate.isOpen(); step++) {
+        gates.run(1);
+      }
+      assertThat(node.disk.log()).hasSizeGreaterThanOrEqualTo(acknowledged);
+        });
+  }
+
+  private static void forget(SimulatedGates gates, Node node) {
+    halt(node, "power cut");
+    node.start();
+    gates.run(A_WHILE_MILLIS);
+    assertThat(node.run.gate.isOpen()).isTrue();
+  }
+
+  @Test
   void aNodeThatCrashesAgainWhileClaimingItsMarkStillComesBack() {
     withAMinorityDead(
         5,

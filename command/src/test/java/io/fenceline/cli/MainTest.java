@@ -44,12 +44,26 @@ class MainTest {
         "receipt search --from=yesterday | 2027-01-31T09:00:00Z",
         "init --dir=DIR --node=n1=127.0.0.1 | five log nodes, or three",
         "init --dir=DIR --node=127.0.0.1 | n1=10.0.0.1",
+        INIT + " --site=n1=east,n2=east,n3=west | east would hold 2 of the 3",
+        INIT + " --site=n1=east,n2=west | must name each",
+        INIT + " --site=n1=a,n2=b,n3=c --leading-site=d | no node is at the leading site",
       })
   void badInputIsNamedAndChangesNothing(String words, String message) {
     assertThat(run(words + " --json")).isEqualTo(2);
     assertThat(err.toString()).contains(message).doesNotContain("\tat ");
     assertThat(out.toString()).startsWith("{\"error\":");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void aNodeThatJoinsAClusterWithSitesNeedsOneAndLearnsTheLeadingOne() throws IOException {
+    assertThat(run(INIT + " --site=n1=a,n2=b,n3=c --leading-site=b")).isZero();
+    assertThat(run("node issue n4=127.0.0.4 --dir DIR/c")).isEqualTo(2);
+    assertThat(run("node issue n4=127.0.0.4 --dir DIR/c --site=c")).isZero();
+
+    ServerConfig config = ServerConfig.read(directory.resolve("c/nodes/n4/node.json"));
+    assertThat(config.site()).isEqualTo("c");
+    assertThat(config.leadingSite()).isEqualTo("b");
   }
 
   @Test

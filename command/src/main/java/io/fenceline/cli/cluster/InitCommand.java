@@ -1,13 +1,19 @@
 package io.fenceline.cli.cluster;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
+import io.fenceline.protocol.Identity;
+import io.fenceline.raft.group.Sites;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -28,6 +34,19 @@ public final class InitCommand extends BaseCommand {
       description = "The length of a lease. Default: ${DEFAULT-VALUE}.")
   int leaseMillis = LeaseTerms.DEFAULT.leaseMillis();
 
+  @Option(
+      names = "--site",
+      split = ",",
+      paramLabel = "NAME=SITE",
+      description = "A node's region or zone. Give every node one, or none.")
+  Map<String, String> sites = new LinkedHashMap<>();
+
+  @Option(
+      names = "--leading-site",
+      paramLabel = "SITE",
+      description = "The site that leads while it can.")
+  String leadingSite = "";
+
   @Mixin final DirectoryOption directory = new DirectoryOption();
 
   @Override
@@ -35,7 +54,14 @@ public final class InitCommand extends BaseCommand {
     if (nodes.size() != 3 && nodes.size() != 5) {
       throw new IllegalArgumentException("give five log nodes, or three, not " + nodes.size());
     }
-    ClusterFiles.create(directory.path, nodes, new LeaseTerms(leaseMillis));
+    checkSites();
+    ClusterFiles files = ClusterFiles.create(directory.path, nodes, new LeaseTerms(leaseMillis));
+    for (Map.Entry<String, String> site : sites.entrySet()) {
+      files
+          .config(site.getKey())
+          .withSites(site.getValue(), leadingSite)
+          .write(files.configFile(site.getKey()));
+    }
     print(
         Map.of("directory", directory.path.toString(), "nodes", nodes),
         () ->
@@ -48,5 +74,19 @@ public final class InitCommand extends BaseCommand {
             """
                 .formatted(directory.path));
     return Exit.DONE;
+  }
+
+  private void checkSites() {
+    List<String> names = nodes.stream().map(ClusterFiles.Node::name).toList();
+    checkArgument(
+        sites.isEmpty() || sites.keySet().equals(Set.copyOf(names)),
+        "--site must name each of %s, and no other node",
+        names);
+    checkArgument(
+        leadingSite.isEmpty() || sites.containsValue(leadingSite),
+        "no node is at the leading site, %s",
+        leadingSite);
+    List<String> all = List.copyOf(sites.values());
+    all.forEach(site -> Sites.checkPlacement(Identity.checkName(site), all));
   }
 }

@@ -7,6 +7,7 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.protocol.Identity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,13 +44,26 @@ public final class NodeCommands {
         description = NodeAddressConverter.HELP)
     ClusterFiles.Node node;
 
+    @Option(
+        names = "--site",
+        paramLabel = "SITE",
+        description = "Its site, if the cluster has sites.")
+    String site = "";
+
     @Mixin final DirectoryOption directory = new DirectoryOption();
 
     @Override
     protected Exit run() throws IOException {
       ClusterFiles files = directory.open();
-      files.issueJoiningNode(node);
+      ServerConfig other = files.configs().getFirst();
+      if (!site.isEmpty()) {
+        Identity.checkName(site);
+      } else if (!other.site().isEmpty()) {
+        throw new IllegalArgumentException(
+            "the cluster has sites, so give this node's with --site");
+      }
       Path config = files.configFile(node.name());
+      files.issueJoiningNode(node).withSites(site, other.leadingSite()).write(config);
       print(
           Map.of("node", node, "config", config.toString()),
           () ->

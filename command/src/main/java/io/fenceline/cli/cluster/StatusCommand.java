@@ -106,6 +106,7 @@ public final class StatusCommand extends ClientCommand {
     for (Status.Node node : status.nodes()) {
       String role = node.name().equals(status.leader()) ? "leader" : "follower";
       String state = node.reachable() ? role : "unreachable";
+      state += node.site() == null ? "" : " at " + node.site();
       table.add(node.name(), node.address(), with(state, node.trouble()));
     }
     return table;

@@ -46,7 +46,12 @@ public record Status(
   public record Holds(String stage, long open, @Time @Nullable Instant oldest) {}
 
   /** A log node, with its peer address. */
-  public record Node(String name, String address, boolean reachable, @Nullable String trouble) {}
+  public record Node(
+      String name,
+      String address,
+      boolean reachable,
+      @Nullable String trouble,
+      @Nullable String site) {}
 
   /**
    * One generation of a host's table. A rebooted host has two until the old one is evicted.

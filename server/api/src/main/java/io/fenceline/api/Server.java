@@ -57,6 +57,7 @@ public final class Server implements AutoCloseable {
             .bindAddress(config.peerListen())
             .routes(config.routes())
             .joining(config.joining())
+            .sites(config.site(), config.leadingSite())
             .clock(clock)
             .beforeSync(beforeSync);
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);

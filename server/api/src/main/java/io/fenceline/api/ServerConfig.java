@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * One log node's configuration file. docs/deployment.md describes each key.
@@ -23,6 +24,8 @@ import java.util.TreeMap;
  * @param members each member's name and peer address, this node included
  * @param routes for a member's peer address, another address to dial in its place
  * @param joining this node is no founder, and waits to be added
+ * @param site where this node stands, or empty
+ * @param leadingSite where the leader should stand, or empty
  */
 public record ServerConfig(
     String name,
@@ -34,7 +37,9 @@ public record ServerConfig(
     Map<String, String> members,
     Map<String, String> routes,
     boolean joining,
-    LeaseTerms lease) {
+    LeaseTerms lease,
+    String site,
+    String leadingSite) {
 
   private static final List<String> KEYS =
       List.of(
@@ -47,12 +52,15 @@ public record ServerConfig(
           "members",
           "routes",
           "joining",
-          "lease_millis");
+          "lease_millis",
+          "site",
+          "leading_site");
 
   public ServerConfig {
     members = Map.copyOf(members);
     routes = Map.copyOf(routes);
     members.keySet().forEach(Identity::checkName);
+    Stream.of(site, leadingSite).filter(each -> !each.isEmpty()).forEach(Identity::checkName);
     checkAddress("peer_listen", peerListen);
     checkAddress("agent_listen", agentListen);
     checkAddress("api_listen", apiListen);
@@ -69,6 +77,33 @@ public record ServerConfig(
       throw new IllegalArgumentException(
           "'peer_listen', 'agent_listen' and 'api_listen' must all differ");
     }
+  }
+
+  /** Of a cluster without sites. */
+  public ServerConfig(
+      String name,
+      Path data,
+      Path keys,
+      String peerListen,
+      String agentListen,
+      String apiListen,
+      Map<String, String> members,
+      Map<String, String> routes,
+      boolean joining,
+      LeaseTerms lease) {
+    this(
+        name,
+        data,
+        keys,
+        peerListen,
+        agentListen,
+        apiListen,
+        members,
+        routes,
+        joining,
+        lease,
+        "",
+        "");
   }
 
   /**
@@ -93,7 +128,9 @@ public record ServerConfig(
                 keys.has("joining") && keys.flag("joining"),
                 keys.has("lease_millis")
                     ? new LeaseTerms(keys.number("lease_millis"))
-                    : LeaseTerms.DEFAULT));
+                    : LeaseTerms.DEFAULT,
+                keys.has("site") ? keys.text("site") : "",
+                keys.has("leading_site") ? keys.text("leading_site") : ""));
   }
 
   public void write(Path file) throws IOException {
@@ -108,6 +145,9 @@ public record ServerConfig(
     values.put("routes", new TreeMap<>(routes));
     values.put("joining", joining);
     values.put("lease_millis", lease.leaseMillis());
+    values.put("site", site);
+    values.put("leading_site", leadingSite);
+    values.values().removeIf(""::equals);
     ConfigFile.write(file, values);
   }
 
@@ -128,7 +168,34 @@ public record ServerConfig(
 
   public ServerConfig withRoutes(Map<String, String> routes) {
     return new ServerConfig(
-        name, data, keys, peerListen, agentListen, apiListen, members, routes, joining, lease);
+        name,
+        data,
+        keys,
+        peerListen,
+        agentListen,
+        apiListen,
+        members,
+        routes,
+        joining,
+        lease,
+        site,
+        leadingSite);
+  }
+
+  public ServerConfig withSites(String own, String leading) {
+    return new ServerConfig(
+        name,
+        data,
+        keys,
+        peerListen,
+        agentListen,
+        apiListen,
+        members,
+        routes,
+        joining,
+        lease,
+        own,
+        leading);
   }
 
   /** Where the other members reach this node. */
@@ -142,7 +209,18 @@ public record ServerConfig(
    */
   ServerConfig asRestored(Map<String, String> founders) {
     return new ServerConfig(
-        name, data, keys, peerListen, agentListen, apiListen, founders, routes, true, lease);
+        name,
+        data,
+        keys,
+        peerListen,
+        agentListen,
+        apiListen,
+        founders,
+        routes,
+        true,
+        lease,
+        site,
+        leadingSite);
   }
 
   private static void checkAddress(String key, String address) {

@@ -1777,6 +1777,7 @@ components:
             properties:
               name: { type: string }
               address: { type: string }
+              site: { type: string, description: Absent if it has none or has not been heard. }
               reachable: { type: boolean }
               trouble: { type: string }
         hosts: { type: array, items: { $ref: "#/components/schemas/Host" } }

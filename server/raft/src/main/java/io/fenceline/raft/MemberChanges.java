@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.fenceline.base.Addresses;
 import io.fenceline.protocol.Identity;
 import io.fenceline.raft.group.Member;
+import io.fenceline.raft.group.Sites;
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Adds and removes members, one at a time, and refuses changes that would stop the log. */
 record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica replica) {
@@ -49,7 +51,11 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica re
       }
       checkArgument(members.size() > 1, NOT_ONE);
       return whenReady(member, READY_TRIES)
-          .thenComposeAsync(ready -> {
+          .thenComposeAsync(site -> {
+            // Only the newcomer's site is judged, and no removal is, as a replacement passes
+            // through worse placements.
+            Sites.checkPlacement(
+                site, Stream.concat(probes.sites().stream(), Stream.of(site)).toList());
             checkArgument(wanted.getAsBoolean(), OVERTAKEN, name);
             return jraft.add(member);
           })
@@ -94,13 +100,18 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica re
     });
   }
 
-  /** The library would drop a node that does not take entries within an election timeout. */
-  private CompletableFuture<Void> whenReady(Member member, int tries) {
+  /**
+   * Gives the node's site. The library would drop a node that does not take entries within an
+   * election timeout.
+   */
+  private CompletableFuture<String> whenReady(Member member, int tries) {
+    CompletableFuture<String> site = new CompletableFuture<>();
     CompletableFuture<String> obstacle = new CompletableFuture<>();
     ReplyHandler reply =
         new ReplyHandler(
             body -> {
               ProbeReply probe = ProbeReply.parseFrom(body);
+              site.complete(probe.getProspects().getSite());
               // Raft tells logs apart by terms and indexes, which two clusters can share. A node
               // that is being added already shows this cluster as soon as it applies its entries.
               if (probe.getSyncedIndex() > 0 && probe.getCluster() != replica.cluster()) {
@@ -117,7 +128,7 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica re
         .call(Kind.KIND_PROBE, ByteString.EMPTY, PeerTimings.CONNECTION_SILENCE, reply);
     return obstacle.thenCompose(reason -> {
       if (reason.isEmpty()) {
-        return CompletableFuture.completedFuture(null);
+        return site;
       }
       if (tries == 1) {
         checkArgument(!reason.equals(FOREIGN), "cannot add %s: %s", member, reason);
@@ -173,7 +184,7 @@ record MemberChanges(JRaftNode jraft, Peers peers, PeerProbes probes, Replica re
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private static CompletableFuture<Void> later(Supplier<CompletableFuture<Void>> step) {
+  private static <T> CompletableFuture<T> later(Supplier<CompletableFuture<T>> step) {
     return CompletableFuture.completedFuture(step)
         .thenComposeAsync(
             Supplier::get, CompletableFuture.delayedExecutor(READY_PAUSE_MILLIS, MILLISECONDS));

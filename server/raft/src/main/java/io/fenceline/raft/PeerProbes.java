@@ -10,6 +10,7 @@ import io.fenceline.raft.election.Election;
 import io.fenceline.raft.group.LocalNode;
 import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
+import io.fenceline.raft.group.Sites;
 import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.startup.ImageCheck;
 import io.fenceline.raft.startup.StartGate;
@@ -38,7 +39,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other members for their clocks and their health, and keeps the latest answers. */
@@ -284,7 +284,25 @@ final class PeerProbes {
   }
 
   private List<String> warnings() {
-    return Stream.concat(replica.warnings().stream(), standing.probation().stream()).toList();
+    List<String> warnings = new ArrayList<>(replica.warnings());
+    standing.probation().ifPresent(warnings::add);
+    if (!standing.site().isEmpty() && Sites.dominates(standing.site(), sites())) {
+      warnings.add("its site holds a majority of the nodes");
+    }
+    return warnings;
+  }
+
+  /** Each member's site, which is empty if it has none or has not said. */
+  List<String> sites() {
+    return jraft.recentMembership().current().stream().map(this::site).toList();
+  }
+
+  private String site(Member member) {
+    if (member.equals(self.member())) {
+      return standing.site();
+    }
+    LastReply answer = heard.get(member);
+    return answer == null ? "" : answer.probe().getProspects().getSite();
   }
 
   /** Whether another node has applied so much more that it would take office far sooner. */
@@ -360,11 +378,12 @@ final class PeerProbes {
   ReplicatedLog.NodeView view(Member member) {
     if (member.equals(self.member())) {
       return new ReplicatedLog.NodeView(
-          member.name(), member.address(), true, ownTrouble(), warnings());
+          member.name(), member.address(), true, ownTrouble(), warnings(), site(member));
     }
     LastReply answer = heard.get(member);
     if (answer == null || !isRecent(answer)) {
-      return new ReplicatedLog.NodeView(member.name(), member.address(), false, null);
+      return new ReplicatedLog.NodeView(
+          member.name(), member.address(), false, null, List.of(), site(member));
     }
     String trouble = answer.probe().getTrouble();
     return new ReplicatedLog.NodeView(
@@ -372,7 +391,8 @@ final class PeerProbes {
         member.address(),
         true,
         trouble.isEmpty() ? null : trouble,
-        answer.probe().getWarningsList());
+        answer.probe().getWarningsList(),
+        site(member));
   }
 
   private boolean isRecent(LastReply answer) {

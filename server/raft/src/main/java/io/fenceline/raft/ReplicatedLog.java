@@ -88,15 +88,17 @@ public interface ReplicatedLog extends AutoCloseable {
    *
    * @param trouble what is known to be wrong, such as a closed gate or a drifting clock
    * @param warnings see {@link Replica#warnings}
+   * @param site as it last said, or empty
    */
   record NodeView(
       String name,
       String address,
       boolean reachable,
       @Nullable String trouble,
-      List<String> warnings) {
+      List<String> warnings,
+      String site) {
     public NodeView(String name, String address, boolean reachable, @Nullable String trouble) {
-      this(name, address, reachable, trouble, List.of());
+      this(name, address, reachable, trouble, List.of(), "");
     }
   }
 }

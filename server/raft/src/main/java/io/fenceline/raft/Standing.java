@@ -28,6 +28,10 @@ final class Standing {
     resignedMillis = millis.getAsLong();
   }
 
+  String site() {
+    return site;
+  }
+
   /** Whether a node at that site should lead in this one's place. */
   boolean yieldsTo(String otherSite) {
     return isLeadingSite(otherSite) && !isLeadingSite(site);

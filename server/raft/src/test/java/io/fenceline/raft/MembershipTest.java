@@ -10,6 +10,7 @@ import io.fenceline.harness.Latency;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import io.fenceline.raft.TestCluster.Node;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -150,6 +151,31 @@ class MembershipTest {
       } finally {
         disk.complete(null);
       }
+    }
+  }
+
+  @Test
+  void theLeadReturnsToItsSiteAndNoAddGivesASiteAMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 2)) {
+      List<String> sites = List.of("west", "north", "east", "east", "west");
+      for (Node node : cluster.nodes) {
+        node.settings = options -> options.sites(sites.get(cluster.nodes.indexOf(node)), "east");
+      }
+      Node east = cluster.start().nodes.get(2);
+      await().atMost(Duration.ofSeconds(90)).until(east::leads);
+      cluster.nodes.getFirst().stop();
+      cluster.leader().log.removeNode("n1").get(20, SECONDS);
+      Node alsoEast = cluster.nodes.get(3);
+      Node west = cluster.nodes.get(4);
+      alsoEast.start();
+      west.start();
+
+      assertThatThrownBy(() ->
+              cluster.leader().log.addNode(alsoEast.name, alsoEast.address()).get(20, SECONDS))
+          .hasMessageContaining("site east would hold 2 of the 3");
+      cluster.leader().log.addNode(west.name, west.address()).get(20, SECONDS);
+
+      await().until(() -> east.viewOf(west).site().equals("west"));
     }
   }
 }

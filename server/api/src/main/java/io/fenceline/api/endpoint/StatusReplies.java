@@ -51,7 +51,11 @@ final class StatusReplies {
 
   private static Status.Node node(NodeStatus node) {
     return new Status.Node(
-        node.getName(), node.getAddress(), node.getReachable(), emptyToNull(node.getTrouble()));
+        node.getName(),
+        node.getAddress(),
+        node.getReachable(),
+        emptyToNull(node.getTrouble()),
+        emptyToNull(node.getSite()));
   }
 
   private static Status.Host host(HostStatus host) {

@@ -62,6 +62,7 @@ public final class StatusReport {
           NodeStatus.newBuilder()
               .setName(node.name())
               .setAddress(node.address())
+              .setSite(node.site())
               .setReachable(node.reachable())
               .setTrouble(trouble(node))
               .addAllWarnings(node.warnings()));

@@ -56,15 +56,17 @@ public final class StoppedLog {
   public void forEach(Consumer<Replica.Entry> action) throws IOException {
     long[] last = {snapshotIndex};
     try (EntryDb db = new EntryDb(entries, false)) {
-      db.forEach(entry -> {
-        // What follows a missing entry can be neither applied nor shown to be of the same log.
-        if (entry.getId().getIndex() == last[0] + 1) {
-          last[0]++;
-          if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
-            action.accept(new Replica.Entry(last[0], entry.getData(), null));
-          }
-        }
-      });
+      db.forEachFrom(
+          0,
+          entry -> {
+            // What follows a missing entry can be neither applied nor shown to be of the same log.
+            if (entry.getId().getIndex() == last[0] + 1) {
+              last[0]++;
+              if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
+                action.accept(new Replica.Entry(last[0], entry.getData(), null));
+              }
+            }
+          });
     }
   }
 }

@@ -118,19 +118,19 @@ class StartupRecoveryTest {
           node.start();
           assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
           int committedBefore = gates.committed.size();
-      halt(node, "power cut");
-      gates.nodes.forEach(each -> each.side = 0);
+          halt(node, "power cut");
+          gates.nodes.forEach(each -> each.side = 0);
           forget(gates, gates.nodes.get(2));
 
           gates.nodes.get(1).side = 1;
-      int acknowledged = Math.min(node.disk.log().size(), committedBefore);
-      node.replaceDisk(copy);
-      node.start();
-      // The three others have a leader, from which it may learn how far to catch up.
-      for (int step = 0; step < A_WHILE_MILLIS && !node.run.gate.isOpen(); step++) {
-        gates.run(1);
-      }
-      assertThat(node.disk.log()).hasSizeGreaterThanOrEqualTo(acknowledged);
+          int acknowledged = Math.min(node.disk.log().size(), committedBefore);
+          node.replaceDisk(copy);
+          node.start();
+          // The three others have a leader, from which it may learn how far to catch up.
+          for (int step = 0; step < A_WHILE_MILLIS && !node.run.gate.isOpen(); step++) {
+            gates.run(1);
+          }
+          assertThat(node.disk.log()).hasSizeGreaterThanOrEqualTo(acknowledged);
         });
   }
 

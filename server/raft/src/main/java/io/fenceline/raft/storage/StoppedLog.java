@@ -57,7 +57,7 @@ public final class StoppedLog {
     long[] last = {snapshotIndex};
     try (EntryDb db = new EntryDb(entries, false)) {
       db.forEachFrom(
-          0,
+          snapshotIndex + 1,
           entry -> {
             // What follows a missing entry can be neither applied nor shown to be of the same log.
             if (entry.getId().getIndex() == last[0] + 1) {

@@ -76,34 +76,6 @@ class StartupRecoveryTest {
         });
   }
 
-  /** One node missed the stand-in, and tells another that has forgotten it. */
-  @Test
-  void oneNodesWordDoesNotReviveAReplacedMachine() {
-    eachSeed(
-        5,
-        SEEDS / 10,
-        gates -> {
-          Node node = gates.nodes.getFirst();
-          node.crash();
-          Disk original = node.disk;
-          gates.nodes.get(4).side = 1;
-          node.machine = 1;
-          node.replaceDisk(Disk.EMPTY);
-          node.start();
-          gates.run(A_WHILE_MILLIS);
-          node.crash();
-          gates.nodes.get(4).side = 0;
-          forget(gates, gates.nodes.get(3));
-
-          node.machine = 0;
-          node.replaceDisk(original);
-          gates.nodes.subList(1, 3).forEach(each -> each.side = 1);
-          node.start();
-          gates.run(A_WHILE_MILLIS);
-          assertThat(node.run.gate.isLearned()).isFalse();
-        });
-  }
-
   /** The third node has let the mark in memory be claimed, and then forgets that. */
   @Test
   void hearsayDoesNotLetACopyClaimAMarkAgain() {

@@ -33,3 +33,11 @@ that save's state still lists the era as present.
   now read in every round.
 - A search by grant took 22 ms over one archived era and two in the store. Its two terms took turns, and without
   a cache each turn decompressed a block again. A term's records are now read in a row (f9e834b).
+
+## Dropping only what a backup holds
+A backup was written on its node's disk, so it could hold only as much of the archive as fitted there, and the nodes
+dropped eras whether or not any backup had them. Raising the limits would only have moved the day on which that failed.
+Now `backup --to` names storage, the nodes treat its directory `archive` as one more place for each era, and nothing is
+dropped before that. All backups there share those files, so a backup costs only what is new. The price is that disks
+grow while nobody backs up, which raises the archive's alert. A first version lost track of the eras when the storage
+changed and there was no archive, so a backup now first copies what its storage lacks.

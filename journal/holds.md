@@ -63,11 +63,7 @@ and ends with an entry of its own, since the wall clock may jump.
 Neither of these is built or measured.
 - **The packed table.** Eight four-bit codes share a checked word. Twelve codes cover counts 0 to 3 with 0 to 2 turns, three
   cover counts 4 to 6, and the last points to a wide cell, which is today's value. The wire and the ledger do not change.
-- **Recovery** gives each live grant one turn, and confirming gives it a second. Both have codes of their own, and a run of
-  equal values packs to about a bit a cell. It should store no hold for each grant: keep one hold for the recovery and a
-  "confirmed" flag in the grant's row, and let `OpenHolds.over` and `HeldCells` count that as cover. A second recovery would
-  make every cell wide, so the table's header should say which values the codes stand for. The jump of stamps must stay
-  below 262,144 or become a flag, or a cell that has jumped cannot be held.
+- **Recovery** was to keep a "confirmed" flag in each row, and to make stamps jump. [It needed neither](recovery.md).
 - **Reused numbers.** Marks name a patient, an app and a scope, and never a number. Revoking the cell before it is reused
   clears its turns, so a new owner inherits no hold. Do that even if the grant ended with its app.
 

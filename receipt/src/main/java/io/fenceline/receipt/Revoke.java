@@ -54,6 +54,6 @@ public record Revoke(
   }
 
   boolean endedNothing() {
-    return ended == null ? !known : ended == 0;
+    return action().revokes() && (ended == null ? !known : ended == 0);
   }
 }

@@ -588,6 +588,11 @@ public final class FencelineClient implements AutoCloseable {
     return takeBackup(node, "/v1/backups?archive=false");
   }
 
+  /** The same into storage that every node mounts, which from now on also gets old history. */
+  public CompletableFuture<Backup> takeBackupTo(String node, String directory) {
+    return takeBackup(node, "/v1/backups?to=" + segment(directory));
+  }
+
   private CompletableFuture<Backup> takeBackup(String node, String uri) {
     Query<Backup> query = query(Exchange.of(HttpMethod.POST, uri), Backup.class);
     return send(transport.quick, query, new Route.Only(node));

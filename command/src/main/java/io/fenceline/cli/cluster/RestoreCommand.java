@@ -9,6 +9,7 @@ import io.fenceline.cli.common.Exit;
 import io.fenceline.history.ArchivedFile;
 import io.fenceline.log.ArchiveList;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -76,7 +77,8 @@ public final class RestoreCommand extends BaseCommand {
       note("Missing: " + file.describe());
     }
     if (!missing.isEmpty()) {
-      Path copies = ArchiveList.copiesIn(backup);
+      Path own = ArchiveList.copiesIn(backup);
+      Path copies = Files.isDirectory(own) ? own : ArchiveList.copiesIn(backup.resolve(".."));
       long held =
           missing.stream().filter(not(needed.missingFrom(List.of(copies))::contains)).count();
       note(

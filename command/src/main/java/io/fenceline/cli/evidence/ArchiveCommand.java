@@ -37,7 +37,7 @@ public final class ArchiveCommand extends ClientCommand {
   private static String describe(Archive archive) {
     String where =
         archive.directories().isEmpty()
-            ? "No archive is set, so all history stays on the log nodes."
+            ? "No archive is set, so all history stays on the log nodes until 'backup --to' holds it."
             : "Old history moves to " + String.join(" and ", archive.directories());
     return where
         + archive.trouble().stream().map(t -> "\nTrouble: " + t).collect(Collectors.joining());

@@ -9,6 +9,7 @@ import io.fenceline.cli.common.Exit;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.receipt.Printable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -62,11 +63,14 @@ public final class GrantCommand extends TargetCommand {
     Grant grant = new Grant(targetOptions.target(), epoch, ends, extended);
     GrantState state = FencelineClient.await(client().grantState(grant));
     print(state, () -> String.valueOf(state.ticket()));
+    if (state.hold() != null) {
+      note(Printable.of("The ticket does not work while " + state.hold().describe() + " is open."));
+    }
     if (state.ends() != null && (ends == null || state.ends().plusMillis(1).isBefore(ends))) {
       note("It still ends at %s. To change that, add --extends %<s".formatted(state.ends()));
       return Exit.LOOK_AGAIN;
     }
-    return Exit.DONE;
+    return state.hold() == null ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,8 @@ import picocli.CommandLine.Parameters;
       RecoverCommands.Apply.class,
       RecoverCommands.Confirm.class,
       RecoverCommands.Progress.class,
-      RecoverCommands.Finish.class
+      RecoverCommands.Finish.class,
+      LostRowsCommand.class
     })
 public final class RecoverCommands {
   private RecoverCommands() {}
@@ -131,8 +133,20 @@ public final class RecoverCommands {
   static final class Confirm extends Step {
     @Parameters(
         paramLabel = "FILE",
+        arity = "1..*",
         description = "CSV or JSON Lines with patient, app, scope, since, and perhaps ends.")
-    Path file = Path.of("");
+    List<Path> files = List.of();
+
+    @Option(
+        names = "--consents",
+        description = "The files are a whole export of FHIR R4 Consents instead.")
+    boolean consents;
+
+    @Option(
+        names = "--zone",
+        paramLabel = "ZONE",
+        description = "The time zone of Consents' dates without a time. Default: this machine's.")
+    ZoneId zone = ZoneId.systemDefault();
 
     @Option(
         names = "--exported",
@@ -161,7 +175,23 @@ public final class RecoverCommands {
       if (report != null && Files.exists(report)) {
         throw new IllegalArgumentException(report + " exists; name a new file for the report");
       }
+      if (!consents && files.size() > 1) {
+        throw new IllegalArgumentException("give one file of rows at a time");
+      }
       var _ = state();
+      if (!consents) {
+        return confirm(files.getFirst());
+      }
+      Path rows = Files.createTempFile("fenceline-export", ".jsonl");
+      try {
+        new ConsentExport(this::note).write(files, exported, zone, rows);
+        return confirm(rows);
+      } finally {
+        Files.delete(rows);
+      }
+    }
+
+    private Exit confirm(Path file) throws IOException {
       BulkFile rows = reading.checkExport(file, this::note);
       BulkSummary summary;
       try (RowReport rowReport = new RowReport(rows.rows(), report, this::note)) {

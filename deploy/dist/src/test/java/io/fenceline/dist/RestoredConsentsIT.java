@@ -2,6 +2,7 @@ package io.fenceline.dist;
 
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
@@ -111,6 +112,29 @@ class RestoredConsentsIT {
     shell.fenceline("consent new.json").expect(4);
     assertThat(List.of(live("denied"), live("ended"), live("renewed")))
         .containsExactly(false, false, true);
+  }
+
+  @Test
+  void aBarThatCameAfterTheBackupOutlivesTheRestore(@TempDir Path directory) throws Exception {
+    shell = Shell.in(directory);
+    shell.ok("up --port 0");
+    String backup = shell.ok("backup n1 --json").json().get("directory").asText();
+    shell.run(List.of("cp", "-r", backup, "backup")).expect(0);
+    shell.ok("grant --patient ann --app breached --scope labs");
+    shell.ok("revoke --app breached --case C --bar breach");
+    shell.ok("bundle case.bundle --case C");
+    restore();
+
+    for (int run = 0; run < 2; run++) {
+      shell.ok("revoke --evidence case.bundle");
+    }
+
+    try (var client = FencelineClient.open(shell.file(".fenceline/client.json"))) {
+      Target target = Targets.grant("bob", "breached", "labs");
+      Grant anew = new Grant(target, await(client.lookUp(target)).epoch());
+      assertThatThrownBy(() -> await(client.grant(anew))).hasMessageContaining("case 'C'");
+      assertThat(await(client.holds(0, null)).holds()).hasSize(1);
+    }
   }
 
   @Test

@@ -207,7 +207,8 @@ public interface Guard extends AutoCloseable {
 
   /**
    * Whether the ticket is known to be from another cluster than the one this host serves, as every
-   * ticket from before a restore is. No effect under it can start here. False permits nothing.
+   * ticket from before a restore is, or from the gap of a recovery. No effect under it can start
+   * here. False permits nothing.
    */
   boolean isForeign(Ticket ticket);
 

@@ -2,12 +2,15 @@ package io.fenceline.fhir;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Recovered;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Consents, and Bundles of them, that are all read before any is applied. It serves the {@code
@@ -69,6 +72,13 @@ public final class ConsentBatch {
     boolean lacksPages = pages.areIncomplete() && !overrule;
     Standing standing = new Standing((id, grant) -> mayExtend, id -> overrule, lacksPages, false);
     new Reconciler(client, mode, standing, outcome).run(versions, threads);
+  }
+
+  /**
+   * Takes all that was added for a whole export, and says since when each of its grants has stood.
+   */
+  public Stream<Recovered.Standing> standing(Instant exported) {
+    return UnbrokenPermits.of(versions, exported);
   }
 
   private void addEntry(String place, Element entry) {

@@ -1033,6 +1033,10 @@ paths:
           in: query
           description: Whether the backup gets copies of the archived files, as far as time and the disk's room allow.
           schema: { type: boolean, default: true }
+        - name: to
+          in: query
+          description: Storage that every node mounts. The backup goes there, and from now on so does old history.
+          schema: { type: string }
       responses:
         "200":
           description: Where the backup is, on the node.

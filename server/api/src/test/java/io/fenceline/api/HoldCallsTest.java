@@ -56,6 +56,7 @@ class HoldCallsTest extends OnThreeNodes {
     Receipt lift = await(client.lift(first.id(), ""));
     long second = await(client.hold(bo, "repeats", "why")).id();
 
+    assertThat(await(client.summary(first.id(), second)).endedNothing()).isEmpty();
     assertThat(await(client.lift(first.id(), ""))).isEqualTo(lift);
     refused(client.hold(bo, "repeats", "why", "first"), Kind.NOT_DONE);
     refused(client.revokeHeld(first.id(), ""), Kind.NOT_DONE);

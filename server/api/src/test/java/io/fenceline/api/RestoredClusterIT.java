@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.fenceline.client.HeldBy;
 import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FreePorts;
@@ -43,6 +44,23 @@ class RestoredClusterIT extends OnOwnNodes {
     for (String node : NODES) {
       assertThat(config(node).state().resolve("restored")).doesNotExist();
     }
+  }
+
+  @Test
+  void aRestoreFromASurvivorKeepsItsBarsAndReceipts() throws Exception {
+    long bar = client.revokeAndBar("breached", "C", "breach", "bar").join().id();
+    String survivor = leader();
+    cluster.log.stopAll();
+    Path kept = directory.resolve("survivor");
+    FileUtils.copyDirectory(config(survivor).data().toFile(), kept.toFile());
+
+    restore(kept);
+    cluster.log.startAll();
+    awaitReady(NODES);
+
+    assertThat(client.lookUp(Targets.grant("p", "breached", "labs")).join().hold())
+        .isEqualTo(new HeldBy(bar, "C"));
+    assertThat(client.completeReceipt(bar).join().caseReference()).isEqualTo("C");
   }
 
   @Test

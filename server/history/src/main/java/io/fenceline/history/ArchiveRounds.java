@@ -24,11 +24,16 @@ import org.slf4j.LoggerFactory;
 final class ArchiveRounds {
   private static final Duration PERIOD = Duration.ofSeconds(30);
   private static final int ROUNDS_PER_SCRUB = 20;
+
+  /** With nowhere to move history to, this many eras are reported. They take about 4 GB. */
+  private static final int MANY_ERAS = 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(ArchiveRounds.class);
 
   private final HistoryWriter writer;
   private final Archives archives;
   private final List<Path> directories;
+  private final Dropping dropping;
   private final String node;
   private final int serial;
   private final RoundWatch watch = new RoundWatch();
@@ -41,10 +46,12 @@ final class ArchiveRounds {
   private volatile List<String> trouble = List.of();
 
   ArchiveRounds(HistoryWriter writer, Archives archives, String node) {
-    this(writer, archives, node, 0);
+    this(writer, archives, Dropping.NEVER, node, 0);
   }
 
-  private ArchiveRounds(HistoryWriter writer, Archives archives, String node, int serial) {
+  private ArchiveRounds(
+      HistoryWriter writer, Archives archives, Dropping dropping, String node, int serial) {
+    this.dropping = dropping;
     this.writer = writer;
     this.archives = archives;
     this.directories = archives.directories();
@@ -53,10 +60,10 @@ final class ArchiveRounds {
   }
 
   /** Ends these rounds, and returns those for other directories. */
-  ArchiveRounds moveTo(List<Path> others) {
+  ArchiveRounds moveTo(List<Path> others, Dropping when) {
     thread.shutdownNow();
     archives.use(others);
-    ArchiveRounds next = new ArchiveRounds(writer, archives, node, serial + 1);
+    ArchiveRounds next = new ArchiveRounds(writer, archives, when, node, serial + 1);
     if (periodic) {
       next.repeat();
     }
@@ -105,7 +112,9 @@ final class ArchiveRounds {
     try {
       boolean unused =
           directories.isEmpty() && writer.head().eras().stream().noneMatch(Era::archived);
-      found = unused ? List.of() : archive(writer.acquire(), scrub);
+      List<String> ifUnused =
+          writer.head().eras().size() < MANY_ERAS ? List.of() : List.of(Archiver.NOT_BACKED_UP);
+      found = unused ? ifUnused : archive(writer.acquire(), scrub);
     } catch (IOException | RuntimeException e) {
       found = List.of(Objects.requireNonNullElse(e.getMessage(), e.toString()));
     }
@@ -118,7 +127,7 @@ final class ArchiveRounds {
   private List<String> archive(HistoryStore store, long scrub) throws IOException {
     try {
       // An earlier list's round may still be writing its draft.
-      return new Archiver(store, directories, node, node + "." + serial)
+      return new Archiver(store, directories, dropping, node, node + "." + serial)
           .round(
               scrub,
               Stream.concat(trouble.stream(), archives.takeDoubted().stream()).toList(),

@@ -21,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * <p>An era may be dropped only once directories on two or more file systems each hold a copy that
  * this node has just compared with its own records, and that another node has vouched for <em>in
  * that directory</em>. The second rule proves that the directories are shared: were they local
- * disks, the era would vanish as nodes were replaced.
+ * disks, the era would vanish as nodes were replaced. {@link Dropping} says when the backups alone
+ * will do, and when nothing will.
  */
 final class Archiver {
   /** Has the store keep only this of an era. */
@@ -31,6 +32,9 @@ final class Archiver {
 
   static final int MIN_COPIES = 2;
 
+  static final String NOT_BACKED_UP =
+      "old history stays on this node until a backup holds it; run 'fenceline backup NODE --to DIR'";
+
   /** The newest eras stay in the store, since most requests are for them. */
   private static final int HOT_ERAS = 2;
 
@@ -38,6 +42,7 @@ final class Archiver {
 
   private final HistoryStore store;
   private final List<Path> directories;
+  private final Dropping dropping;
   private final String node;
   private final String drafter;
 
@@ -49,7 +54,8 @@ final class Archiver {
    *
    * @param drafter names its unfinished files, and no other archiver's
    */
-  Archiver(HistoryStore store, List<Path> directories, String node, String drafter)
+  Archiver(
+      HistoryStore store, List<Path> directories, Dropping dropping, String node, String drafter)
       throws IOException {
     Set<Path> distinct = new LinkedHashSet<>();
     Set<Object> devices = new HashSet<>();
@@ -61,7 +67,11 @@ final class Archiver {
         unfit.add(directory + " is not the absolute path of a directory");
       }
     }
-    if (distinct.size() < MIN_COPIES && unfit.isEmpty()) {
+    if (dropping == Dropping.ONCE_BACKED_UP) {
+      if (!devices.add(Files.getAttribute(store.directory(), "unix:dev"))) {
+        unfit.add("the backups are on this node's own file system, so it keeps its history");
+      }
+    } else if (distinct.size() < MIN_COPIES && unfit.isEmpty()) {
       throw new IOException("the archive needs at least " + MIN_COPIES + " different directories");
     }
     if (devices.size() < MIN_COPIES && unfit.isEmpty()) {
@@ -69,6 +79,7 @@ final class Archiver {
           "the directories are all on one file system, so nothing more is moved there; add one on other storage");
     }
     this.store = store;
+    this.dropping = dropping;
     this.directories = List.copyOf(distinct);
     this.node = node;
     this.drafter = drafter;
@@ -85,6 +96,9 @@ final class Archiver {
     List<Era> eras = store.head().eras();
     List<Era> old = eras.subList(0, Math.max(0, eras.size() - HOT_ERAS));
     List<String> trouble = new ArrayList<>(unfit);
+    if (dropping == Dropping.NEVER && !old.stream().allMatch(Era::archived)) {
+      trouble.add(NOT_BACKED_UP);
+    }
     for (Era era : old) {
       if (ended.getAsBoolean()) {
         break;
@@ -139,8 +153,11 @@ final class Archiver {
   }
 
   private void archive(Era era, Dropper dropper) throws IOException, RocksDBException {
-    if (copies(era).stream().allMatch(copy -> Files.exists(voucher(copy, node)))
-        && !isVouchedByOthers(era)) {
+    boolean compared = copies(era).stream().allMatch(copy -> Files.exists(voucher(copy, node)));
+    if (compared && dropping == Dropping.NEVER) {
+      return;
+    }
+    if (compared && !isVouchedByOthers(era)) {
       throw new IOException(
           "kept on this node until another node has read it in each archive directory; are they shared?");
     }
@@ -155,7 +172,7 @@ final class Archiver {
         Files.write(voucher(copy, node), new byte[0]);
       }
     }
-    if (isVouchedByOthers(era)) {
+    if (dropping != Dropping.NEVER && isVouchedByOthers(era)) {
       dropper.drop(era, remnant);
     }
   }

@@ -151,7 +151,12 @@ public final class History implements AutoCloseable {
 
   /** Sets the directories that old history moves to and is read from. With none, all is kept. */
   public void archiveTo(List<Path> directories) {
-    rounds = rounds.moveTo(directories);
+    archiveTo(directories, Dropping.ONCE_ARCHIVED);
+  }
+
+  /** The same, with the rule for dropping what they hold. */
+  public void archiveTo(List<Path> directories, Dropping dropping) {
+    rounds = rounds.moveTo(directories, dropping);
   }
 
   /** Has a round of archiving run now, and not only when it is next due. */

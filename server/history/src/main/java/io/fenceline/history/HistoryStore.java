@@ -255,4 +255,8 @@ final class HistoryStore {
   static void delete(Path directory) throws IOException {
     MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
   }
+
+  Path directory() {
+    return directory;
+  }
 }

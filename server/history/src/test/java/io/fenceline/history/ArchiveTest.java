@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.receipt.Manifest.Selection;
@@ -18,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -282,18 +282,41 @@ class ArchiveTest extends Nodes {
   }
 
   @Test
-  @KnownBug(name = "archive-is-the-only-copy", failsWith = "a receipt after the archive's loss")
   void aSavedStateOutlivesTheLossOfTheArchive() throws Exception {
-    archiveBoth();
+    archiveBoth(archives, Dropping.NEVER);
+    assertThat(files(archives.getFirst(), ".seg")).isNotEmpty();
+    assertThat(first.archiveTrouble()).containsExactly(Archiver.NOT_BACKED_UP);
+    assertNothingDropped();
+
+    List<Path> withBackups = new ArrayList<>(archives);
+    withBackups.add(Files.createDirectory(elsewhere.resolve("backups")));
+    archiveBoth(withBackups, Dropping.ONCE_ARCHIVED);
+    assertThat(first.checkArchive()).as("what has been dropped").isNotEmpty();
     History fresh = restoredFrom(first);
     for (Path archive : archives) {
       Files.delete(files(archive, ".seg").getFirst());
     }
-    fresh.archiveTo(archives);
+    fresh.archiveTo(withBackups);
 
-    assertThat(catchThrowable(() -> fresh.compact(1)))
-        .as("a receipt after the archive's loss")
-        .isNull();
+    assertThat(fresh.compact(1)).as("a receipt after the archive's loss").isPresent();
+  }
+
+  @Test
+  void withNoArchiveANodeDropsWhatBackupsOnOtherStorageHold() throws Exception {
+    archiveBoth(List.of(archives.getFirst()), Dropping.ONCE_BACKED_UP);
+    assertThat(first.archiveTrouble()).singleElement().asString().contains("own file system");
+    assertNothingDropped();
+
+    archiveBoth(List.of(archives.getLast()), Dropping.ONCE_BACKED_UP);
+    assertThat(first.archiveTrouble()).isEmpty();
+    assertThat(first.checkArchive()).isNotEmpty().allMatch(ArchivedFile::sound);
+    script.assertHeldBy(first, 97);
+  }
+
+  private void archiveBoth(List<Path> directories, Dropping dropping) {
+    first.archiveTo(directories, dropping);
+    second.archiveTo(directories, dropping);
+    List.of(first, second, first).forEach(history -> history.archiveRound(NO_SCRUB));
   }
 
   @ParameterizedTest

@@ -3,12 +3,15 @@ package io.fenceline.log;
 import com.google.common.base.Splitter;
 import io.fenceline.history.ArchivedFile;
 import io.fenceline.history.TableFiles;
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -72,9 +75,46 @@ public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
             "no archive directory had a sound copy of " + String.join("; nor of ", unsound));
   }
 
-  /** Where a backup has its own copies of those files, unless they were left out. */
+  /**
+   * Where a backup has its own copies of those files, unless they were left out. Backups that are
+   * sent to one storage share those of its directory.
+   */
   public static Path copiesIn(Path backup) {
     return backup.resolve("archive");
+  }
+
+  /**
+   * Copies the eras that a backup storage lacks from these directories. It takes those that came
+   * after the backup too, since a former storage may have their only copy.
+   */
+  public void copyInto(Path storage) throws IOException {
+    Path into = Files.createDirectories(copiesIn(storage));
+    for (Path directory : directories.stream().map(Path::of).filter(Files::isDirectory).toList()) {
+      try (var eras = Files.newDirectoryStream(directory, "era-*.seg")) {
+        for (Path era : eras) {
+          copyIfLacking(era, into.resolve(era.getFileName()));
+        }
+      }
+    }
+    DurableFiles.sync(into);
+    DurableFiles.sync(storage);
+  }
+
+  private static void copyIfLacking(Path era, Path copy) throws IOException {
+    if (Files.exists(copy)) {
+      return;
+    }
+    Path draft = copy.resolveSibling("backup-" + UUID.randomUUID() + ".partial");
+    try {
+      TableFiles.check(Files.copy(era, draft));
+      DurableFiles.sync(draft);
+      Files.move(draft, copy, StandardCopyOption.ATOMIC_MOVE);
+    } catch (TableFiles.DamageException _) {
+      // Another directory may have a sound copy, and the backup's reply names what is still
+      // missing.
+    } finally {
+      Files.deleteIfExists(draft);
+    }
   }
 
   /** The files that none of these places has, or has only cut short. A hung place has no more. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -105,13 +106,7 @@ public final class Backups {
     check(backup);
     Path staged = Files.createTempDirectory(Files.createDirectories(parent(directory)), RESTORED);
     Path copy = staged.resolve(RESTORED);
-    for (Path file : files(backup)) {
-      Path target = copy.resolve(backup.relativize(file));
-      MoreFiles.createParentDirectories(target);
-      Files.copy(file, target);
-    }
-    checkSums(copy, Files.readAllLines(backup.resolve(SUMS)));
-    Files.copy(backup.resolve(SUMS), copy.resolve(SUMS));
+    copy(backup, copy);
     sync(staged);
     Files.move(staged, directory);
     DurableFiles.sync(parent(directory));
@@ -134,6 +129,19 @@ public final class Backups {
     }
   }
 
+  /** Moves a backup that has no copies of the archive into other storage, and returns it there. */
+  public static Path moveInto(Path backup, Path storage) throws IOException {
+    Path moved =
+        Files.createDirectory(
+            storage.resolve(backup.getFileName()),
+            PosixFilePermissions.asFileAttribute(Files.getPosixFilePermissions(backup)));
+    copy(backup, moved);
+    sync(moved);
+    ArchiveList.read(backup).copyInto(storage);
+    MoreFiles.deleteRecursively(backup, RecursiveDeleteOption.ALLOW_INSECURE);
+    return moved;
+  }
+
   /** Writes the checksums last, so that an unfinished backup has none. */
   static Path seal(Path backup) {
     try {
@@ -144,6 +152,16 @@ public final class Backups {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static void copy(Path backup, Path copy) throws IOException {
+    for (Path file : files(backup)) {
+      Path target = copy.resolve(backup.relativize(file));
+      MoreFiles.createParentDirectories(target);
+      Files.copy(file, target);
+    }
+    checkSums(copy, Files.readAllLines(backup.resolve(SUMS)));
+    Files.copy(backup.resolve(SUMS), copy.resolve(SUMS));
   }
 
   private static void checkSums(Path directory, List<String> expected) throws IOException {

@@ -1,6 +1,5 @@
 package io.fenceline.log;
 
-import com.google.common.base.Splitter;
 import com.google.common.io.Closer;
 import io.fenceline.base.Clock;
 import io.fenceline.history.History;
@@ -28,7 +27,6 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
@@ -40,8 +38,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A running log node: the replicated log, the ledger and history that it builds, and agents. */
 public final class LogNode implements Service, AutoCloseable {
@@ -50,6 +46,9 @@ public final class LogNode implements Service, AutoCloseable {
 
   /** The setting that lists the archive's directories, with commas between them. */
   public static final String ARCHIVE = "archive";
+
+  /** The setting that names the directory that backups were last sent to. */
+  public static final String BACKUPS = "backups";
 
   /** Begins each of a node's warnings that is about the archive. */
   public static final String ARCHIVE_WARNING = "archive: ";
@@ -63,7 +62,6 @@ public final class LogNode implements Service, AutoCloseable {
           .setRequest(Request.newBuilder().setSetting(SettingRequest.newBuilder().setKey("mark")))
           .build();
 
-  private static final Logger LOG = LoggerFactory.getLogger(LogNode.class);
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final String name;
@@ -87,7 +85,7 @@ public final class LogNode implements Service, AutoCloseable {
   private final AtomicBoolean stopped = new AtomicBoolean();
   private long lastChoresNanos = System.nanoTime();
   private volatile @Nullable Instant agreedTime;
-  private String archiveSetting = "";
+  private final ArchiveSettings archiveSettings = new ArchiveSettings();
 
   /** Starts a node. It answers once its start gate has opened and it knows a leader. */
   public static LogNode start(LogOptions options) throws IOException {
@@ -354,7 +352,7 @@ public final class LogNode implements Service, AutoCloseable {
 
   /** Runs on the core's thread. */
   private void chores(Core core) {
-    followArchiveSetting();
+    archiveSettings.follow(settings(), history());
     loggedWithdrawals.forget(state.ledger()::holds);
     catchUp.step(core, state.ledger(), log.leader().isPresent(), clock.bootNanos());
     barrier.step(core, state.ledger(), clock.bootNanos());
@@ -375,22 +373,5 @@ public final class LogNode implements Service, AutoCloseable {
     }
     gauges.update(core.ownStatus(), core.oldestOpenNanos());
     heap.fit(state.ledger().grantCount(), state.ledger().endDates().inMemory());
-  }
-
-  /** After every step, since a snapshot that was just loaded may lack the archived eras. */
-  private void followArchiveSetting() {
-    String setting = settings().getOrDefault(ARCHIVE, "");
-    if (!setting.equals(archiveSetting)) {
-      archiveSetting = setting;
-      Splitter commas = Splitter.on(',').omitEmptyStrings().trimResults();
-      try {
-        history().archiveTo(commas.splitToStream(setting).map(Path::of).toList());
-      } catch (InvalidPathException e) {
-        // This process's locale cannot spell it. The entry is committed, and will be replayed.
-        LOG.error("cannot use the archive, so this node keeps its history: {}", e.getMessage());
-        history().archiveTo(List.of());
-      }
-      history().archiveSoon();
-    }
   }
 }

@@ -5,8 +5,9 @@ import static io.fenceline.protocol.pb.LogEntry.KindCase.RENEWALS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.fenceline.harness.KnownBug;
+import io.fenceline.base.CellValues;
 import io.fenceline.log.core.Committed;
+import io.fenceline.log.time.ClockJumps;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Event;
@@ -31,9 +32,11 @@ import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.time.Interval;
+import io.fenceline.raft.time.Stamp;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -536,14 +539,86 @@ class EndDatesTest extends OnOneNode {
   }
 
   @Test
-  @KnownBug(name = "wrong-clocks-move-end-dates", failsWith = "revoked before its end")
   void clocksThatAreAllAheadEndNoGrantEarly() {
     assertThat(grant(item(LABS, 0, 3_600_000)).getTicket()).isNotEmpty();
 
     node.wallErrorMicros = 7_200_000_000L;
     node.pass(1_000);
 
-    assertThat(revoked()).as("revoked before its end").isEmpty();
+    assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
+    assertThat(CellValues.isHeld(node.ledger.cells().get(0))).isTrue();
+
+    node.elect();
+    node.wallErrorMicros = 0;
+    node.pass(1_000);
+    assertThat(CellValues.isHeld(node.ledger.cells().get(0))).isFalse();
+    assertThat(node.ledger.holds().count()).isZero();
+    assertThat(node.ledger.revokeCount()).isZero();
+
+    node.skip(Duration.ofHours(1));
+    assertThat(node.ledger.revokeCount()).as("at its true end").isOne();
+  }
+
+  @Test
+  void anEndThatIsGivenWhileTheClocksAreAheadIsNotPutOff() {
+    grant(item(LABS, 0, 0));
+    node.wallErrorMicros = 7_200_000_000L;
+    node.pass(1_000);
+    grant(item(LABS, 0, 600_000));
+    node.pass(1_000);
+    node.wallErrorMicros = 0;
+    node.pass(1_000);
+    assertThat(node.ledger.apps().liveGrants()).isOne();
+
+    node.skip(Duration.ofMinutes(10));
+    assertThat(node.ledger.apps().liveGrants()).isZero();
+  }
+
+  @Test
+  void clocksThatJumpBackLetNoGrantOutliveItsEnd() {
+    node.skip(Duration.ofHours(3));
+    grant(item(LABS, 0, Duration.ofHours(4).toMillis()));
+    node.wallErrorMicros = -7_200_000_000L;
+    node.pass(1_000);
+    assertThat(node.ledger.position()).isZero();
+
+    node.skip(Duration.ofHours(1));
+    assertThat(CellValues.isHeld(node.ledger.cells().get(0))).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+
+    node.skip(Duration.ofHours(2));
+    assertThat(node.ledger.revokeCount()).as("once it has come by both times").isOne();
+    assertThat(node.ledger.holds().count()).isZero();
+  }
+
+  @Test
+  void aJumpThatStandsForADayIsBelieved() {
+    Target other = OneNode.target("other", "diary", "labs");
+    grant(item(LABS, 0, Duration.ofDays(20).toMillis()));
+    grant(item(other, 0, Duration.ofDays(10).toMillis()));
+    node.wallErrorMicros = Duration.ofDays(30).toNanos() / 1_000;
+    node.pass(1_000);
+    node.revoke(other);
+
+    node.skip(Duration.ofHours(23));
+    assertThat(node.ledger.apps().liveGrants()).isOne();
+    node.skip(Duration.ofHours(2));
+    assertThat(node.ledger.apps().liveGrants()).isZero();
+    assertThat(node.ledger.revokeCount()).as("each is revoked once").isEqualTo(2);
+    assertThat(node.ledger.holds().count()).isZero();
+  }
+
+  @Test
+  void aNodeThatStartedAfterAJumpLearnsItFromTheLogAndCountsItOnce() {
+    long hour = 3_600_000_000L;
+    ClockJumps late = new ClockJumps();
+    assertThat(late.observe(new Stamp(0, new Interval(hour, hour)), hour)).isEqualTo(hour);
+    assertThat(late.observe(new Stamp(0, new Interval(0, 0)), hour)).isZero();
+
+    ClockJumps slow = new ClockJumps();
+    assertThat(slow.observe(new Stamp(0, new Interval(0, 0)), hour)).isEqualTo(hour);
+    assertThat(slow.observe(new Stamp(0, new Interval(0, hour)), hour)).isEqualTo(hour);
+    assertThat(slow.observe(new Stamp(0, new Interval(hour, hour)), hour)).isEqualTo(hour);
   }
 
   /** Applies the first entry of its ends, and returns a grant that is only announced. */

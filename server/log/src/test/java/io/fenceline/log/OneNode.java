@@ -34,6 +34,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -165,6 +166,12 @@ final class OneNode implements ReplicatedLog, Clock {
         applyNext();
       }
     }
+  }
+
+  /** Leaps over a long time, and then passes a second. */
+  void skip(Duration time) {
+    nanos += time.toNanos();
+    pass(1_000);
   }
 
   /** While commits are off, passes a millisecond in which the oldest entry commits. */

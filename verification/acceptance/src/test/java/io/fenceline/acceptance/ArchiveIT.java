@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.Directories;
+import io.fenceline.harness.Wait;
 import io.fenceline.receipt.Receipt;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,10 +32,21 @@ class ArchiveIT extends OnSite {
     // The copies must be on different file systems.
     Path second = Files.createDirectory(site.shared("archive-b"));
 
-    site.ok("archive --set " + first + "," + second);
+    // Nothing is dropped until a backup holds it too.
+    client.setArchive(List.of(first.toString(), second.toString())).get();
+    Wait.until(
+        "the alert",
+        Site.PATIENCE,
+        () -> client.archive().get().trouble().toString().contains("until a backup holds it"));
+    Path storage = Files.createDirectory(site.file("backups"));
+    assertThat(Path.of(site.ok("backup n2 --to " + storage).get("directory").asText()))
+        .hasParent(storage)
+        .isDirectoryContaining("glob:**/SHA256SUMS");
     for (String node : FOUNDERS) {
       site.process(node).awaitOutput("is now in the archive alone");
     }
+    Wait.until("the alert to end", Site.PATIENCE, () -> client.archive().get().trouble().isEmpty());
+    site.ok("archive --set " + first + "," + second);
     traffic.finish();
     assertServed(oldest, FOUNDERS);
     assertThat(client.search(Search.of(Targets.patient("old-3"))).get().receipts())
@@ -57,8 +69,13 @@ class ArchiveIT extends OnSite {
     assertThat(backup.resolve("archive")).isDirectoryContaining("glob:**/era-000001-*.seg");
     assertThat(site.ok("backup n2 --without-archive").get("archive_files")).hasSize(1);
     assertThat(Files.readString(backup.resolve("ARCHIVE"))).containsPattern("era-000001-.* 1 20");
+    Path next = Files.createDirectory(site.file("other-backups"));
+    assertThat(site.ok("backup n2 --to " + next).get("archive_files")).isEmpty();
+    assertThat(next.resolve("archive")).isDirectoryContaining("glob:**/era-000001-*.seg");
+    Files.move(next, site.file("gone-too"));
     Path away = Files.move(second, site.shared("away"));
     Files.move(first, site.file("also-away"));
+    Directories.delete(storage);
     assertThat(site.run(4, "backup n2"))
         .contains("The backup is in", "no archive directory", "receipts 1 to 20");
     site.kill(FOUNDERS);

@@ -43,6 +43,9 @@ class RecoverIT extends OnSite {
       old.put(patient, grant(patient));
     }
     Ticket ofBarred = Ticket.parse(client.grant(Grant.of("stands", "breached", "labs")).get());
+    Files.writeString(
+        site.file("Consent.ndjson"), consent("kept", LONG_AGO) + consent("rewritten", LONG_AGO));
+    site.ok("consent Consent.ndjson");
     Receipt early = client.revoke(of("before")).await();
     Path backup = new Recovery(site).backUp();
     Ticket afterBackup = grant("later");
@@ -74,13 +77,17 @@ class RecoverIT extends OnSite {
     assertThat(confirm(2, tooEarly)).contains("before the old log stopped");
     assertThat(grant("stands")).as("an ordinary grant").isEqualTo(old.get("stands"));
     assertThat(job(guard, old.get("stands"))).isEqualTo("LEASE_EXPIRED");
-    assertThat(confirm(4, Instant.now())).contains("4 confirmed", "still holds 1 grants");
+    assertThat(confirm(4, Instant.now())).contains("6 confirmed", "still holds 1 grants");
 
     awaitWorking(guard, old.get("stands"), afterBackup, grant("fresh"));
     assertTakenAway(guard, old, ofBarred);
     Ticket renewed = Ticket.parse(client.grant(new Grant(of("again"), 1)).get());
     awaitWorking(guard, renewed);
     assertLost(guard, ofGap, givenAgain, wasDead);
+    Files.write(site.file("rows"), List.of("1|" + renewed, "2|{" + renewed + "," + ofGap + "}"));
+    assertThat(site.run(4, "recover lost rows --shared " + site.shared("h1")))
+        .contains("2|")
+        .doesNotContain("1|");
     assertThat(site.run(0, "recover finish --revoke")).contains("absent sleep labs");
     assertThat(job(guard, old.get("absent"))).isNotEqualTo("RAN");
     assertServed(List.of(early), FOUNDERS);
@@ -90,10 +97,29 @@ class RecoverIT extends OnSite {
     site.stop(List.of("h1"));
     recover(_ -> backup, guard, old.get("stands"));
     site.ok("recover apply --table " + tables());
-    assertThat(confirm(4, Instant.now())).contains("3 confirmed", "still holds 0 grants");
+    Files.writeString(
+        site.file("Consent.ndjson"),
+        consent("kept", LONG_AGO) + consent("rewritten", tooEarly.toString()));
+    assertThat(site.run(4, "recover confirm --consents Consent.ndjson --exported " + Instant.now()))
+        .contains("1 confirmed", "1 not shown to have stood");
+    assertThat(confirm(4, Instant.now()))
+        .contains("4 confirmed", "1 confirmed by an earlier run", "still holds 0 grants");
     awaitWorking(guard, old.get("stands"));
     assertTakenAway(guard, old, ofBarred);
     assertLost(guard, afterBackup, ofGap, givenAgain, wasDead, renewed);
+  }
+
+  private static String consent(String patient, String written) {
+    return
+"""
+{"resourceType":"Consent","id":"%1$s","status":"active","meta":{"lastUpdated":"%2$s"},
+ "dateTime":"2020-01-01","patient":{"reference":"Patient/%1$s"},
+ "scope":{"coding":[{"system":"http://terminology.hl7.org/CodeSystem/consentscope","code":"patient-privacy"}]},
+ "provision":{"type":"permit","actor":[{"role":{"coding":[{"system":"http://terminology.hl7.org/CodeSystem/v3-ParticipationType","code":"IRCP"}]},
+ "reference":{"identifier":{"value":"sleep"}}}],
+         "class":[{"system":"http://hl7.org/fhir/resource-types","code":"Observation"}]}}
+"""
+        .formatted(patient, written);
   }
 
   private static Target of(String patient) {
@@ -130,6 +156,10 @@ class RecoverIT extends OnSite {
     Stream.of(standing).forEach(patient -> rows.add(patient + ",sleep,labs," + LONG_AGO));
     rows.add("stands,breached,labs," + LONG_AGO);
     rows.add("steady,traffic,labs," + LONG_AGO);
+    for (String patient : List.of("kept", "rewritten")) {
+      Target given = client.grantsOf(Targets.patient(patient)).join().getFirst().target();
+      rows.add(String.join(",", given.patient(), given.app(), given.scope(), LONG_AGO));
+    }
     rows.add("absent,sleep,labs," + Instant.now());
     Files.write(site.file("export.csv"), rows);
   }

@@ -17,6 +17,7 @@ import io.fenceline.client.Archive;
 import io.fenceline.client.Backup;
 import io.fenceline.history.ArchivedFile;
 import io.fenceline.log.ArchiveList;
+import io.fenceline.log.Backups;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -27,6 +28,7 @@ import io.fenceline.receipt.Signer;
 import io.vertx.core.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -43,6 +46,11 @@ import org.slf4j.LoggerFactory;
 public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryReader receipts) {
   private static final Logger LOG = LoggerFactory.getLogger(AdminEndpoints.class);
 
+  /** A mount can hang, and must then hold up nothing else. */
+  private static final Executor STORAGE = Thread.ofPlatform().name("api-backup").daemon()::start;
+
+  private static final String DIRECTORY = "/[^,\\p{Cntrl}]*";
+
   public List<Endpoint> all() {
     Set<Role> roles = Set.of(Role.ADMIN);
     return List.of(
@@ -50,7 +58,7 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
         Endpoint.of("DELETE /v1/nodes/{name}", roles, RequestKind.ADMIN, this::removeNode),
         Endpoint.of("PUT /v1/archive", roles, RequestKind.ADMIN, this::setArchive),
         Endpoint.of("GET /v1/archive", roles, RequestKind.ADMIN, this::archive),
-        Endpoint.of("POST /v1/backups?archive", roles, RequestKind.ADMIN, this::backUp),
+        Endpoint.of("POST /v1/backups?archive&to", roles, RequestKind.ADMIN, this::backUp),
         Endpoint.of("POST /v1/compactions", roles, RequestKind.ADMIN, this::compact));
   }
 
@@ -58,7 +66,7 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
     return call.body()
         .map(body -> RequestReader.texts(body, "directories"))
         .compose(directories -> {
-          if (!directories.stream().allMatch(path -> path.matches("/[^,\\p{Cntrl}]*"))) {
+          if (!directories.stream().allMatch(path -> path.matches(DIRECTORY))) {
             throw INVALID.because("each directory must be an absolute path with no comma");
           }
           String value = String.join(",", directories);
@@ -150,19 +158,67 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
   }
 
   private Future<Reply> backUp(ApiCall call) {
+    String storage = call.parameters().text("to").orElse(null);
+    if (storage != null) {
+      return backUpTo(call, storage);
+    }
     boolean withArchive = call.parameters().choice("archive", "true", "false").equals("true");
     return attempt(call, () -> log.service().backUp(withArchive))
         .onSuccess(directory -> note(call, "backed up to " + directory))
-        .compose(directory -> call.offload(receipts.workers(), () -> describe(directory)));
+        .compose(
+            directory -> call.offload(receipts.workers(), () -> describe(directory, directory)));
   }
 
-  private Reply describe(Path backup) {
+  /** The nodes then keep old history in that storage too, once for all of its backups. */
+  private Future<Reply> backUpTo(ApiCall call, String directory) {
+    if (!directory.matches(DIRECTORY)) {
+      throw INVALID.because("'to' must be an absolute path with no comma");
+    }
+    Path storage = valid(() -> Path.of(directory));
+    return attempt(
+            call,
+            () ->
+                CompletableFuture.runAsync(() -> requireDirectory(storage), STORAGE)
+                    .thenCompose(_ -> log.service().backUp(false))
+                    .thenApplyAsync(backup -> move(backup, storage), STORAGE))
+        .compose(backup ->
+            set(call, LogNode.BACKUPS, directory, "backed up to " + backup)
+                .compose(_ -> call.offload(STORAGE, () -> describeStored(backup, storage))));
+  }
+
+  /** Until the setting changed, the nodes may have moved more eras to the former storage. */
+  private Reply describeStored(Path backup, Path storage) {
+    try {
+      ArchiveList.read(backup).copyInto(storage);
+      return describe(backup, storage);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void requireDirectory(Path storage) {
+    if (!Files.isDirectory(storage)) {
+      throw new IllegalArgumentException(storage + " is not a directory on " + node);
+    }
+  }
+
+  private static Path move(Path backup, Path storage) {
+    try {
+      return Backups.moveInto(backup, storage);
+    } catch (IOException e) {
+      LOG.warn("cannot move a backup to {}", storage, e);
+      throw new IllegalStateException(
+          "the backup stays in " + backup + ", since it could not be moved: " + e);
+    }
+  }
+
+  private Reply describe(Path backup, Path withCopies) {
     try {
       ArchiveList archive = ArchiveList.read(backup);
       return Reply.json(
           new Backup(
               backup.toString(),
-              archive.missingFrom(List.of(ArchiveList.copiesIn(backup))).stream()
+              archive.missingFrom(List.of(ArchiveList.copiesIn(withCopies))).stream()
                   .map(ArchivedFile::name)
                   .toList(),
               receipts.history().mending().describeLoss().orElse(null),

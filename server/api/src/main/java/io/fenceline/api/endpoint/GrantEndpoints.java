@@ -22,6 +22,7 @@ import io.fenceline.client.Granted;
 import io.fenceline.client.HeldBy;
 import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
+import io.fenceline.log.ledger.DoubtedEnds;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
@@ -106,6 +107,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
               IntStream.range(0, over.size())
                   .filter(i ->
                       !now.getGrants(i).getTicket().isEmpty()
+                          && !now.getGrants(i).getHoldCase().equals(DoubtedEnds.CASE)
                           && now.getGrants(i).getEpoch() == over.get(i).getEpoch())
                   .mapToObj(over::get)
                   .toList();

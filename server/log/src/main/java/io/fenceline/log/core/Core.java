@@ -17,6 +17,7 @@ import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.Sealer;
+import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockPoller;
 import io.fenceline.log.time.HostClockSamples;
@@ -98,6 +99,7 @@ public final class Core {
   private final StageTimers stages;
   private final long clockId;
   private final PeerVersions versions;
+  private final ClockJumps jumps = new ClockJumps();
   private @Nullable Election election;
   private @Nullable Leader leader;
   private String knownLeader = "";
@@ -156,12 +158,13 @@ public final class Core {
   private void lead(long term) {
     LOG.info("{}: leading in term {}", setting.node(), term);
     election = null;
+    var _ = jumpMicros();
     leader =
         new Leader(
             term,
             log,
             setting.time(),
-            setting.endTime(),
+            () -> setting.endTime().get().afterJump(jumpMicros()),
             setting.reader(),
             ledger,
             hosts,
@@ -181,6 +184,11 @@ public final class Core {
               .setSecret(ByteString.copyFrom(secret))
               .build());
     }
+  }
+
+  /** Only while there is a leader, since a node that is alone has no clock but its own. */
+  private long jumpMicros() {
+    return jumps.observe(log.roughlyNow(), ledger.doubtedEnds().jumpMicros());
   }
 
   public void following() {
@@ -283,6 +291,9 @@ public final class Core {
       clocks.follow(ledger.registry());
       if (election != null && versions.mayRaise(nowNanos - election.nanos())) {
         lead(election.term());
+      }
+      if (!knownLeader.isEmpty()) {
+        var _ = jumpMicros();
       }
       calls.expire(nowNanos);
       announce(false, nowNanos);

@@ -4,6 +4,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.feed.Placement;
 import io.fenceline.log.intake.AppRevokes;
+import io.fenceline.log.intake.EndSettler;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.HoldsStarter;
 import io.fenceline.log.intake.Intake;
@@ -26,6 +27,7 @@ import io.fenceline.log.seal.Sealer;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
@@ -46,6 +48,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -90,6 +93,7 @@ final class Leader {
   private final Sealer sealer;
   private final RollCaller rollCaller;
   private final Expirer expirer;
+  private final EndSettler endSettler;
   private final AppRevokes appRevokes;
   private final HoldsStarter holdsStarter;
   private final Tidier tidier;
@@ -133,14 +137,12 @@ final class Leader {
     this.hosts = hosts;
     this.sealer = new Sealer(ledger, hosts);
     this.rollCaller = new RollCaller(ledger, hosts, nowNanos);
-    this.expirer =
-        new Expirer(
-            ledger.endDates(),
-            endTime,
-            (expiry, settled) ->
-                propose(
-                    LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())),
-                    _ -> settled.run()));
+    BiConsumer<Expiry.Builder, Runnable> proposeExpiry =
+        (expiry, settled) ->
+            propose(
+                LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())), _ -> settled.run());
+    this.expirer = new Expirer(ledger.endDates(), endTime, proposeExpiry);
+    this.endSettler = new EndSettler(ledger.doubtedEnds(), endTime, proposeExpiry);
     this.appRevokes = new AppRevokes(ledger.endDates());
     this.holdsStarter = new HoldsStarter(ledger);
     this.tidier =
@@ -267,6 +269,7 @@ final class Leader {
       dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS + 2 * commitNanos, nowNanos);
       if (ledger.founded()) {
         expirer.step(nowNanos).ifPresent(this::proposeRenewals);
+        endSettler.step(nowNanos);
       }
     }
     if (nowNanos - lastEvictionNanos >= EVICTION_SPACING_NANOS) {

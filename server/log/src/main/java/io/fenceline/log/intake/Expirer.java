@@ -59,7 +59,9 @@ public final class Expirer {
       inFlight++;
       proposedNanos = nowNanos;
       proposedThroughMicros = now.passedMicros();
-      propose.accept(Expiry.newBuilder().setPassedMicros(now.passedMicros()), () -> inFlight--);
+      propose.accept(
+          Expiry.newBuilder().setPassedMicros(now.passedMicros()).setJumpMicros(now.jumpMicros()),
+          () -> inFlight--);
     }
     if (!overdue) {
       return OptionalLong.of(0);

@@ -35,7 +35,7 @@ import java.util.stream.LongStream;
  */
 public final class EndDates {
   /** Who revokes a grant at its end. No token can have this name. */
-  private static final String REQUESTER = "(end date)";
+  static final String REQUESTER = "(end date)";
 
   /** The most ends that one entry takes. It is part of the format of entries. */
   private static final int BATCH = 5_000;
@@ -125,7 +125,9 @@ public final class EndDates {
   void set(Patient patient, int place, GrantItem item, boolean isNew, long nowMicros) {
     GrantRow grant = patient.get(place);
     long current = grant.getEndsMicros();
-    long asked = item.getEndsMicros() == 0 ? 0 : Math.max(item.getEndsMicros(), nowMicros);
+    // A time that has jumped ahead may go back, and must not then have put an end off.
+    long surelyMicros = nowMicros - Math.max(0, epochs.head().getJumpMicros());
+    long asked = item.getEndsMicros() == 0 ? 0 : Math.max(item.getEndsMicros(), surelyMicros);
     boolean earlier = asked != 0 && (current == 0 || asked < current);
     boolean extended = item.getExtendsMicros() == current && current > nowMicros;
     if (!isNew && !earlier && !extended) {
@@ -198,6 +200,15 @@ public final class EndDates {
     }
   }
 
+  /** The earliest ends up to that time, of which there must be one. They stay stored. */
+  List<Ending> due(long passedMicros, int most) {
+    return takeBatch(End.place(passedMicros + 1, 0), most);
+  }
+
+  void drop(Ending ending) {
+    stored.delete(End.place(ending.getEndsMicros(), ending.getGrant()));
+  }
+
   /** Drops the ends, and revokes the grants that are live and still have them. */
   private void revoke(List<Ending> taken, Moment ordered, End announceBelow) {
     List<Ending> endings = withRows(taken);
@@ -208,7 +219,7 @@ public final class EndDates {
     List<Integer> due = new ArrayList<>();
     for (int i = 0; i < endings.size(); i++) {
       Ending ending = endings.get(i);
-      stored.delete(End.place(ending.getEndsMicros(), ending.getGrant()));
+      drop(ending);
       List<GrantRow> grants =
           ending.hasRow()
               ? List.of(ending.getRow())

@@ -103,6 +103,7 @@ public final class Ledger {
   private final RevokeRequests revokeRequests;
   private final OpenHolds holds;
   private final HoldRequests holdRequests;
+  private final DoubtedEnds doubtedEnds;
   private final Recoveries recoveries;
   private final Confirmations confirmations;
   private final Registry registry;
@@ -158,6 +159,7 @@ public final class Ledger {
     holdRequests =
         new HoldRequests(
             rows, holds, new HeldCells(epochs, holds, recent), revokeRequests, ends, costs);
+    doubtedEnds = new DoubtedEnds(rows, epochs, holdRequests);
     registry = new Registry(rows, head, this::emit);
     migration =
         new Migration(
@@ -252,7 +254,7 @@ public final class Ledger {
         registry.apply(entry.getRegistry());
         migration.registryChanged();
       }
-      case EXPIRY -> ends.expire(entry.getExpiry());
+      case EXPIRY -> doubtedEnds.apply(entry.getExpiry());
       case SEALS -> seal(entry.getSeals());
       case ROLL_CALL -> rollCall(entry.getRollCall());
       case EVICT_TABLE -> {
@@ -374,6 +376,10 @@ public final class Ledger {
 
   public EndDates endDates() {
     return ends;
+  }
+
+  public DoubtedEnds doubtedEnds() {
+    return doubtedEnds;
   }
 
   public Recoveries recoveries() {

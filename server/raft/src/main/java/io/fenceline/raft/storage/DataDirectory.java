@@ -87,7 +87,7 @@ public final class DataDirectory implements AutoCloseable {
     String writer = writer();
     if (writer != null && !writer.equals(node)) {
       throw new IOException(
-          "%s is a copy of %s's log, which may lack accepted grants and revokes. Start %s with its own data, or with none. If most nodes have lost theirs, restore from a backup"
+          "%s is a copy of %s's log, which may lack accepted grants and revokes. Start %s with its own data, or with none. If most nodes have lost theirs, run 'fenceline recover', or restore from a backup"
               .formatted(root, writer, node));
     }
   }

@@ -1,0 +1,51 @@
+# Recovering a log without ending its grants
+
+## The problem
+A [restore](restore.md) makes every stored record unreadable for good. To keep the records, old tickets must work again.
+But the lost log went on issuing tickets in the gap: for new numbers, for higher stamps, for a dead grant at its present
+stamp, and for a reused number. None of those may ever work, and nothing says which they are.
+
+## Telling a good old ticket from a lost one
+Every design gives the new log a new tag key. They differ in how a host knows that a cell is as it was at the recovery.
+These were weighed on paper, and only the last was built.
+
+| Design | Verdict |
+| --- | --- |
+| A cell jumps by a constant at its next revoke, and lower stamps use the old key | It misses a grant that was dead at the recovery and was given again in the gap, whose ticket has the present stamp. Those cells would have to jump at once, and every jumped cell leaves the packed table's common values. |
+| Old numbers die at their next revoke, and a new grant takes a new number | Each recovery uses up as many numbers as there are grants. |
+| Hosts keep the recovered counts beside the table | It doubles the table. |
+| **Each recovery has a band of a cell's turns** | Counts, stamps and epochs do not change. A revoke already clears the turns, so the proof that a count has not risen costs nothing. After a first recovery, cells have 1 or 2 turns. |
+
+`CarriedCells` has the rule. [The sketch in holds.md](holds.md) wanted a "confirmed" flag in each row, so that a lift
+of another hold could not free the grant. The turns modulo 4 say that instead, so a confirmation writes no row unless it
+moves an end. The price is eight recoveries between restores, and about 100 holds of a recovered grant.
+
+## The cluster's id
+The plan was to keep all of it. But hosts, the start gate, witnesses and progress files all take an equal id for an
+equal history, and two checkpoints that contradict each other would have had one origin. Tickets compare only the low 32
+bits, so a recovery keeps those and draws the rest anew. Everything that a restore had taught to tell two logs apart then
+worked unchanged, and no recovery number had to be added to the link or the table.
+
+## What a survivor may be believed about
+Its last entries may never have committed, and another leader may have given their numbers to other patients. So each
+entry now says how far its leader had applied the log, and only that much is replayed. The revokes and holds after that
+were asked for in any case, so the new log applies them before it opens. The grants after that join the gap.
+
+## Evidence from hosts
+Agents could have sent their old tables to the log. But the ledger cannot find a name from a number, and a receipt needs
+the name. So an agent saves its table, and the command compares it with a listing and sends ordinary revokes and holds.
+That needs no new kind of entry, and works for a host that returns late. It does rest on the operator fetching the files,
+so the log grants and confirms nothing until `recover apply` has run, which demands a table or the word that there is none.
+
+One receipt for each confirmed grant would take five minutes at 30 million grants and the log's best rate of revokes.
+So a batch shares one receipt, which counts its grants and does not name them.
+
+## What the checks found
+- The simulator's first 100 seeds found an older fault. A table keeps its position in 48 bits, and a restore skipped up
+  to 10^14 ids, so a third restore could stop every host. A jump now takes at most an eighth of the room that is left.
+- The first `recovery.pml` held even with the app's cell ignored, because its consent system never erred. A revoke that
+  the consent system does not know of is just what the gap can hide, so the model and the simulator now confirm wrongly too.
+- Reading found that a second recovery must date each grant against the first gap that its ticket crossed. One date for
+  all either frees a grant that was withdrawn in the first gap, or never frees those made since.
+
+`verification/sim/plant` catches the nine `recovery-*` bugs.

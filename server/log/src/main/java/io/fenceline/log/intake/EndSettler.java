@@ -1,0 +1,41 @@
+package io.fenceline.log.intake;
+
+import io.fenceline.log.ledger.DoubtedEnds;
+import io.fenceline.log.time.EndTime;
+import io.fenceline.protocol.pb.Expiry;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/** Has the holds of {@link DoubtedEnds} closed, and keeps the log's record of the jump current. */
+public final class EndSettler {
+  private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final DoubtedEnds doubted;
+  private final Supplier<EndTime> time;
+  private final BiConsumer<Expiry.Builder, Runnable> propose;
+  private boolean inFlight;
+  private long lookedNanos;
+
+  /** The arguments are as an {@link Expirer}'s. */
+  public EndSettler(
+      DoubtedEnds doubted, Supplier<EndTime> time, BiConsumer<Expiry.Builder, Runnable> propose) {
+    this.doubted = doubted;
+    this.time = time;
+    this.propose = propose;
+  }
+
+  public void step(long nowNanos) {
+    if (inFlight || Math.abs(nowNanos - lookedNanos) < SPACING_NANOS) {
+      return;
+    }
+    lookedNanos = nowNanos;
+    EndTime now = time.get();
+    if (now.jumpMicros() != doubted.jumpMicros() || doubted.hasDue(now.settling())) {
+      inFlight = true;
+      propose.accept(
+          Expiry.newBuilder().setJumpMicros(now.jumpMicros()).setSettling(now.settling()),
+          () -> inFlight = false);
+    }
+  }
+}

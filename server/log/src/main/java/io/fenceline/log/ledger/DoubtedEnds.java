@@ -1,0 +1,200 @@
+package io.fenceline.log.ledger;
+
+import com.google.common.collect.Lists;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Ending;
+import io.fenceline.protocol.pb.Expiry;
+import io.fenceline.protocol.pb.GrantRow;
+import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.HoldRequest;
+import io.fenceline.protocol.pb.HoldsStage;
+import io.fenceline.protocol.pb.LiftRequest;
+import io.fenceline.protocol.pb.Moment;
+import io.fenceline.protocol.pb.Settling;
+import io.fenceline.protocol.pb.Target;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The ends that came after a jump of the wall clocks. Either the time before the jump or the time
+ * after it is wrong, and nothing says which. So a grant is held once its end has come by one of
+ * them, and is revoked once it has come by both. If the clocks go back first, the hold is lifted.
+ *
+ * <p>Invariant: a live grant's end is stored either in {@link EndDates} or here.
+ */
+public final class DoubtedEnds {
+  /** The case of these holds. */
+  public static final String CASE = "(clock jump)";
+
+  /** An administrator who knows the time may close such a hold sooner. */
+  private static final int RANK = 2;
+
+  /** It is part of the format of entries. */
+  private static final int BATCH = 2_000;
+
+  private final Rows rows;
+  private final Epochs epochs;
+  private final HeadRow.Builder head;
+  private final EndDates ends;
+  private final HoldRequests holds;
+
+  DoubtedEnds(Rows rows, Epochs epochs, HoldRequests holds) {
+    this.rows = rows;
+    this.epochs = epochs;
+    this.head = epochs.head();
+    this.ends = holds.ends();
+    this.holds = holds;
+  }
+
+  /** As the last leader to say so saw it. */
+  public long jumpMicros() {
+    return head.getJumpMicros();
+  }
+
+  public boolean isEmpty() {
+    return head.getDoubtedEnds() == 0;
+  }
+
+  /** Whether an entry with these times would close a hold. It reads the store. */
+  public boolean hasDue(Settling times) {
+    return !isEmpty() && !due(times, 1).isEmpty();
+  }
+
+  void apply(Expiry expiry) {
+    head.setJumpMicros(expiry.getJumpMicros());
+    if (expiry.hasSettling()) {
+      settle(expiry.getSettling(), expiry.getOrdered());
+    } else if (expiry.getJumpMicros() == 0 || holds.holds().stage() != HoldsStage.HOLDS_STAGE_ON) {
+      ends.expire(expiry);
+    } else if (ends.hasAnnounced()) {
+      // Hosts were told of these before the jump, and of no others.
+      ends.expire(expiry.toBuilder().clearPassedMicros().build());
+    } else if (ends.hasDue(expiry.getPassedMicros())) {
+      hold(bearable(ends.due(expiry.getPassedMicros(), BATCH)), expiry.getOrdered());
+    }
+  }
+
+  /** A grant that has had all the holds that it can have is revoked instead. */
+  private void hold(List<Ending> due, Moment ordered) {
+    Patients patients = new Patients(rows, targets(due));
+    List<Ending> live =
+        IntStream.range(0, due.size())
+            .filter(i -> liveRow(due.get(i), patients.of(i)) != null)
+            .mapToObj(due::get)
+            .toList();
+    Answer.Builder answer = Answer.newBuilder();
+    try {
+      if (!live.isEmpty()) {
+        holds.hold(
+            HoldRequest.newBuilder()
+                .addAllTargets(targets(live))
+                .setRequester(EndDates.REQUESTER)
+                .setRequested(ordered)
+                .setCaseReference(CASE)
+                .setReason("its end came after a jump of the clocks")
+                .setRank(RANK)
+                .build(),
+            ordered,
+            answer);
+      }
+    } catch (Rejected _) {
+      if (due.size() > 1) {
+        hold(due.subList(0, due.size() / 2), ordered);
+      } else {
+        ends.expire(Expiry.newBuilder().addAllEndings(due).setOrdered(ordered).build());
+      }
+      return;
+    }
+    due.forEach(ends::drop);
+    for (int i = 0; i < live.size(); i++) {
+      Ending held =
+          live.get(i).toBuilder().clearRow().setHold(answer.getFirstPosition() + i).build();
+      rows.put(key(held.getEndsMicros(), held.getHold()), held);
+    }
+    head.setDoubtedEnds(head.getDoubtedEnds() + live.size());
+  }
+
+  /** One entry either revokes or lifts, since each of those writes its patients' rows. */
+  private void settle(Settling times, Moment ordered) {
+    List<Ending> due = bearable(due(times, BATCH));
+    Patients patients = new Patients(rows, targets(due));
+    List<Ending> ended =
+        IntStream.range(0, due.size())
+            .filter(i -> due.get(i).getEndsMicros() <= times.getEndedMicros())
+            .filter(i -> liveRow(due.get(i), patients.of(i)) != null)
+            .mapToObj(due::get)
+            .filter(end -> holds.holds().closed(end.getHold()) == null)
+            .toList();
+    if (!ended.isEmpty()) {
+      close(ended, LiftRequest.newBuilder().setRevoke(true), ordered);
+      return;
+    }
+    for (int i = 0; i < due.size(); i++) {
+      GrantRow grant = liveRow(due.get(i), patients.of(i));
+      if (grant != null) {
+        ends.store(patients.of(i), grant, due.get(i).getTarget());
+      }
+    }
+    close(due, LiftRequest.newBuilder().setReason("its end is no longer in doubt"), ordered);
+  }
+
+  private void close(List<Ending> held, LiftRequest.Builder request, Moment ordered) {
+    request.setRequester(EndDates.REQUESTER).setRank(RANK).setRequested(ordered);
+    if (request.getRevoke()) {
+      // As in any revoke at an end, the request's time spans the ends.
+      request
+          .getRequestedBuilder()
+          .setEarliestMicros(held.getFirst().getEndsMicros())
+          .setLatestMicros(held.getLast().getEndsMicros());
+    }
+    for (Ending ending : held) {
+      request.addHolds(ending.getHold());
+      rows.delete(key(ending.getEndsMicros(), ending.getHold()));
+    }
+    head.setDoubtedEnds(head.getDoubtedEnds() - held.size());
+    try {
+      holds.lift(request.build(), ordered, Answer.newBuilder());
+    } catch (Rejected e) {
+      throw new IllegalStateException("the log could not close its own holds", e);
+    }
+  }
+
+  /** The grant's row, if it is live and still has that end. */
+  private @Nullable GrantRow liveRow(Ending ending, Patient patient) {
+    return epochs.find(patient, ending.getTarget()).stream()
+        .map(patient::get)
+        .filter(grant ->
+            epochs.isLive(grant)
+                && grant.getNumber() == ending.getGrant()
+                && grant.getEndsMicros() == ending.getEndsMicros())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private List<Ending> due(Settling times, int most) {
+    List<Store.Put> found =
+        rows.range(key(0, 0), key(Math.max(0, times.getEndedMicros() + 1), 0), most);
+    if (found.isEmpty()) {
+      found =
+          rows.range(key(Math.max(0, times.getStandingMicros()), 0), key(Long.MAX_VALUE, 0), most);
+    }
+    return found.stream().map(row -> Rows.parse(Ending.parser(), row.value())).toList();
+  }
+
+  /** As many of the first as one request may go through. */
+  private List<Ending> bearable(List<Ending> due) {
+    long load = holds.costs().of(RevokeRequests.revoking(targets(due)), Map.of());
+    return RequestCosts.excess(load) == null ? due : bearable(due.subList(0, due.size() / 2));
+  }
+
+  private static List<Target> targets(List<Ending> endings) {
+    return Lists.transform(endings, Ending::getTarget);
+  }
+
+  private static byte[] key(long micros, long hold) {
+    return ByteBuffer.allocate(17).put(Rows.DOUBTED_END).putLong(micros).putLong(hold).array();
+  }
+}

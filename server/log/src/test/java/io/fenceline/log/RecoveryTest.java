@@ -1,0 +1,135 @@
+package io.fenceline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.CarriedCells;
+import io.fenceline.base.CellValues;
+import io.fenceline.base.LeaseTerms;
+import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.ConfirmOutcome;
+import io.fenceline.protocol.pb.HoldRequest;
+import io.fenceline.protocol.pb.LiftRequest;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Target;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The rules of a recovery that the simulator's gaps do not reach. */
+class RecoveryTest {
+  private static final Target LABS = OneNode.target("ada", "diary", "labs");
+
+  @TempDir Path directory;
+  private final List<OneNode> nodes = new ArrayList<>();
+  private OneNode node;
+  private String ticket;
+
+  @BeforeEach
+  void grant() throws IOException {
+    node = OneNode.leading(directory.resolve("first"));
+    nodes.add(node);
+    ticket = node.grant(LABS, 0).getTicket();
+  }
+
+  @AfterEach
+  void close() {
+    nodes.forEach(OneNode::close);
+  }
+
+  @Test
+  void noReceiptCompletesUntilAFenceWaitHasPassedUnderOneLeader() throws IOException {
+    recover();
+    int fenceMillis = (int) (LeaseTerms.DEFAULT.fenceWaitNanos() / 1_000_000);
+    long id = node.revoke(LABS);
+    node.pass(fenceMillis / 2);
+    node.elect();
+    node.pass(fenceMillis - 10);
+    assertThat(node.sealOf(id)).isEmpty();
+    node.pass(20);
+    assertThat(node.sealOf(id)).isPresent();
+  }
+
+  @Test
+  void aGrantKeepsItsTicketThroughEveryHoldThatIsTakenAndEveryRecovery() throws IOException {
+    recover();
+    confirm();
+    assertThat(holdAndLiftUpTo(1_000)).isBetween(100, 999);
+    for (int i = 1; i < CarriedCells.MAX_RECOVERIES; i++) {
+      recover();
+      assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
+      assertThat(node.grant(LABS, 0).getTicket()).isEqualTo(ticket);
+    }
+    assertThatThrownBy(this::recover).hasMessageContaining("which is the limit");
+  }
+
+  @Test
+  void aGrantThatCannotBeHeldIsRevokedWithAReceipt() throws IOException {
+    holdAndLiftUpTo(230);
+    recover();
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_NOT_RECOVERED);
+  }
+
+  @Test
+  void aRestoreLeavesNoCellHeldAndNoPositionThatHostsCannotStore() throws IOException {
+    recover();
+    for (int i = 0; i < 8; i++) {
+      foundAgain(false);
+    }
+    assertThat(node.grant(LABS, node.grant(LABS, 0).getEpoch()).getTicket()).isNotEmpty();
+    assertThat(CellValues.isHeld(node.ledger.cells().get(0))).isFalse();
+    assertThat(node.ledger.position()).isLessThan(1L << 48);
+  }
+
+  private void recover() throws IOException {
+    foundAgain(true);
+    node.ask(Request.newBuilder().setOpenRecovery(true).build());
+  }
+
+  private void foundAgain(boolean keepingGrants) throws IOException {
+    Path copy = directory.resolve("copy-" + nodes.size());
+    node.checkpoint(copy);
+    long nowMicros = node.wallMicros();
+    node = new OneNode(copy);
+    nodes.add(node);
+    node.wallErrorMicros = nowMicros;
+    if (keepingGrants) {
+      node.ledger.recoveries().prepare(nowMicros, List.of());
+    }
+    node.ledger.restore(0);
+    node.elect();
+  }
+
+  private ConfirmOutcome confirm() {
+    Request.Builder request = Request.newBuilder();
+    request
+        .getConfirmBuilder()
+        .setExportedMicros(node.wallMicros())
+        .addItemsBuilder()
+        .setTarget(LABS)
+        .setSinceMicros(1);
+    return node.ask(request.build()).getConfirmed(0);
+  }
+
+  /** Returns how many holds the log took. */
+  private int holdAndLiftUpTo(int most) {
+    for (int taken = 0; taken < most; taken++) {
+      Answer held =
+          node.ask(Request.newBuilder().setHold(HoldRequest.newBuilder().addTargets(LABS)).build());
+      if (held.hasRejection()) {
+        return taken;
+      }
+      node.ask(
+          Request.newBuilder()
+              .setLift(LiftRequest.newBuilder().addHolds(held.getFirstPosition()))
+              .build());
+    }
+    return most;
+  }
+}

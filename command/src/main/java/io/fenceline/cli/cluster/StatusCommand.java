@@ -11,6 +11,7 @@ import io.fenceline.receipt.WeakGuards;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -30,6 +31,7 @@ public final class StatusCommand extends ClientCommand {
         () ->
             heading(status)
                 + holds(status)
+                + recovery(client, status)
                 + weakGuards(client, status)
                 + "\n"
                 + nodes(status)
@@ -66,6 +68,19 @@ public final class StatusCommand extends ClientCommand {
                 ? ""
                 : "\nDeclared components that are ABSENT: %s. 'fenceline declare' names them."
                     .formatted(status.absent().inWords()));
+  }
+
+  private static String recovery(FencelineClient client, Status status) {
+    if (status.leader() == null) {
+      return "";
+    }
+    // A node of release 0.4.0 has no such call, and no recovery.
+    return FencelineClient.await(client.recovery().exceptionally(_ -> Optional.empty()))
+        .filter(state -> !state.open() || state.unconfirmed() > 0)
+        .map(state ->
+            "A RECOVERY is unfinished, and holds %,d grants. See 'fenceline recover status'.\n"
+                .formatted(state.unconfirmed()))
+        .orElse("");
   }
 
   private static String holds(Status status) {

@@ -71,6 +71,7 @@ class RecoverIT extends OnSite {
     assertThat(job(guard, old.get("before"))).isEqualTo("REVOKED");
     assertLost(guard, ofGap, givenAgain, wasDead);
     assertThatThrownBy(() -> grant("eager")).hasMessageContaining("recovery-");
+    assertThat(site.run(0, "status")).contains("A RECOVERY is unfinished");
     export("stands", "later", "direct", "receipt", "held");
     assertThat(confirm(2, Instant.now())).contains("recover apply");
     site.ok("recover apply --evidence unheard.json --table " + tables());

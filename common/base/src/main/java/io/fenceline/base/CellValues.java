@@ -27,7 +27,7 @@ public final class CellValues {
   private CellValues() {}
 
   public static int count(int value) {
-    return turns(value) == 0 ? value : value % TURN;
+    return value < MARK + TURN ? value : value & (TURN - 1);
   }
 
   public static int turns(int value) {
@@ -35,7 +35,7 @@ public final class CellValues {
   }
 
   public static boolean isHeld(int value) {
-    return (turns(value) & 1) == 1;
+    return value >= MARK && (value & TURN) != 0;
   }
 
   /** Whether it is held, or has room for one more hold and its lift. */

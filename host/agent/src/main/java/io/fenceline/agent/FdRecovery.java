@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** Recovers the {@link FdStore} that an earlier agent left, and keeps it across incarnations. */
 final class FdRecovery implements AutoCloseable {
 
+  private static final long JUST_NOW_NANOS = 1_000_000_000;
+
   private final HostDirectory directory;
+  private volatile long sawAgentNanos = System.nanoTime() - JUST_NOW_NANOS;
   private @Nullable FdStore fdStore;
   private OptionalLong cluster = OptionalLong.empty();
 
@@ -35,6 +38,7 @@ final class FdRecovery implements AutoCloseable {
 
   /** Gets the fd store from the running agent, so that taking over need not wait for a guard. */
   void prefetch() throws IOException {
+    sawAgentNanos = System.nanoTime();
     FdBundle bundle = fdStore == null ? FdBundle.fetch(directory) : null;
     if (bundle != null) {
       bundle.slot().close();
@@ -44,6 +48,11 @@ final class FdRecovery implements AutoCloseable {
         cluster = table.hasCluster() ? OptionalLong.of(table.cluster()) : OptionalLong.empty();
       }
     }
+  }
+
+  /** Whether this is a standby whose predecessor has only just gone. */
+  boolean sawAgentJustNow() {
+    return System.nanoTime() - sawAgentNanos < JUST_NOW_NANOS;
   }
 
   /** The cluster that the running agent serves, if {@link #prefetch} has learnt of one. */

@@ -31,7 +31,7 @@ final class HostResources implements AutoCloseable {
       closers.push(lock(directory)::close);
       lockName = new InodeWatch(directory.lock());
       kept = recovery.claim();
-      table = SharedTable.open(kept);
+      table = SharedTable.open(kept, recovery.sawAgentJustNow());
       closers.push(table::close);
       slots = new SharedSlots(table, recovery.fdStore());
       closers.push(slots::close);

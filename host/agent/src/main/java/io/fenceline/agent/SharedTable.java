@@ -7,6 +7,7 @@ import io.fenceline.guard.internal.linux.SharedMemory;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.FdBundle;
 import io.fenceline.guard.internal.shm.GenerationFile;
+import io.fenceline.guard.internal.shm.Storage;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
@@ -18,6 +19,9 @@ import org.slf4j.LoggerFactory;
 /** One generation's table, locked and mapped for writing. */
 final class SharedTable implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedTable.class);
+
+  /** Up to about 0.1 s of work, for which the host's jobs wait. */
+  private static final int CELLS_BEFORE_TAKING_OVER = 20_000_000;
 
   final TableWriter writer;
 
@@ -41,11 +45,11 @@ final class SharedTable implements AutoCloseable {
   }
 
   /** Adopts the table among what was kept, or starts a generation if none can be trusted. */
-  static SharedTable open(Map<String, Descriptor> kept) throws IOException {
+  static SharedTable open(Map<String, Descriptor> kept, boolean wasWatched) throws IOException {
     for (Map.Entry<String, Descriptor> each : kept.entrySet()) {
       try {
         if (each.getKey().startsWith(FdBundle.TABLE_LABEL)) {
-          return new SharedTable(each.getValue(), SharedTable::adopt);
+          return new SharedTable(each.getValue(), memory -> adopt(memory, wasWatched));
         }
       } catch (DamagedFileException e) {
         LOG.warn("Building the table anew: {}", e.getMessage());
@@ -55,20 +59,37 @@ final class SharedTable implements AutoCloseable {
     try (Descriptor fresh =
         Descriptor.anonymous(FdBundle.label(FdBundle.TABLE_LABEL, generation))) {
       return new SharedTable(
-          fresh, empty -> TableWriter.create(empty.memory(), empty::allocate, generation));
+          fresh, empty -> TableWriter.create(empty.memory(), storageOf(empty), generation));
     }
   }
 
-  /** Nobody watched the cells while no agent ran, so they are checked before the first lease. */
-  private static TableWriter adopt(SharedMemory memory) throws IOException {
-    TableWriter writer = TableWriter.adopt(memory.memory(), memory::allocate);
+  /**
+   * Nobody watched the cells while no agent ran, so they are checked before the first lease. A
+   * standby follows an agent that did, and finishes the check of a large table while it serves.
+   */
+  private static TableWriter adopt(SharedMemory memory, boolean wasWatched) throws IOException {
+    TableWriter writer = TableWriter.adopt(memory.memory(), storageOf(memory));
     try {
-      writer.scrub(Integer.MAX_VALUE);
+      writer.scrub(wasWatched ? CELLS_BEFORE_TAKING_OVER : Integer.MAX_VALUE);
     } catch (DamagedFileException e) {
       writer.setState(Table.State.RETIRED);
       throw e;
     }
     return writer;
+  }
+
+  private static Storage storageOf(SharedMemory memory) {
+    return new Storage() {
+      @Override
+      public void allocate(long offset, long bytes) throws IOException {
+        memory.allocate(offset, bytes);
+      }
+
+      @Override
+      public void release(long offset, long bytes) {
+        memory.release(offset, bytes);
+      }
+    };
   }
 
   GenerationFile generationFile() {

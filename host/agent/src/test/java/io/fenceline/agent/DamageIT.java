@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.FdBundle;
+import io.fenceline.guard.internal.shm.PackedWords;
 import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -56,7 +57,7 @@ class DamageIT extends OnLiveHost {
   }
 
   private void apply(Damage damage, byte[] oldTable, Path slot) throws IOException {
-    int cells = (int) TableLayout.bytesFor(REVOKED);
+    int cells = (int) TableLayout.offset(REVOKED);
     switch (damage) {
       case CELLS_ZEROED -> write(table(), cells, new byte[64]);
       case CELLS_SHIFTED ->
@@ -65,6 +66,34 @@ class DamageIT extends OnLiveHost {
       case TABLE_ROLLED_BACK -> write(table(), 0, oldTable);
       case SLOT_ZEROED -> write(slot, 0, new byte[4096]);
     }
+  }
+
+  @Test
+  void aTableIsPackedUnderAnOpenEffectAndStillShowsItsDamage() throws Exception {
+    Worker worker = host.worker("w").leased();
+    Ticket stale = log.ticket(REVOKED);
+    log.revoke(REVOKED);
+    assertThat(worker.ask("begin " + log.ticket(VALID))).isEqualTo("ok");
+    long generation = host.agent().status().generation();
+    long firstWord = TableLayout.firstWord(TableLayout.MAPPED_BYTES);
+
+    log.allowPacking();
+    await()
+        .until(
+            () -> Files.size(table()) == firstWord + 8L * Math.ceilDiv(GRANTS, PackedWords.CELLS));
+
+    assertThat(host.agent().status().generation()).isEqualTo(generation);
+    assertThat(worker.ask("run " + stale)).isEqualTo("REVOKED");
+    assertThat(worker.ask("run " + log.ticket(VALID))).isEqualTo("ok");
+    assertThat(worker.ask("end")).isEqualTo("ok");
+
+    write(table(), firstWord + 8L * (REVOKED / PackedWords.CELLS), new byte[8]);
+    await()
+        .until(() -> {
+          assertThat(worker.ask("run " + stale)).isIn("REVOKED", "LEASE_EXPIRED");
+          return worker.ask("run " + log.ticket(VALID)).equals("ok");
+        });
+    assertThat(host.agent().status().generation()).isNotEqualTo(generation);
   }
 
   @Test
@@ -113,7 +142,7 @@ class DamageIT extends OnLiveHost {
   @Test
   void cellPutBackWhileNoAgentRanGetsNoNewLease() throws Exception {
     Worker worker = host.worker("w").leased();
-    int cell = (int) TableLayout.bytesFor(REVOKED);
+    int cell = (int) TableLayout.offset(REVOKED);
     byte[] oldCell = Arrays.copyOfRange(Files.readAllBytes(table()), cell, cell + 4);
     Ticket stale = log.ticket(REVOKED);
     awaitOutcome(log.component("w"), log.revoke(REVOKED), FakeLog.Outcome.ACKNOWLEDGED);

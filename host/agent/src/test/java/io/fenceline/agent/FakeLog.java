@@ -62,6 +62,7 @@ public final class FakeLog {
   private boolean leasing = true;
   private boolean clockAtFault;
   private boolean needsHolds;
+  private boolean guardsUpgraded;
   private List<Integer> stillOpen = List.of();
 
   public FakeLog(Clock clock, int leaseMillis, int grants) {
@@ -76,6 +77,7 @@ public final class FakeLog {
         .setCluster(cluster)
         .setLeaseMillis(leaseMillis)
         .setPosition(position)
+        .setGuardsUpgraded(guardsUpgraded)
         .setInTouch(true);
   }
 
@@ -160,6 +162,10 @@ public final class FakeLog {
 
   public synchronized long lift(int... held) {
     return change(CellValues::freed, held);
+  }
+
+  public synchronized void allowPacking() {
+    guardsUpgraded = true;
   }
 
   public synchronized void declareFleetUpgraded() {

@@ -5,6 +5,7 @@ import static io.fenceline.sim.Timeline.SECONDS;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.internal.linux.Memory;
+import io.fenceline.guard.internal.shm.PackedWords;
 import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.List;
@@ -313,17 +314,27 @@ final class Nemesis {
   private void flipBit(Host host) {
     host.damaged();
     if (host.table != null && time.chance(0.5)) {
-      long firstCell = TableLayout.bytesFor(0);
+
       flip(
           host.table.memory,
           time.chance(0.5)
               ? time.random.nextLong(8, 160)
-              : firstCell + time.random.nextLong(-8, 64));
+              : amongCells(host.table.memory, time.random.nextLong(-8, 64)));
     } else if (!host.slots.isEmpty()) {
       long offset =
           time.chance(0.5) ? time.random.nextLong(8, 144) : time.random.nextLong(1024, 1072);
       flip(time.pick(host.slots).memory(), offset);
     }
+  }
+
+  /**
+   * The apps' cells, then the first record of a word that has spilled, and then the first words.
+   */
+  private static long amongCells(Memory table, long index) {
+    long recordBytes = 4L * PackedWords.CELLS;
+    return index < recordBytes
+        ? TableLayout.offset(0) + index
+        : TableLayout.firstWord(table.byteSize()) + index - recordBytes;
   }
 
   private void putBackTable(Host host, long ageNanos) {

@@ -42,14 +42,6 @@ public final class AgentCore {
   private static final long RESEND_NANOS = 500 * MILLIS;
   private static final long REFUSED_NANOS = 2_000 * MILLIS;
 
-  /** The whole table is checked once in this many rounds of chores: 100 s. */
-  private static final int SCRUB_STEPS = 2_000;
-
-  private static final int MIN_SCRUB_CELLS = 256;
-
-  /** About 50 µs of work, after which the thread looks for a feed. */
-  private static final int MAX_SCRUB_CELLS = 8_192;
-
   private final TableWriter table;
   private final Slots slots;
   private final Outbox outbox;
@@ -60,6 +52,7 @@ public final class AgentCore {
 
   private Roster roster = Roster.getDefaultInstance();
   private final Reporter reporter;
+  private final TableChores tableChores;
 
   /** How far the primary has brought the table. Leases come through it, so its lag must show. */
   private long primaryPosition;
@@ -70,7 +63,7 @@ public final class AgentCore {
   private long avoidAtNanos = LONG_AGO;
   private long catchUpTo;
   private long sealedThrough;
-  private int cellsToScrub;
+
   private String linkTrouble = "";
   private @Nullable Leaving leaving;
 
@@ -91,6 +84,7 @@ public final class AgentCore {
     nodes = new Nodes(feeders + logNodes, feeders, stagger);
     reporter = new Reporter(outbox, nodes);
     lease = new AgentLease(stagger);
+    tableChores = new TableChores(table);
     guards = new GuardSet(table, slots, lease, clock, pace);
     guards.discover();
   }
@@ -176,6 +170,9 @@ public final class AgentCore {
       lease.setTerms(terms);
     } catch (IllegalArgumentException e) {
       throw new BadMessage(String.valueOf(e.getMessage()), false);
+    }
+    if (state.getGuardsUpgraded()) {
+      table.beginPacking();
     }
     sealedThrough = Math.max(sealedThrough, state.getSealedThrough());
     NodeState before = nodes.state(node);
@@ -332,21 +329,15 @@ public final class AgentCore {
   }
 
   /** Returns when there will be more to do. */
-  private long doChores(long now) throws DamagedFileException {
+  private long doChores(long now) throws IOException {
     if (now >= choresAtNanos) {
       choresAtNanos = now + CHORES_NANOS;
-      cellsToScrub = Math.max(MIN_SCRUB_CELLS, table.grants() / SCRUB_STEPS);
-      table.verifyHeader();
+      tableChores.beginRound();
       if (guards.discover()) {
         return now;
       }
     }
-    int cells = Math.min(cellsToScrub, MAX_SCRUB_CELLS);
-    if (cells > 0) {
-      table.scrub(cells);
-      cellsToScrub -= cells;
-    }
-    return cellsToScrub > 0 ? now : choresAtNanos;
+    return tableChores.step() ? now : choresAtNanos;
   }
 
   private void chooseParents(long now) {

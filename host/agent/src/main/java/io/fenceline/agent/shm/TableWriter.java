@@ -9,12 +9,14 @@ import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.EarlierTickets;
+import io.fenceline.guard.internal.shm.PackedWords;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Storage;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.internal.shm.TableLayout;
 import java.io.IOException;
 import java.lang.invoke.VarHandle;
+import java.util.function.IntPredicate;
 
 /**
  * The agent's side of the epoch table. It remembers what it wrote, and throws {@link
@@ -26,9 +28,9 @@ public final class TableWriter {
   /** In the sum of the cells a revoke outweighs the turns that it clears, so the sum only rises. */
   private static final long REVOKE_WEIGHT = CellValues.MAX_TURNS + 1;
 
-  private final int[] loaded = new int[BATCH];
+  private final int[] checked = new int[BATCH * PackedWords.CELLS];
   private final Memory memory;
-  private final Storage storage;
+  private final CellWriter cells;
   private final Table table;
   private final long salt;
   private final int incarnation;
@@ -43,6 +45,7 @@ public final class TableWriter {
   private int highestEpoch;
   private int highestTurns;
   private boolean hasCluster;
+  private boolean packing;
   private Table.State state = Table.State.SERVING;
 
   // A page that was put back from an older copy holds valid cells, but changes their sum.
@@ -55,9 +58,10 @@ public final class TableWriter {
 
   private TableWriter(Memory memory, Storage storage) throws IOException {
     this.memory = memory;
-    this.storage = storage;
+
     table = new Table(memory);
     salt = table.generation();
+    cells = new CellWriter(memory, storage, salt);
     position = table.position();
     leaseSerial = table.leaseSerial();
     recalledSerial = table.recalledSerial();
@@ -83,6 +87,8 @@ public final class TableWriter {
                 | starts)
             >= 0,
         "its header");
+    require(cells.hasSoundCounts() && cells.hasSoundCodes(), "its packing");
+    require(table.isPacking() || cells.packedGrants() == 0, "its count of grants");
     require(table.servesThisRelease(), "its format of slots");
     require(holdsDigest(digestOffset), "its digest");
     require(hasCluster || (position == 0 && grants == 0), "its cluster's id");
@@ -94,6 +100,11 @@ public final class TableWriter {
     incarnation = (int) starts + 1;
     write(TableLayout.INCARNATION, incarnation);
     setState(Table.State.SERVING);
+    if (table.isPacking()) {
+      // The last agent may have died between the writes of two counts.
+      grants = Math.max(grants, cells.packedGrants());
+      beginPacking();
+    }
   }
 
   /** Starts an empty generation in zeroed memory. */
@@ -219,36 +230,62 @@ public final class TableWriter {
           appCount + " apps are more than the " + TableLayout.MAX_APPS + " that a table holds");
     }
     if (appCount > apps) {
-      clear(appCell(appCount - 1), appCount - apps);
+      verifyHeader();
+      cells.addWide(appCell(appCount - 1), appCount - apps);
       apps = appCount;
       write(TableLayout.APPS, apps);
     }
     if (grantCount > grants) {
-      clear(grants, grantCount - grants);
+      verifyHeader();
+      if (packing && !hasCellsToPack()) {
+        cells.addPacked(grantCount);
+      } else {
+        cells.addWide(grants, grantCount - grants);
+      }
       grants = grantCount;
-      write(TableLayout.GRANTS, grants);
+      write(packing ? TableLayout.ALL_GRANTS : TableLayout.GRANTS, grants);
     }
   }
 
-  private void clear(int firstCell, int count) throws IOException {
-    verifyHeader();
-    long first = offset(firstCell);
-    storage.allocate(first, 4L * count);
-    for (long at = first; at < first + 4L * count; at += 4) {
-      memory.setInt(at, CheckedWords.encodeCell(0, at, salt));
+  /**
+   * Call once no guard that knows only wide cells can have a lease. From then on such a guard finds
+   * no grant in the table, and so calls none revoked.
+   */
+  public void beginPacking() {
+    if (!packing) {
+      packing = true;
+      write(TableLayout.ALL_GRANTS, grants);
+      write(TableLayout.GRANTS, 0);
+    }
+  }
+
+  public boolean hasCellsToPack() {
+    return packing && cells.packedGrants() < grants;
+  }
+
+  /** Packs about so many more cells, if there are any. */
+  public void pack(int count) throws IOException {
+    if (hasCellsToPack()) {
+      int first = cells.packedGrants();
+      int end =
+          (int) Math.min(grants, first + (long) PackedWords.wordsFor(count) * PackedWords.CELLS);
+      verifyHeader();
+      // Packing would give a damaged cell a sound form.
+      long unused = checkedSum(first, end);
+      cells.packBelow(end, grants);
     }
   }
 
   /**
    * Raises a cell that is in use. A value that is {@linkplain CellValues earlier} changes nothing.
    */
-  public void raise(int cell, int epoch) throws DamagedFileException {
+  public void raise(int cell, int epoch) throws IOException {
     raise(new int[] {cell}, 1, epoch);
   }
 
   /** The same for up to {@link #BATCH} distinct cells, at a fraction of the cost for each. */
-  public void raise(int[] cells, int count, int epoch) throws DamagedFileException {
-    load(cells, count);
+  public void raise(int[] batch, int count, int epoch) throws IOException {
+    cells.prefetch(batch, count);
     int highestBefore = highestEpoch;
     int turnsBefore = highestTurns;
     if (CellValues.count(epoch) > highestEpoch) {
@@ -261,29 +298,22 @@ public final class TableWriter {
     }
     // A guard that sees one of these cells must see the highest epoch and turns that allow it.
     VarHandle.releaseFence();
+    IntPredicate isSound = old -> Table.isPossible(old, highestBefore, turnsBefore);
     long rise = 0;
     long riseScrubbed = 0;
     for (int i = 0; i < count; i++) {
-      long offset = offset(cells[i]);
-      int old = CheckedWords.decodeCell(loaded[i], offset, salt);
-      if (!Table.isPossible(old, highestBefore, turnsBefore)) {
-        throw damage("cell " + cells[i]);
+      int old = cells.raise(batch[i], epoch, isSound, grants);
+      if (!isSound.test(old)) {
+        throw damage("cell " + batch[i]);
       }
       int raised = CellValues.later(old, epoch);
-      memory.setInt(offset, CheckedWords.encodeCell(raised, offset, salt));
+
       long step = weight(raised) - weight(old);
       rise += step;
-      riseScrubbed += cells[i] < nextToScrub ? step : 0;
+      riseScrubbed += batch[i] < nextToScrub ? step : 0;
     }
     sumOfCells += rise;
     sumScrubbed += riseScrubbed;
-  }
-
-  /** In a loop of its own, so that the cache misses overlap. */
-  private void load(int[] cells, int count) {
-    for (int i = 0; i < count; i++) {
-      loaded[i] = memory.getInt(offset(cells[i]));
-    }
   }
 
   /** Publishes a later position. Whatever the caller reads next is read after all of the writes. */
@@ -315,6 +345,7 @@ public final class TableWriter {
             && table.state() == state
             && table.grants() == grants
             && table.apps() == apps
+            && cells.hasSoundCounts()
             && table.highestEpoch() == highestEpoch
             && table.highestTurns() == highestTurns
             && table.hasCluster() == hasCluster,
@@ -324,16 +355,17 @@ public final class TableWriter {
   /** Checks one cell, if it is in use. */
   public void verify(int cell) throws DamagedFileException {
     if (inUse(cell)) {
-      validEpoch(cell);
+      // By the guards' own path, which also reads the codes.
+      requireValid(cell, table.epoch(cell));
     }
   }
 
   /** Checks the next cells in turn, and the sum of all of them at the end of each pass. */
-  public void scrub(int cells) throws DamagedFileException {
-    int end = (int) Math.min(grants, (long) nextToScrub + cells);
-    for (; nextToScrub < end; nextToScrub++) {
-      sumScrubbed += weight(validEpoch(nextToScrub));
-    }
+  public void scrub(int count) throws DamagedFileException {
+    require(cells.hasSoundCodes(), "its codes");
+    int end = (int) Math.min(grants, (long) nextToScrub + count);
+    sumScrubbed += checkedSum(nextToScrub, end);
+    nextToScrub = end;
     if (nextToScrub == grants) {
       require(
           sumMayBeLow ? sumScrubbed >= sumOfCells : sumScrubbed == sumOfCells,
@@ -345,16 +377,32 @@ public final class TableWriter {
     }
   }
 
+  /** Whether every cell has been checked since the table was adopted. */
+  public boolean isScrubbed() {
+    return !sumMayBeLow;
+  }
+
+  private long checkedSum(int from, int end) throws DamagedFileException {
+    long sum = 0;
+    for (int first = from, count; first < end; first += count) {
+      count = (int) Math.min(checked.length, (long) end - first);
+      cells.get(first, count, checked);
+      for (int i = 0; i < count; i++) {
+        requireValid(first + i, checked[i]);
+        sum += weight(checked[i]);
+      }
+    }
+    return sum;
+  }
+
   private static long weight(int value) {
     return REVOKE_WEIGHT * CellValues.count(value) + CellValues.turns(value);
   }
 
-  private int validEpoch(int cell) throws DamagedFileException {
-    int epoch = table.epoch(cell);
-    if (!Table.isPossible(epoch, highestEpoch, highestTurns)) {
+  private void requireValid(int cell, int value) throws DamagedFileException {
+    if (!Table.isPossible(value, highestEpoch, highestTurns)) {
       throw damage("cell " + cell);
     }
-    return epoch;
   }
 
   private boolean holdsDigest(long offset) {

@@ -27,6 +27,7 @@ import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
@@ -513,6 +514,7 @@ public final class Core {
               .setLeaseMillis(ledger.terms().leaseMillis())
               .setPosition(ledger.position())
               .setSealedThrough(ledger.firstOpen() - 1)
+              .setGuardsUpgraded(ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON)
               .setAppliedIndex(ledger.appliedIndex())
               .setInTouch(hasLeaderOfThisRelease())
               .setTerm(knownTerm);

@@ -16,6 +16,7 @@ public final class SharedMemory implements AutoCloseable {
   private static final int MAP_SHARED = 1;
   private static final int MAP_PRIVATE_FIXED_ANONYMOUS_NORESERVE = 0x2 | 0x10 | 0x20 | 0x4000;
   private static final int SEEK_END = 2;
+  private static final int PUNCH_HOLE_KEEP_SIZE = 0x2 | 0x1;
 
   private final Descriptor descriptor;
   private final int protection;
@@ -61,6 +62,11 @@ public final class SharedMemory implements AutoCloseable {
     if (Linux.FALLOCATE.call(descriptor.number(), 0, offset, bytes) != 0) {
       throw new IOException("cannot allocate %d bytes of shared memory".formatted(bytes));
     }
+  }
+
+  /** Frees a range, which then reads as zeroes. A kernel that cannot do so leaves it as it is. */
+  public void release(long offset, long bytes) {
+    Linux.FALLOCATE.call(descriptor.number(), PUNCH_HOLE_KEEP_SIZE, offset, bytes);
   }
 
   /**

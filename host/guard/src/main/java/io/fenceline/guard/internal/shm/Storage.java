@@ -6,4 +6,7 @@ import java.io.IOException;
 @FunctionalInterface
 public interface Storage {
   void allocate(long offset, long bytes) throws IOException;
+
+  /** Gives up whole pages that hold only zeroes. */
+  default void release(long offset, long bytes) {}
 }

@@ -46,20 +46,35 @@ public final class Table {
 
   private final Memory memory;
   private final long generation;
+  private final CellReader cells;
 
   /** They never change, so they are read once. Two threads may both do that. */
   private @Nullable TicketTags tags;
 
-  /** An earlier reading of {@link #highestTurns}, which only rises. Threads may race to set it. */
+  // Earlier readings of numbers that only rise, which spare most checks the header. Threads may
+  // race
+  // to set them.
+  private volatile int grantsSeen;
+  private volatile int appsSeen;
+  private int highestSeen;
   private int turnsSeen;
 
   public Table(Memory memory) throws IOException {
     TableLayout.FORMAT.check(memory);
     this.memory = memory;
     generation = CheckedWords.get(memory, TableLayout.GENERATION);
+    cells = new CellReader(memory, generation);
     if (word(TableLayout.GENERATION_CHECK, 0) != 0) {
       throw new DamagedFileException("the table's header is damaged");
     }
+  }
+
+  /**
+   * Call before asking for a lease. An agent that has adopted an older copy of the table may give a
+   * code to another value than this reader remembers.
+   */
+  public void forgetCodes() {
+    cells.forgetCodes();
   }
 
   public long generation() {
@@ -155,7 +170,14 @@ public final class Table {
   }
 
   public int grants() {
-    return (int) word(TableLayout.GRANTS, Integer.MAX_VALUE);
+    // In this order, since the agent writes the second count before it clears the first.
+    int wide = (int) word(TableLayout.GRANTS, Integer.MAX_VALUE);
+    return wide == 0 && isPacking() ? (int) word(TableLayout.ALL_GRANTS, Integer.MAX_VALUE) : wide;
+  }
+
+  /** Whether its grants' cells are packed, or are on their way to that. */
+  public boolean isPacking() {
+    return CheckedWords.get(memory, TableLayout.ALL_GRANTS) != 0;
   }
 
   public int apps() {
@@ -219,36 +241,43 @@ public final class Table {
 
   /** What the cells alone say. */
   public Verdict verdict(int grant, int app, int stamp) {
-    int grants = grants();
-    int apps = apps();
-    if (grant >= grants || app >= apps) {
-      return grants < 0 || apps < 0 ? Verdict.DAMAGED : Verdict.AHEAD;
+    if (grant >= grantsSeen || app >= appsSeen) {
+      int grants = grants();
+      int apps = apps();
+      if (grant >= grants || app >= apps) {
+        return grants < 0 || apps < 0 ? Verdict.DAMAGED : Verdict.AHEAD;
+      }
+      grantsSeen = grants;
+      appsSeen = apps;
     }
-    int ofGrant = epoch(grant);
-    int ofApp = epoch(appCell(app));
-    return verdictOfCells(ofGrant, ofApp, highestEpoch(), stamp);
+    return verdictOfCells(cells.value(grant), cells.wide(appCell(app)), stamp);
   }
 
   /** A cell that has been held is above every count, so the test for damage finds it for free. */
-  private Verdict verdictOfCells(int ofGrant, int ofApp, int highest, int stamp) {
-    boolean plain = (ofGrant | ofApp) >= 0 && Math.max(ofGrant, ofApp) <= highest;
-    return plain
-        ? compare((long) ofGrant + ofApp, stamp)
-        : verdictOfMarked(ofGrant, ofApp, highest, stamp);
-  }
-
-  private Verdict verdictOfMarked(int ofGrant, int ofApp, int highest, int stamp) {
-    int turns = turnsSeen;
-    if (CellValues.turns(Math.max(ofGrant, ofApp)) > turns) {
-      turns = highestTurns();
-      turnsSeen = turns;
+  private Verdict verdictOfCells(int ofGrant, int ofApp, int stamp) {
+    if ((ofGrant | ofApp) >= 0 && Math.max(ofGrant, ofApp) <= highestSeen) {
+      return compare((long) ofGrant + ofApp, stamp);
     }
-    if (!isPossible(ofGrant, highest, turns) || !isPossible(ofApp, highest, turns)) {
+    int grantRevokes = CellValues.count(ofGrant);
+    int appRevokes = CellValues.count(ofApp);
+    boolean usual =
+        (ofGrant | ofApp) >= 0
+            && Math.max(grantRevokes, appRevokes) <= highestSeen
+            && CellValues.turns(Math.max(ofGrant, ofApp)) <= turnsSeen;
+    if (!usual && !arePossible(ofGrant, ofApp)) {
       return Verdict.DAMAGED;
     }
-    Verdict verdict = compare((long) CellValues.count(ofGrant) + CellValues.count(ofApp), stamp);
+    Verdict verdict = compare((long) grantRevokes + appRevokes, stamp);
     boolean held = CellValues.isHeld(ofGrant) || CellValues.isHeld(ofApp);
     return held && verdict == Verdict.CURRENT ? Verdict.HELD : verdict;
+  }
+
+  private boolean arePossible(int ofGrant, int ofApp) {
+    int highest = highestEpoch();
+    int turns = highestTurns();
+    highestSeen = highest;
+    turnsSeen = turns;
+    return isPossible(ofGrant, highest, turns) && isPossible(ofApp, highest, turns);
   }
 
   private static Verdict compare(long sum, int stamp) {
@@ -262,7 +291,7 @@ public final class Table {
       return revoked;
     }
     Ticket[] batch = new Ticket[Math.min(SCREEN_BATCH, tickets.size())];
-    int[] stored = new int[batch.length];
+    long[] stored = new long[batch.length];
     var remaining = tickets.iterator();
     for (int first = 0; remaining.hasNext(); first += batch.length) {
       int count = 0;
@@ -286,20 +315,18 @@ public final class Table {
     return held;
   }
 
-  /** Loads the batch's cells in a loop of its own, so that their cache misses overlap. */
-  private void screen(Ticket[] batch, int[] stored, int count, int first, BitSet revoked) {
+  private void screen(Ticket[] batch, long[] stored, int count, int first, BitSet revoked) {
     int grants = grants();
     int apps = apps();
     for (int i = 0; i < count; i++) {
       int grant = batch[i].grant();
       stored[i] = grant < grants ? grant : -1;
     }
-    for (int i = 0; i < count; i++) {
-      stored[i] = stored[i] < 0 ? 0 : memory.getInt(offset(stored[i]));
-    }
+    cells.load(stored, count);
     long cluster = cluster();
-    int highest = highestEpoch();
     TicketTags known = tags();
+    int app = -1;
+    int ofApp = -1;
     for (int i = 0; i < count; i++) {
       Ticket ticket = batch[i];
       if (!ticket.isOf(cluster)) {
@@ -308,24 +335,21 @@ public final class Table {
       if (known != null && isNeverIssued(ticket, known)) {
         revoked.set(first + i, known.earlier().isEmpty() || verdict(ticket) == Verdict.REVOKED);
       } else if (ticket.grant() < grants && ticket.app() < apps) {
-        int grantEpoch = CheckedWords.decodeCell(stored[i], offset(ticket.grant()), generation);
-        int appEpoch = plainEpoch(appCell(ticket.app()));
-        if (verdictOfCells(grantEpoch, appEpoch, highest, ticket.stamp()) == Verdict.REVOKED) {
+        int grantEpoch = cells.valueLoaded(ticket.grant(), stored[i]);
+        if (ticket.app() != app) {
+          app = ticket.app();
+          ofApp = cells.wide(appCell(app));
+        }
+        if (verdictOfCells(grantEpoch, ofApp, ticket.stamp()) == Verdict.REVOKED) {
           revoked.set(first + i);
         }
       }
     }
   }
 
-  /** An old value will do for screening, since it can only leave a revoked ticket in. */
-  private int plainEpoch(int cell) {
-    return CheckedWords.decodeCell(memory.getInt(offset(cell)), offset(cell), generation);
-  }
-
   /** One of {@link CellValues}, unless the cell is damaged. */
   public int epoch(int cell) {
-    long offset = offset(cell);
-    return CheckedWords.decodeCell(memory.getIntVolatile(offset), offset, generation);
+    return cells.value(cell);
   }
 
   public long word(long offset, long max) {

@@ -3,8 +3,9 @@ package io.fenceline.guard.internal.shm;
 import io.fenceline.base.TicketTags;
 
 /**
- * The table, format 1: a header page, room for every app's cell, then the grants' cells. The byte
- * order is the host's, since the file never leaves it.
+ * The table, format 1: a header page, room for every app's cell, then room for the grants' wide
+ * cells of four bytes, and then for their {@link PackedWords}. Only what is in use takes memory.
+ * The byte order is the host's, since the file never leaves it.
  */
 public final class TableLayout {
   public static final int MAX_APPS = 1 << 20;
@@ -29,7 +30,10 @@ public final class TableLayout {
   public static final long POSITION = 72;
   public static final long LEASE_SERIAL = 80;
   public static final long STATE = 88;
+
+  /** For readers that know only wide cells. It is 0 once the table is being packed. */
   public static final long GRANTS = 96;
+
   public static final long APPS = 104;
   public static final long HIGHEST_EPOCH = 112;
 
@@ -59,13 +63,32 @@ public final class TableLayout {
   /** The last serial in {@link #RECALLED} whose recall was final. Zeroes mean none. */
   public static final long FINALLY_RECALLED = 320;
 
+  /** The count of grants once the table is being packed, and zeroes until then. */
+  public static final long ALL_GRANTS = 384;
+
+  /** The grants below this are packed. It ends a word, unless it is all of them. */
+  public static final long PACKED_GRANTS = 392;
+
+  /** How many words have spilled. */
+  public static final long SPILLS = 400;
+
+  /** For each code, the value that it stands for. Zeroes until it has one, which it then keeps. */
+  public static final long CODES = 448;
+
   private static final long FIRST_GRANT = HEADER_BYTES + 4L * MAX_APPS;
+  private static final long ROOM_A_WORD = 4L * PackedWords.CELLS + Long.BYTES;
 
   private TableLayout() {}
 
-  /** The length of a table with that many grants. */
+  /** The size of a memory that has room for that many grants. */
   public static long bytesFor(int grants) {
-    return HEADER_BYTES + 4L * MAX_APPS + 4L * grants;
+    long pairsOfWords = grants / (2L * PackedWords.CELLS) + 1;
+    return FIRST_GRANT + 2 * pairsOfWords * ROOM_A_WORD;
+  }
+
+  /** Where the packed words begin in a memory of such a size. */
+  public static long firstWord(long memoryBytes) {
+    return memoryBytes - (memoryBytes - FIRST_GRANT) / ROOM_A_WORD * Long.BYTES;
   }
 
   /** The cell of an app. A grant's cell is its own number. */
@@ -73,6 +96,7 @@ public final class TableLayout {
     return -1 - app;
   }
 
+  /** Where a cell is while it is wide. */
   public static long offset(int cell) {
     return FIRST_GRANT + 4L * cell;
   }

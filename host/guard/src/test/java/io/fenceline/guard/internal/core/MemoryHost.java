@@ -6,7 +6,6 @@ import io.fenceline.base.Clock;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.internal.linux.Memory;
-import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.Storage;
 import io.fenceline.guard.internal.shm.Table;
@@ -79,7 +78,7 @@ final class MemoryHost implements Clock, KillTimer {
     try {
       writer.raise(cell, table.epoch(cell) + 1);
       writer.advance(writer.position() + 1, 31 * writer.position());
-    } catch (DamagedFileException e) {
+    } catch (IOException e) {
       throw new AssertionError(e);
     }
   }

@@ -13,7 +13,7 @@ final class HeapGoal {
   private static final String OPTION = "SoftMaxHeapSize";
   private static final long BASE_BYTES = 1L << 30;
   private static final long BYTES_PER_GRANT = 2 * Integer.BYTES;
-  private static final long BYTES_PER_END = 300;
+  private static final long BYTES_PER_END = 240;
 
   private final HotSpotDiagnosticMXBean jvm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);

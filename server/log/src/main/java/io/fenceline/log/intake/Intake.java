@@ -114,6 +114,7 @@ public final class Intake {
   private int largeInFlight;
   private int smallGrantsInFlight;
   private long nanosPerItem;
+  private boolean batchTimed;
   private long noSmallGrantsFromNanos;
   private long askHostsNanos;
   private long noRevokesFromNanos;
@@ -152,7 +153,11 @@ public final class Intake {
 
   /** Takes how long the core's thread took to apply it, or 0 if it was no entry. */
   public void settled(PendingRequest pending, long applyNanos) {
-    if (pending.isLarge() && applyNanos > 0) {
+    if (!batchTimed && applyNanos > 0) {
+      // A small request errs on the slow side, which suits the first batches: they run cold code.
+      nanosPerItem = applyNanos / pending.weight();
+      batchTimed = pending.isLarge();
+    } else if (pending.isLarge() && applyNanos > 0) {
       nanosPerItem += (applyNanos / pending.weight() - nanosPerItem) / 4;
     }
     count(pending, -1);

@@ -101,10 +101,14 @@ public final class RecentRevokes {
   public Feed.Builder inOrder(long after, long through) {
     Feed.Builder feed = span(after, through);
     long change = changesThrough[slot(after)];
+    ChangeRun.Builder run = null;
     for (long revoke = after + 1; revoke <= through; revoke++) {
       for (; change < changesThrough[slot(revoke)]; change++) {
-        if (announced.get(place(change))) {
-          markAnnounced(feed, feed.getCellsCount());
+        if (!announced.get(place(change))) {
+          run = null;
+        } else {
+          run = run == null ? feed.addAnnouncedBuilder().setFirst(feed.getCellsCount()) : run;
+          run.setLast(feed.getCellsCount());
         }
         feed.addOffsets((int) (revoke - after))
             .addCells(cells[place(change)])
@@ -122,15 +126,6 @@ public final class RecentRevokes {
         action.accept(cells[place(change)]);
       }
     }
-  }
-
-  private static void markAnnounced(Feed.Builder feed, int change) {
-    int runs = feed.getAnnouncedCount();
-    ChangeRun.Builder run =
-        runs > 0 && feed.getAnnouncedOrBuilder(runs - 1).getLast() == change - 1
-            ? feed.getAnnouncedBuilder(runs - 1)
-            : feed.addAnnouncedBuilder().setFirst(change);
-    run.setLast(change);
   }
 
   /** The same revokes, as the last epoch of each cell that they changed. */

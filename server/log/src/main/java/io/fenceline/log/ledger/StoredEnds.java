@@ -2,8 +2,6 @@ package io.fenceline.log.ledger;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +19,7 @@ final class StoredEnds {
   private static final int READ_AT_ONCE = 5_000;
   private static final long AHEAD_MICROS = TimeUnit.MINUTES.toMicros(1);
 
-  /** An end takes about 160 bytes, and all together may take a sixth of the heap. */
+  /** An end takes about 120 bytes, and all together may take an eighth of the heap. */
   private static final long MOST = Runtime.getRuntime().maxMemory() / 1_000;
 
   private record Change(End end, boolean stored) {}
@@ -31,7 +29,9 @@ final class StoredEnds {
 
   private final Rows rows;
   private final Executor readers;
-  private final NavigableSet<End> early = new TreeSet<>(End.ORDER);
+  private final SortedEnds early = new SortedEnds();
+  private final List<Change> changes = new ArrayList<>();
+  private long commits;
   private End bound = End.FIRST;
   private long wantedUntilMicros;
   private @Nullable Reading reading;
@@ -43,16 +43,17 @@ final class StoredEnds {
 
   void put(End end) {
     rows.add(new Store.Put(end.key(), end.stored()));
-    note(new Change(end, true));
+    change(end, true);
     if (early.size() > 2 * READ_AT_ONCE
         && (early.size() > MOST || early.last().micros() > wantedUntilMicros)) {
-      moveBound(early.removeLast());
+      moveBound(early.last());
+      early.remove(bound);
     }
   }
 
   void delete(End end) {
     rows.delete(end.key());
-    note(new Change(end, false));
+    change(end, false);
   }
 
   int inMemory() {
@@ -76,13 +77,7 @@ final class StoredEnds {
   }
 
   List<End> between(End from, End below, int most) {
-    List<End> found = new ArrayList<>();
-    for (End end : early.tailSet(from, true)) {
-      if (found.size() == most || !end.isBefore(below)) {
-        return found;
-      }
-      found.add(end);
-    }
+    List<End> found = early.between(from, below, most);
     if (found.size() < most && bound.isBefore(below)) {
       found.addAll(read(from.orLater(bound), below, most - found.size()));
     }
@@ -109,9 +104,10 @@ final class StoredEnds {
 
   private void note(Change change) {
     if (change.end().isBefore(bound)) {
-      early.remove(change.end());
       if (change.stored()) {
-        early.add(change.end());
+        early.put(change.end());
+      } else {
+        early.remove(change.end());
       }
     } else if (reading != null) {
       reading.since().add(change);
@@ -119,8 +115,24 @@ final class StoredEnds {
   }
 
   private void take(List<End> fromBound) {
-    early.addAll(fromBound);
+    fromBound.forEach(early::put);
     moveBound(fromBound.size() < READ_AT_ONCE ? End.LAST : fromBound.getLast().next());
+    uncommitted().forEach(this::note);
+  }
+
+  private void change(End end, boolean stored) {
+    Change change = new Change(end, stored);
+    uncommitted().add(change);
+    note(change);
+  }
+
+  /** The changes of the entry at hand, which no read of the store shows. */
+  private List<Change> uncommitted() {
+    if (commits != rows.commits()) {
+      commits = rows.commits();
+      changes.clear();
+    }
+    return changes;
   }
 
   private void moveBound(End to) {

@@ -55,6 +55,16 @@ class StoredEndsTest {
   }
 
   @Test
+  void aReadInTheMidstOfAnEntryLosesNoneOfItsChanges() {
+    ends.first();
+    for (int grant = 0; grant < 12_000; grant++) {
+      put(HOUR_MICROS, grant);
+    }
+
+    assertThat(ends.first(End.LAST, 20_000)).hasSize(12_000);
+  }
+
+  @Test
   void aMassIsInMemoryBeforeItsTime() {
     for (int grant = 0; grant < 30_000; grant++) {
       put(HOUR_MICROS, grant);

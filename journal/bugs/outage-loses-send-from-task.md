@@ -16,7 +16,7 @@ of no other work.
 
 ## Fix
 
-`RefusedSends` tells each handler that is running a job with one of the send's tickets. Telling every handler would let
+`CaughtRefusals` tells each handler that is running a job with one of the send's tickets. Telling every handler would let
 one thread's lasting trouble repeat the others' jobs for ever. Under Spring [the task has a
 work](tasks-send-lacks-what-it-read.md).
 

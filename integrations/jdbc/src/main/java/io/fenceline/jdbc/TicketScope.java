@@ -3,6 +3,7 @@ package io.fenceline.jdbc;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Refused;
+import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -48,4 +49,9 @@ public interface TicketScope {
 
   /** Learns of a refusal, which an ORM may swallow or report as something else. */
   default void refused(Refused why) {}
+
+  /**
+   * Learns of any other failure of a statement or a commit, whose text may quote guarded values.
+   */
+  default void failed(SQLException failure) {}
 }

@@ -27,6 +27,8 @@ public final class Attempts {
     AGAIN,
     /** Try each half by itself. */
     SPLIT,
+    /** Leave the job to {@link KeptJobs}, and go on with the others. */
+    KEEP,
     /** The failure is the job's own, as when it keeps asking for another's revoked ticket. */
     FAIL
   }
@@ -36,6 +38,8 @@ public final class Attempts {
 
   private final Guard guard;
   private final Map<Ticket, Refused> refused = new HashMap<>();
+
+  private @Nullable Ticket hold;
 
   public Attempts(Guard guard) {
     this.guard = guard;
@@ -62,9 +66,24 @@ public final class Attempts {
     return why.reason() == Refused.Reason.REVOKED && refused.containsKey(why.ticket());
   }
 
+  /** The ticket whose hold stopped the last attempt, or null. */
+  public synchronized @Nullable Ticket hold() {
+    return hold;
+  }
+
+  /** As {@link #after}, for a refusal that lasts until the application or its settings change. */
+  public synchronized Next afterObjection(int jobs) {
+    hold = null;
+    return jobs > 1 ? Next.SPLIT : Next.KEEP;
+  }
+
   /** Takes note of how an attempt at so many jobs failed. */
   public synchronized Next after(Exception failure, int jobs) {
     Refused why = Refused.find(failure);
+    hold = why == null ? null : why.heldTicket();
+    if (hold != null) {
+      return jobs > 1 ? Next.SPLIT : Next.KEEP;
+    }
     if (why == null) {
       boolean tooMany =
           Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)

@@ -102,6 +102,9 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
 
   @Override
   public @Nullable T deserialize(String topic, Headers headers, ByteBuffer data) {
+    if (isKey && data != null) {
+      Screening.noteKey(headers, data);
+    }
     return markOf(topic, headers) == null
         ? inner().deserialize(topic, headers, data)
         : deserialize(topic, headers, Utils.toArray(data));

@@ -225,9 +225,9 @@ final class Delivery implements AutoCloseable {
     /** This comes before the clocks are read, so it takes none of the time that a send has. */
     private Encoded asStored(Encoded record, long version)
         throws Refused, ExecutionException, InterruptedException {
-      boolean encrypts =
-          record.isPlainJob()
-              && (encryptedTopics.include(record.topic(), version) || record.asksForEncryption());
+      // It asks for a deletion marker too, after which the topic would no longer count as new.
+      boolean isMarked = encryptedTopics.include(record.topic(), version);
+      boolean encrypts = record.isPlainJob() && (isMarked || record.asksForEncryption());
       return encrypts ? record.encrypted(encryption) : record;
     }
 

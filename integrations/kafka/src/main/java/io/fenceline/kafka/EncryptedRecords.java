@@ -43,8 +43,12 @@ public final class EncryptedRecords {
 
   /** The tickets of a record that was encrypted. No header from the wire has this class. */
   private static final class Authentic extends RecordHeader {
-    Authentic(List<Ticket> tickets) {
+    /** Why the record has no value, or null if it was opened. */
+    final @Nullable Unopened closedBy;
+
+    Authentic(List<Ticket> tickets, @Nullable Unopened closedBy) {
       super(Tickets.HEADER, Tickets.format(tickets).getBytes(US_ASCII));
+      this.closedBy = closedBy;
     }
   }
 
@@ -57,6 +61,20 @@ public final class EncryptedRecords {
   /** Whether these are the headers of a consumed record that is encrypted in its topic. */
   public static boolean wasEncrypted(Headers headers) {
     return headers.lastHeader(Tickets.HEADER) instanceof Authentic;
+  }
+
+  /** Whether they are those of one that was not opened, so that its null value is no deletion. */
+  public static boolean isUnopened(Headers headers) {
+    return headers.lastHeader(Tickets.HEADER) instanceof Authentic own && own.closedBy != null;
+  }
+
+  /** The ticket whose hold kept the record with this header of tickets closed, or null. */
+  static @Nullable Ticket holdIn(@Nullable Header tickets) {
+    return tickets instanceof Authentic own && own.closedBy != null ? holdIn(own.closedBy) : null;
+  }
+
+  private static @Nullable Ticket holdIn(Unopened why) {
+    return why.getCause() instanceof Refused refused ? refused.heldTicket() : null;
   }
 
   private static KeyRing ringOf(Guard guard, @Nullable Object setting) {
@@ -87,17 +105,21 @@ public final class EncryptedRecords {
 
   /**
    * Gives the record its headers and tickets back, and returns its value. One that is revoked or
-   * another cluster's gets only its tickets, for which no job runs. A failure changes nothing.
+   * another cluster's gets only its tickets, for which no job runs. So does a held one that {@link
+   * KeptJobs} will keep. A failure changes nothing.
    */
   byte @Nullable [] open(byte @Nullable [] key, byte[] stored, Headers headers) throws Unopened {
     Ticketed<byte[]> opened;
     try {
       opened = values.open(stored, contextOf(key));
     } catch (Unopened why) {
-      if (why.reason() != Unopened.Reason.REVOKED && why.reason() != Unopened.Reason.FOREIGN) {
+      boolean isKept = holdIn(why) != null && Screening.isUnderWay();
+      if (!isKept
+          && why.reason() != Unopened.Reason.REVOKED
+          && why.reason() != Unopened.Reason.FOREIGN) {
         throw why;
       }
-      withoutOurs(headers).add(new Authentic(why.tickets()));
+      withoutOurs(headers).add(new Authentic(why.tickets(), why));
       return null;
     }
     ByteBuffer plain = ByteBuffer.wrap(opened.uncheckedValue());
@@ -106,7 +128,7 @@ public final class EncryptedRecords {
     while (plain.hasRemaining()) {
       restored.add(new String(requireNonNull(next(plain)), UTF_8), next(plain));
     }
-    restored.add(new Authentic(opened.tickets()));
+    restored.add(new Authentic(opened.tickets(), null));
     return value;
   }
 

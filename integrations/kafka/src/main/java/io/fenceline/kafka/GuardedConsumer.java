@@ -3,6 +3,7 @@ package io.fenceline.kafka;
 import static io.fenceline.kafka.Refetches.partitionOf;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.AUTO_OFFSET_RESET_CONFIG;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG;
+import static org.apache.kafka.clients.consumer.ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Batches;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  * the consumer rewinds to the first job that has not run and pauses. It goes on polling, so it
  * stays in its group, and resumes with the next lease. If a handler throws, it rewinds likewise and
  * passes the exception on. A partition also waits at an encrypted job whose key is not in the ring.
+ * A job that a hold stops is {@linkplain KeptJobs kept}, and those of other keys go on.
  *
  * @param <K> the key's type
  * @param <V> the value's type
@@ -58,6 +60,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   private final Guard guard;
   private final Consumer<K, V> consumer;
+  private final KeptJobs<K, V> kept;
   private final Skipped<K, V> skipped;
   private final boolean startsAtEarliest;
   private boolean paused;
@@ -114,11 +117,14 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     this.guard = guard;
     this.skipped = skipped;
     places = new Places(settings);
-    consumer =
+    settings.put(INTERCEPTOR_CLASSES_CONFIG, Screening.interceptorsIn(settings));
+    Consumer<K, V> plain =
         new KafkaConsumer<>(
             settings,
             new Decrypting<>(guard, settings, keys, true, Set.of()).complete(settings),
             new Decrypting<>(guard, settings, values, false, Set.of()).complete(settings));
+    kept = new KeptJobs<>(guard, plain, places, this::beforeSetAside);
+    consumer = kept.consumer();
     consumer.subscribe(topics, new Reassignment());
   }
 
@@ -144,16 +150,15 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     return this.<X>step(timeout, () -> this.<X>runNextBatch(handler));
   }
 
-  /** Whether it is waiting for a lease, or for a key. */
+  /** Whether it is waiting for a lease, a key, or the lift of a hold. */
   public boolean isPaused() {
-    return paused || closed.areWaiting();
+    return paused || closed.areWaiting() || kept.areWaiting();
   }
 
   /** Commits the offsets of what has run, and leaves the group. */
   @Override
   public void close() {
-    try (places;
-        consumer) {
+    try (consumer) {
       consumer.commitSync(offsets());
     } catch (CommitFailedException | RebalanceInProgressException moved) {
       LOG.log(
@@ -211,12 +216,17 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    resumeAt.forEach((partition, offset) -> {
-      SetAside aside = setAside.get(partition);
-      offsets.put(
-          partition, aside == null ? new OffsetAndMetadata(offset) : aside.commit(offset, cluster));
-    });
+    resumeAt.forEach((partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
     return offsets;
+  }
+
+  /**
+   * The metadata has room for one of the two, so a set-aside record vouches up to the kept jobs.
+   */
+  private OffsetAndMetadata beforeSetAside(TopicPartition partition, OffsetAndMetadata offset) {
+    SetAside aside = setAside.get(partition);
+    OffsetAndMetadata earlier = aside == null ? offset : aside.commit(offset.offset(), cluster);
+    return SetAside.isNotedIn(earlier) ? earlier : offset;
   }
 
   private boolean isFinished(ConsumerRecord<K, V> record) throws InterruptedException {
@@ -356,6 +366,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     try (Series series = new Series(guard)) {
       for (; finished < records.size() && firstSetAside == null; finished++) {
         ConsumerRecord<K, V> record = records.get(finished);
+        if (kept.isKept(record)) {
+          continue;
+        }
         Ticketed<ConsumerRecord<K, V>> job;
         try {
           job = Jobs.of(guard, record);
@@ -402,6 +415,8 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
         if (own != null) {
           skipped.revoked(partitionOf(record), record.offset(), own);
           return;
+        } else if (next == Next.KEEP && keep(record, attempts)) {
+          return;
         }
         stopUnlessAgain(next, refused);
         if (refetchIfChanged(List.of(job), attempts, next)) {
@@ -417,9 +432,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private static <T, X extends Exception> void runWhole(
       Guard.HandOver<T, X> handler, Ticketed<T> job, Attempts earlier) throws X {
     Permit effect = Objects.requireNonNull(Permit.current());
-    try (RefusedSends sends = RefusedSends.watch(List.of(job))) {
+    try (CaughtRefusals caught = CaughtRefusals.watch(List.of(job))) {
       handler.accept(job.uncheckedValue());
-      sends.requireNone(earlier);
+      caught.requireNone(earlier);
     }
     Refused abort = effect.abortedBy();
     if (abort != null && abort.reason() == Refused.Reason.LEASE_EXPIRED) {
@@ -427,8 +442,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     }
   }
 
+  private boolean keep(ConsumerRecord<K, V> record, Attempts attempts) {
+    refetches.forget(record);
+    return kept.keep(record, attempts.hold());
+  }
+
   private static void stopUnlessAgain(Next next, Refused why) throws Refused {
-    if (next == Next.WAIT) {
+    if (next == Next.WAIT || next == Next.KEEP) {
       throw why;
     } else if (next == Next.FAIL) {
       throw why.unchecked();
@@ -454,7 +474,10 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
         Refused refused = Refused.find(failure);
         restoreHeaders.run();
         Next next = attempts.after(failure, jobs.size());
-        if (next != Next.SPLIT) {
+        if (next == Next.KEEP && keep(jobs.get(0).uncheckedValue(), attempts)) {
+          finished++;
+          return;
+        } else if (next != Next.SPLIT) {
           if (refused == null) {
             throw failure;
           }
@@ -485,9 +508,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     BitSet stale = Batches.skippingRevoked(guard, jobs, some -> guard.check(Tickets.of(some)));
     List<Ticketed<ConsumerRecord<K, V>>> rest = Batches.without(jobs, stale);
     BitSet leftOut;
-    try (RefusedSends sends = RefusedSends.watch(jobs)) {
+    try (CaughtRefusals caught = CaughtRefusals.watch(jobs)) {
       leftOut = rest.isEmpty() ? new BitSet() : handler.handle(rest);
-      sends.requireNone(earlier);
+      caught.requireNone(earlier);
     }
     stale.stream().mapToObj(jobs::get).forEach(this::reportRevoked);
     leftOut.stream().mapToObj(rest::get).forEach(this::reportRevoked);
@@ -496,13 +519,19 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   /**
    * The jobs before the next record that is no job, so that everything happens in order. If that
-   * record comes first, it is reported and there are none.
+   * record comes first, it is reported and there are none. Those that are kept leave the poll.
    */
   private List<Ticketed<ConsumerRecord<K, V>>> nextJobs() {
     List<Ticketed<ConsumerRecord<K, V>>> jobs = new ArrayList<>(records.size() - finished);
     try {
-      for (int i = finished; i < records.size(); i++) {
-        jobs.add(Jobs.of(guard, records.get(i)));
+      for (var left = records.listIterator(finished); left.hasNext(); ) {
+        ConsumerRecord<K, V> record = left.next();
+        Ticketed<ConsumerRecord<K, V>> job = kept.isKept(record) ? null : Jobs.of(guard, record);
+        if (job == null || kept.keepIfHeld(record, job.tickets())) {
+          left.remove();
+        } else {
+          jobs.add(job);
+        }
       }
     } catch (IllegalArgumentException noJob) {
       if (jobs.isEmpty()) {

@@ -76,7 +76,7 @@ final class ProducerView<K, V> implements InvocationHandler {
     try {
       metadata = producer.send(record);
     } catch (Refused refused) {
-      RefusedSends.note(record, refused);
+      CaughtRefusals.note(record, refused);
       failure = refused;
     } catch (ExecutionException failed) {
       failure = failed.getCause() instanceof Exception cause ? cause : failed;

@@ -39,9 +39,9 @@ public final class Refetches {
    * @param next what was decided after the last attempt
    */
   public record Resumed(long offset, Attempts attempts, int jobs, Next next) {
-    /** Whether the job has failed, and must not be tried again. */
+    /** Whether another attempt now would be refused too. */
     public boolean isHopeless() {
-      return next == Next.FAIL;
+      return next == Next.FAIL || next == Next.KEEP;
     }
   }
 
@@ -84,6 +84,12 @@ public final class Refetches {
   public @Nullable Resumed at(ConsumerRecord<?, ?> first) {
     Resumed found = resumed.isEmpty() ? null : resumed.get(partitionOf(first));
     return found != null && found.offset() == first.offset() ? found : null;
+  }
+
+  /** For a job that has been kept, whose next attempt starts afresh. */
+  public void forget(ConsumerRecord<?, ?> job) {
+    resumed.computeIfPresent(
+        partitionOf(job), (partition, noted) -> noted.offset() == job.offset() ? null : noted);
   }
 
   static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {

@@ -12,6 +12,7 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Maps;
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
@@ -22,6 +23,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.PausableClock;
@@ -38,9 +40,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -811,6 +815,213 @@ class GuardedQueueIT {
     assertThat(events).containsExactly("a");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "false, true, classic",
+    "true, true, consumer",
+    "false, false, consumer",
+    "true, false, classic"
+  })
+  void heldJobsBlockNoOtherKeyAndOutlastRestarts(boolean batch, boolean encrypted, String protocol)
+      throws Exception {
+    Ticket held = cluster.grant("held", topic);
+    Ticket ended = cluster.grant("ended", topic);
+    Ticket free = cluster.grant("free", topic);
+    if (!encrypted) {
+      plain.send(new ProducerRecord<>(topic, "older", null)).get();
+    }
+    producer.sendAll(
+        List.of(
+            job(held, "k", "k1"),
+            job(free, "a", "a1"),
+            job(free, "k", "k2"),
+            job(ended, "e", "e1")));
+    producer.delete(topic, "k");
+    producer.send(job(free, "a", "a2"));
+    long hold = hold("held");
+    var unused = hold("ended");
+    var settings = Map.of("group.protocol", protocol);
+    try (var consumer = consumer(guard, settings)) {
+      pollUntil(consumer, guard, batch, () -> events.contains("a2"));
+    }
+    events.remove("deleted older");
+    assertThat(events).containsExactly("a1", "a2");
+    int first = encrypted ? 0 : 1;
+    assertThat(committed()).isEqualTo(first);
+
+    events.clear();
+    producer.sendAll(List.of(job(free, "k", "k3"), job(free, "a", "a3")));
+    try (var restarted = consumer(guard, settings)) {
+      pollUntil(restarted, guard, batch, () -> events.contains("a3"));
+      cluster.revoke("ended", topic);
+      pollUntil(restarted, guard, batch, () -> events.size() > 1);
+      cluster.client().lift(hold, "cleared").get();
+      pollUntil(restarted, guard, batch, () -> events.contains("k3"));
+    }
+    assertThat(events)
+        .containsExactly("a3", (first + 3) + " REVOKED", "k1", "k2", "deleted k", "k3");
+    assertThat(committed()).isEqualTo(first + 8);
+  }
+
+  @Test
+  void veryManyHeldJobsMoveWithTheirPartition() throws Exception {
+    Ticket free = cluster.grant("free", topic);
+    Ticket held = Ticket.parse(cluster.client().grant(Grant.of("held", topic, "labs")).get());
+    int jobs = 20_000;
+    producer.sendAll(
+        IntStream.range(0, jobs)
+            .mapToObj(i -> job(i % 2 == 0 ? held : free, "k" + i % (jobs / 2), "" + i))
+            .toList());
+    producer.send(job(free, "end", "-1"));
+    // A send whose answer was late is stored twice.
+    List<String> stored = Topics.values(kafka, cluster, topic);
+    var hold = cluster.client().hold(Targets.app(topic), "case", "doubt").join();
+    var words = new StringDeserializer();
+    var member = Map.of("bootstrap.servers", kafka.address(), "group.id", topic);
+    try (var consumer =
+        new GuardedConsumer<>(guard, member, words, words, List.of(topic), new Log())) {
+      pollUntil(consumer, guard, true, () -> events.contains("-1"));
+    }
+    producer.send(job(free, "end", "-3"));
+    try (var next = new GuardedConsumer<>(guard, member, words, words, List.of(topic), new Log())) {
+      pollUntil(next, guard, true, () -> events.contains("-3"));
+      cluster.client().lift(hold.id(), "cleared").get();
+      pollUntil(next, guard, true, () -> !next.isPaused());
+    }
+    events.removeIf(value -> value.startsWith("-"));
+    assertThat(events)
+        .isEqualTo(
+            stored.stream()
+                .filter(value -> !value.startsWith("-"))
+                .sorted(Comparator.comparing(value -> Integer.parseInt(value) % 2 == 0))
+                .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJobThatCatchesAnothersHoldIsKept(boolean batch) throws Exception {
+    Ticket own = cluster.grant("own", topic);
+    Ticket other = cluster.grant("other", topic);
+    producer.sendAll(List.of(job(own, "a", "needs"), job(own, "b", "free")));
+    long hold = hold("other");
+    Guard.HandOver<ConsumerRecord<String, String>, RuntimeException> careless =
+        job -> {
+          try {
+            guard.check(List.of(job.value().equals("needs") ? other : own));
+            events.add(job.value());
+          } catch (Refused logged) {
+            assertThat(logged.isHeld()).isTrue();
+          }
+        };
+    GuardedConsumer.BatchHandler<String, String, RuntimeException> all =
+        jobs -> {
+          jobs.forEach(job -> careless.accept(job.uncheckedValue()));
+          return new BitSet();
+        };
+    try (var consumer = consumer(guard)) {
+      Callable<Boolean> poll =
+          () -> (batch ? consumer.pollBatch(TICK, all) : consumer.poll(TICK, careless)) >= 0;
+      Wait.until(
+          "the other job", Duration.ofMinutes(1), () -> poll.call() && events.contains("free"));
+      assertThat(consumer.isPaused()).as("whether a job is kept").isTrue();
+      cluster.client().lift(hold, "cleared").get();
+      Wait.until(
+          "the kept job", Duration.ofMinutes(1), () -> poll.call() && events.contains("needs"));
+    }
+    assertThat(committed()).isEqualTo(2);
+  }
+
+  @Test
+  void retentionThatRemovesAHeldJobCostsNoOther() throws Exception {
+    outlastRetention();
+    assertThat(events).containsSubsequence("a", "b", "second");
+  }
+
+  @Test
+  @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
+  void aHeldJobOutlastsItsTopicsRetention() throws Exception {
+    outlastRetention();
+    assertThat(events).as("the jobs after the lift").contains("first");
+  }
+
+  private void outlastRetention() throws Exception {
+    Ticket held = cluster.grant("held", topic);
+    Ticket free = cluster.grant("free", topic);
+    producer.sendAll(List.of(job(held, "first"), job(held, "second"), job(free, "a")));
+    long hold = hold("held");
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("a"));
+    }
+    producer.send(job(free, "b"));
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+        .all()
+        .get();
+    try (var consumer = consumer(guard, Map.of("auto.offset.reset", "latest"))) {
+      pollUntil(consumer, guard, false, () -> events.contains("b"));
+      cluster.client().lift(hold, "cleared").get();
+      pollUntil(consumer, guard, false, () -> events.contains("second"));
+    }
+  }
+
+  @Test
+  void anInterceptorIsShownNoRevokedOrHeldJobAsADeletion() throws Exception {
+    producer.sendAll(
+        Stream.of("dead", "held", "live")
+            .map(id -> job(cluster.grant(id, topic), id, id))
+            .toList());
+    cluster.revoke("dead", topic);
+    long hold = hold("held");
+    List<String> shown = new ArrayList<>();
+    try (var consumer =
+        consumer(guard, Map.of("interceptor.classes", List.of(Watching.class), "shown", shown))) {
+      pollUntil(consumer, guard, false, () -> events.contains("live"));
+      cluster.client().lift(hold, "cleared").get();
+      pollUntil(consumer, guard, false, () -> events.contains("held"));
+    }
+    assertThat(shown).containsOnly("live", "held");
+    assertThat(events).containsExactly("0 REVOKED", "live", "held");
+  }
+
+  /** Adds each value to the list in the setting "shown". */
+  public static final class Watching implements ConsumerInterceptor<String, String> {
+    private List<String> shown = List.of();
+
+    @Override
+    public ConsumerRecords<String, String> onConsume(ConsumerRecords<String, String> polled) {
+      polled.forEach(record -> shown.add(record.value()));
+      return polled;
+    }
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    @Override
+    @SuppressWarnings("unchecked")
+    public void configure(Map<String, ?> config) {
+      shown = (List<String>) Objects.requireNonNull(config.get("shown"));
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void aNewTopicWhoseFirstRecordIsADeletionIsEncrypted() throws Exception {
+    producer.delete(topic, "key");
+    producer.send(job(cluster.grant("ann", topic), "secret"));
+    assertThat(Topics.raw(kafka, topic).toString()).doesNotContain("secret");
+  }
+
+  /** Returns its id, once its receipt is complete. */
+  private long hold(String patient) {
+    return cluster
+        .client()
+        .hold(Targets.grant(patient, TestCluster.APP, topic), "case", "doubt")
+        .join()
+        .id();
+  }
+
   @Test
   void aTopicWithOlderRecordsIsEncryptedOnItsOperatorsWord() throws Exception {
     Ticket ticket = cluster.grant("older", topic);
@@ -1182,6 +1393,10 @@ class GuardedQueueIT {
 
   private Ticketed<ProducerRecord<String, String>> job(Ticket ticket, String value) {
     return Ticketed.of(ticket, new ProducerRecord<>(topic, value));
+  }
+
+  private Ticketed<ProducerRecord<String, String>> job(Ticket ticket, String key, String value) {
+    return Ticketed.of(ticket, new ProducerRecord<>(topic, key, value));
   }
 
   private List<String> members() throws Exception {

@@ -121,7 +121,9 @@ public final class HandOff {
               try (Permit.Scope inEffect = enterOwnerIf(isFromUnit, owner)) {
                 return task.run();
               } catch (Exception failure) {
-                tell(owner, Refused.find(failure));
+                if (owner instanceof TaskOwner answerable) {
+                  answerable.taskFailed(failure);
+                }
                 throw failure;
               } finally {
                 tell(owner, permit.abortedBy());

@@ -1,7 +1,10 @@
 package io.fenceline.guard.spi;
 
 import io.fenceline.guard.Refused;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /** Counts what this JVM's guards have stopped, by reason, for the Spring starter's metrics. */
 public enum Counts {
@@ -16,7 +19,19 @@ public enum Counts {
   @SuppressWarnings("ImmutableEnumChecker")
   private final LongAdder leaseExpired = new LongAdder();
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<Consumer<Refused>> listeners = new CopyOnWriteArrayList<>();
+
+  /**
+   * Has the listener hear of each one from now on, before any code can catch it. It runs inside the
+   * guard, on the thread that was refused, so it may only take note.
+   */
+  public void listen(Consumer<Refused> listener) {
+    listeners.add(listener);
+  }
+
   public void add(Refused why) {
+    listeners.forEach(listener -> listener.accept(why));
     of(why.reason()).increment();
   }
 

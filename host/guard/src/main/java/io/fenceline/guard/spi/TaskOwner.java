@@ -31,6 +31,14 @@ public interface TaskOwner {
   /** A task did not run or may be half done, even if it caught the refusal. Any thread calls it. */
   void taskRefused(Refused why);
 
+  /** A task has thrown this, which may or may not come from a refusal. */
+  default void taskFailed(Exception failure) {
+    Refused why = Refused.find(failure);
+    if (why != null) {
+      taskRefused(why);
+    }
+  }
+
   /**
    * A task has been handed off.
    *
@@ -49,10 +57,7 @@ public interface TaskOwner {
     try (Permit.Scope work = enterTask(tickets)) {
       return task.run();
     } catch (Exception failure) {
-      Refused why = Refused.find(failure);
-      if (why != null) {
-        taskRefused(why);
-      }
+      taskFailed(failure);
       throw failure;
     } finally {
       atEnd.run();

@@ -73,10 +73,11 @@ final class CheckedCache implements Cache {
   /** An asynchronous method's value arrives on a thread that knows none of its tickets. */
   @Override
   public CompletableFuture<?> retrieve(Object key) {
-    throw new UnsupportedOperationException(
-        "the cache '%s' cannot learn the tickets of a future's value: cache a plain method, or list"
-                .formatted(getName())
-            + " it in fenceline.cache.unguarded if it holds no patient's data");
+    throw Objections.raise(
+        new UnsupportedOperationException(
+            "the cache '%s' cannot learn the tickets of a future's value: cache a plain method, or list"
+                    .formatted(getName())
+                + " it in fenceline.cache.unguarded if it holds no patient's data"));
   }
 
   private @Nullable ValueWrapper find(Object key) {
@@ -247,10 +248,11 @@ final class CheckedCache implements Cache {
 
   private void requireLocal() {
     if (!isLocal()) {
-      throw new IllegalStateException(
-          "the cache '%s' is a %s, which may copy guarded data out of this process after a revoke:"
-                  .formatted(getName(), cache.getNativeCache().getClass().getName())
-              + " use Caffeine, or list it in fenceline.cache.unguarded if it holds no patient's data");
+      throw Objections.raise(
+          new IllegalStateException(
+              "the cache '%s' is a %s, which may copy guarded data out of this process after a revoke:"
+                      .formatted(getName(), cache.getNativeCache().getClass().getName())
+                  + " use Caffeine, or list it in fenceline.cache.unguarded if it holds no patient's data"));
     }
   }
 }

@@ -215,6 +215,11 @@ final class DataSources
     }
   }
 
+  @Override
+  public void failed(SQLException failure) {
+    Objections.raiseAnyIn(failure);
+  }
+
   private static boolean isNamed(String qualified, String table) {
     return qualified.equals(table) || qualified.endsWith("." + table);
   }

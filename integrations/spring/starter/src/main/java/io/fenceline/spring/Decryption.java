@@ -1,10 +1,13 @@
 package io.fenceline.spring;
 
 import static java.util.Objects.requireNonNull;
+import static org.apache.kafka.clients.consumer.ConsumerConfig.GROUP_ID_CONFIG;
+import static org.apache.kafka.clients.consumer.ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.kafka.ClosedRecords;
 import io.fenceline.kafka.Decrypting;
+import io.fenceline.kafka.Screening;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,6 +85,9 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
     wrapSupplier(factory, "keyDeserializerSupplier", true);
     wrapSupplier(factory, "valueDeserializerSupplier", false);
     var making = new Making(this, settingsOf(factory, call.getArguments()), new ArrayList<>());
+    if (waits) {
+      screenInterceptors(call.getArguments(), making.settings());
+    }
     Consumer<?, ?> consumer;
     MAKING.set(making);
     try {
@@ -113,12 +119,27 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
     };
   }
 
-  private static Map<String, Object> settingsOf(ConsumerFactory<?, ?> factory, Object[] arguments) {
+  /** A container gives the factory its own settings last, and those take precedence. */
+  private static void screenInterceptors(Object[] arguments, Map<String, Object> settings) {
+    String all = Screening.interceptorsIn(settings);
+    if (!all.isEmpty() && arguments[arguments.length - 1] instanceof Properties own) {
+      var copy = (Properties) own.clone();
+      copy.setProperty(INTERCEPTOR_CLASSES_CONFIG, all);
+      arguments[arguments.length - 1] = copy;
+    }
+  }
+
+  /** Those of the consumer that a container makes with these arguments, the group's id first. */
+  static Map<String, Object> settingsOf(ConsumerFactory<?, ?> factory, Object[] arguments) {
     Map<String, Object> settings = new HashMap<>(factory.getConfigurationProperties());
     for (Object argument : arguments) {
       if (argument instanceof Properties own) {
+        own.stringPropertyNames().forEach(name -> settings.put(name, own.getProperty(name)));
         own.forEach((name, value) -> settings.put(name.toString(), value));
       }
+    }
+    if (arguments.length > 1 && arguments[0] instanceof String group) {
+      settings.put(GROUP_ID_CONFIG, group);
     }
     return settings;
   }

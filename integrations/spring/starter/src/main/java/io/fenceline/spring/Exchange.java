@@ -109,7 +109,9 @@ final class Exchange implements Work.Response {
     }
     String problem =
         "{\"type\":\"urn:fenceline:problem:%s\",\"status\":%d}"
-            .formatted(revoked ? "revoked" : "lease-expired", response.getStatus());
+            .formatted(
+                revoked ? "revoked" : refused.isHeld() ? "held" : "lease-expired",
+                response.getStatus());
     response.getOutputStream().write(problem.getBytes(US_ASCII));
   }
 
@@ -205,8 +207,9 @@ final class Exchange implements Work.Response {
       if (refusal != null) {
         throw refusal;
       }
-      if (unconfirmed != null && NOT_THERE.contains(response.getStatus())) {
-        throw unconfirmed;
+      Refused doubt = unconfirmed != null ? unconfirmed : work.anyUnconfirmed();
+      if (doubt != null && NOT_THERE.contains(response.getStatus())) {
+        throw doubt;
       }
       Work writer = Work.orNull();
       Permit permit = Permit.current();

@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.guard.Guard;
+import io.fenceline.kafka.KeptJobs;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
@@ -41,7 +42,12 @@ final class HeldOffsets implements MethodInterceptor {
   private final OwnCommits ownCommits = new OwnCommits();
   private final Membership membership;
 
-  private HeldOffsets(Guard guard, Consumer<?, ?> consumer, GroupContact contact) {
+  /** Null if offsets reach the broker by other ways too, as only an unguarded topic's may. */
+  private final @Nullable KeptJobs<?, ?> kept;
+
+  private HeldOffsets(
+      Guard guard, Consumer<?, ?> consumer, GroupContact contact, @Nullable KeptJobs<?, ?> kept) {
+    this.kept = kept;
     this.consumer = consumer;
     membership = new Membership(guard, consumer, contact);
   }
@@ -64,11 +70,16 @@ final class HeldOffsets implements MethodInterceptor {
     MethodInterceptor wrap =
         call -> {
           Object made = call.proceed();
-          if (!(made instanceof Consumer<?, ?> consumer)) {
+          if (!(made instanceof Consumer<?, ?> plain)) {
             return made;
           }
+          var settings = Decryption.settingsOf(consumersOf(container), call.getArguments());
+          KeptJobs<?, ?> kept =
+              Listeners.canKeepJobs(container) ? new KeptJobs<>(guard, plain, settings) : null;
+          Consumer<?, ?> consumer = kept == null ? plain : kept.consumer();
           var contact = new GroupContact(consumer, name -> settingOf(container, name));
-          return Proxies.as(Consumer.class, consumer, new HeldOffsets(guard, consumer, contact));
+          return Proxies.as(
+              Consumer.class, consumer, new HeldOffsets(guard, consumer, contact, kept));
         };
     new DirectFieldAccessor(container)
         .setPropertyValue(
@@ -97,6 +108,12 @@ final class HeldOffsets implements MethodInterceptor {
   static @Nullable Membership membershipOfThisThread() {
     HeldOffsets polled = POLLED.get();
     return polled == null ? null : polled.membership;
+  }
+
+  /** As {@link #membershipOfThisThread}. */
+  static @Nullable KeptJobs<?, ?> keptOfThisThread() {
+    HeldOffsets polled = POLLED.get();
+    return polled == null ? null : polled.kept;
   }
 
   /** As {@link Membership#takeGivenUp}, for this thread's consumer. */
@@ -226,6 +243,9 @@ final class HeldOffsets implements MethodInterceptor {
     membership.watch();
     commitDue();
     Map<TopicPartition, Long> waysBack = redeliveries.waysBack();
+    if (kept != null) {
+      waysBack.forEach(kept::takeBack);
+    }
     // A rebalance may have taken the partition further back already.
     waysBack.forEach((partition, offset) ->
         consumer.seek(partition, Math.min(offset, consumer.position(partition))));
@@ -253,6 +273,8 @@ final class HeldOffsets implements MethodInterceptor {
       var fetched = records.records(partition);
       if (!fetched.isEmpty()) {
         redeliveries.wentBack(partition, offset, fetched.get(0).offset());
+      } else if (kept != null && kept.hasPassed(partition, offset)) {
+        redeliveries.wentBack(partition, offset, offset);
       }
     });
     return records;

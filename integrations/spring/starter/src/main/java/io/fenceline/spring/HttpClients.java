@@ -96,10 +96,11 @@ final class HttpClients implements BeanPostProcessor, ClientHttpRequestIntercept
     }
     if (!(factory instanceof HttpComponentsClientHttpRequestFactory
         || factory instanceof SimpleClientHttpRequestFactory)) {
-      throw new UnsafeWiringException(
-          requireNonNull(factory).getClass().getSimpleName()
-              + " sends from threads of its own, whose sockets cannot be held",
-          "Use Apache HttpClient, which the starter brings and Spring Boot picks by default.");
+      throw Objections.raise(
+          new UnsafeWiringException(
+              requireNonNull(factory).getClass().getSimpleName()
+                  + " sends from threads of its own, whose sockets cannot be held",
+              "Use Apache HttpClient, which the starter brings and Spring Boot picks by default."));
     }
   }
 }

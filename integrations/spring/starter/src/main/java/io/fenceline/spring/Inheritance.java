@@ -57,7 +57,7 @@ final class Inheritance {
             + " carry(Work.current().tickets()) on it, or Work.current().readerAddsNothing() if it"
             + " holds none";
     if (Observing.refusesAloud(why, LogFactory.getLog(Inheritance.class)::warn)) {
-      throw new Unknown("refused " + why);
+      throw Objections.raise(new Unknown("refused " + why));
     }
   }
 
@@ -171,12 +171,13 @@ final class Inheritance {
    */
   static List<Ticket> require(@Nullable List<Ticket> found, String what, String remedy) {
     if (found == null) {
-      throw new Unknown(
-          "cannot tell which grants %s comes under, as this work has handled data of several: %s"
-              .formatted(what, remedy));
+      throw Objections.raise(
+          new Unknown(
+              "cannot tell which grants %s comes under, as this work has handled data of several: %s"
+                  .formatted(what, remedy)));
     }
     if (found.isEmpty()) {
-      throw new Unknown("%s has no ticket: %s".formatted(what, remedy));
+      throw Objections.raise(new Unknown("%s has no ticket: %s".formatted(what, remedy)));
     }
     return found;
   }

@@ -8,6 +8,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Attempts;
 import io.fenceline.kafka.Attempts.Next;
 import io.fenceline.kafka.Jobs;
+import io.fenceline.kafka.KeptJobs;
 import io.fenceline.kafka.Refetches;
 import io.fenceline.kafka.Refetches.Resumed;
 import io.fenceline.spring.Principal.Kind;
@@ -35,7 +36,8 @@ import org.springframework.kafka.support.converter.ConversionException;
 
 /**
  * Runs each call of a listener as an effect under its jobs' tickets. The container's error handler
- * discards a job in the end, so it is given only failures that are the job's own.
+ * discards a job in the end, so it is given only failures that are the job's own. A job that
+ * Fenceline refuses, for anything but its own revoke, waits or is kept.
  */
 final class ListenerAdvice implements MethodInterceptor {
   private static final Log LOG = LogFactory.getLog(ListenerAdvice.class);
@@ -157,8 +159,10 @@ final class ListenerAdvice implements MethodInterceptor {
       return;
     }
     int size = Math.min(given.size(), resumed.jobs());
-    if (resumed.isHopeless() && resumed.attempts().ownRevoke(given.get(0).tickets()) == null) {
-      throw keepsAsking(given.get(0), new IllegalStateException("its task was refused twice"));
+    if (resumed.isHopeless()) {
+      keep(given.get(0), resumed.attempts(), "its task was refused");
+      run(delivery, given);
+      return;
     }
     if (resumed.next() == Next.WAIT && given.get(0).tickets().isEmpty() && !Pause.hasLease(guard)) {
       // The job would start at once, and its task be refused again and again.
@@ -175,7 +179,7 @@ final class ListenerAdvice implements MethodInterceptor {
     List<Job> jobs = new ArrayList<>(given);
     boolean waited = false;
     for (boolean again = isResumed; !acknowledgments.isNacked(); again = true) {
-      jobs.removeIf(job -> dropIfRevoked(job, attempts));
+      jobs.removeIf(job -> isLeftOut(job, attempts));
       if (jobs.isEmpty()) {
         return;
       }
@@ -197,7 +201,15 @@ final class ListenerAdvice implements MethodInterceptor {
         acknowledgment.count();
         return;
       }
-      Next next = attempts.after(trouble, jobs.size());
+      Throwable objection = work.objection();
+      Next next =
+          objection != null
+              ? attempts.afterObjection(jobs.size())
+              : attempts.after(trouble, jobs.size());
+      if (next == Next.FAIL && outcome.thrown() != null && outcome.refused() != null) {
+        // It keeps asking for another's revoked data, and a mended listener would not.
+        next = Next.KEEP;
+      }
       if (next == Next.FAIL) {
         acknowledgment.count();
         if (outcome.thrown() == null) {
@@ -207,15 +219,19 @@ final class ListenerAdvice implements MethodInterceptor {
           // The listener may have acknowledged its job before it failed.
           acknowledgments.countDown();
         }
-        if (outcome.refused() == null) {
-          followTasks(delivery, doneBefore(outcome.thrown(), jobs), attempts, work, () -> {});
-        }
+        followTasks(delivery, doneBefore(outcome.thrown(), jobs), attempts, work, () -> {});
         RuntimeException failure = forErrorHandler(outcome.thrown(), work, call.records());
-        throw call.isBatch() ? ofBatch(failure, outcome.refused(), jobs) : failure;
+        throw call.isBatch() ? ofBatch(failure, jobs) : failure;
       }
       restoreHeaders.run();
       delivery.commits().forget();
       work.tasks().abandon();
+      if (next == Next.KEEP) {
+        if (keep(jobs.get(0), attempts, (objection != null ? objection : trouble).getMessage())) {
+          continue;
+        }
+        next = Next.WAIT;
+      }
       if (next == Next.WAIT && !waited) {
         LOG.warn("paused at " + place(jobs.get(0).record()) + ": " + trouble.getMessage());
         waited = true;
@@ -252,7 +268,12 @@ final class ListenerAdvice implements MethodInterceptor {
       Runnable note =
           () ->
               refetches.note(
-                  valid.get(0), valid.size(), attempts, attempts.after(why, valid.size()));
+                  valid.get(0),
+                  valid.size(),
+                  attempts,
+                  work.objection() != null
+                      ? attempts.afterObjection(valid.size())
+                      : attempts.after(why, valid.size()));
       delivery.redeliveries().redeliver(valid, String.valueOf(why.getMessage()), note);
       work.tasks().forget();
       if (valid.isEmpty()) {
@@ -268,11 +289,6 @@ final class ListenerAdvice implements MethodInterceptor {
 
   private static List<ConsumerRecord<?, ?>> recordsOf(Stream<Job> jobs) {
     return jobs.<ConsumerRecord<?, ?>>map(Job::record).toList();
-  }
-
-  private static JobFailed keepsAsking(Job job, Throwable failure) {
-    return new JobFailed(
-        place(job.record()) + " keeps asking for revoked data", failure, job.record());
   }
 
   private Outcome attempt(
@@ -308,6 +324,7 @@ final class ListenerAdvice implements MethodInterceptor {
     } catch (Refused refused) {
       return new Outcome(refused.unchecked(), refused);
     } catch (RuntimeException failure) {
+      work.failed(failure);
       Refused refused = work.refusalBehind(failure);
       return new Outcome(failure, refused != null ? refused : work.spoiledBy());
     }
@@ -345,11 +362,7 @@ final class ListenerAdvice implements MethodInterceptor {
   }
 
   /** Names the failed job by its record, since the listener's list is not the container's. */
-  private static RuntimeException ofBatch(
-      RuntimeException failure, @Nullable Refused refused, List<Job> jobs) {
-    if (refused != null) {
-      return keepsAsking(jobs.get(0), failure);
-    }
+  private static RuntimeException ofBatch(RuntimeException failure, List<Job> jobs) {
     BatchListenerFailedException named = Recovery.find(failure, BatchListenerFailedException.class);
     if (named == null || named.getRecord() != null) {
       return failure;
@@ -365,12 +378,30 @@ final class ListenerAdvice implements MethodInterceptor {
             String.valueOf(named.getMessage()), named.getCause(), jobs.get(index).record());
   }
 
-  private static boolean dropIfRevoked(Job job, Attempts attempts) {
+  /** Whether the job is revoked, or is kept for later. */
+  private static boolean isLeftOut(Job job, Attempts attempts) {
+    KeptJobs<?, ?> kept = HeldOffsets.keptOfThisThread();
+    if (kept != null && kept.isKept(job.record())) {
+      return true;
+    }
     Refused why = attempts.ownRevoke(job.tickets());
     if (why != null) {
       LOG.info(place(job.record()) + " " + why.getMessage());
     }
-    return why != null;
+    return why != null || (kept != null && kept.keepIfHeld(job.record(), job.tickets()));
+  }
+
+  /** Returns whether the job {@link #isLeftOut} from now on. */
+  private boolean keep(Job job, Attempts attempts, @Nullable String why) {
+    refetches.forget(job.record());
+    KeptJobs<?, ?> kept = HeldOffsets.keptOfThisThread();
+    if (attempts.ownRevoke(job.tickets()) != null) {
+      return true;
+    } else if (kept == null || !kept.keep(job.record(), attempts.hold())) {
+      return false;
+    }
+    LOG.warn("keeping " + place(job.record()) + " to run it later: " + why);
+    return true;
   }
 
   private static String place(ConsumerRecord<?, ?> record) {

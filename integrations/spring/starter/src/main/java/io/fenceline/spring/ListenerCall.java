@@ -1,10 +1,9 @@
 package io.fenceline.spring;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.kafka.Screening;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.common.TopicPartition;
@@ -45,7 +44,7 @@ record ListenerCall(ProxyMethodInvocation invocation) {
   void proceed(Work work, List<ConsumerRecord<?, ?>> records, Acknowledgment acknowledgment) {
     Object[] arguments = invocation.getArguments().clone();
     if (arguments[0] instanceof ConsumerRecords<?, ?> poll) {
-      arguments[0] = poll.count() == records.size() ? poll : asPoll(records);
+      arguments[0] = poll.count() == records.size() ? poll : Screening.asPoll(records);
     } else if (isBatch()) {
       arguments[0] = new ArrayList<>(records);
     }
@@ -65,17 +64,5 @@ record ListenerCall(ProxyMethodInvocation invocation) {
 
   static TopicPartition partitionOf(ConsumerRecord<?, ?> record) {
     return new TopicPartition(record.topic(), record.partition());
-  }
-
-  /** Kafka 3.9 has no other constructor. */
-  @SuppressWarnings({"unchecked", "deprecation", "removal"})
-  static ConsumerRecords<?, ?> asPoll(List<ConsumerRecord<?, ?>> some) {
-    Map<TopicPartition, List<ConsumerRecord<Object, Object>>> records = new LinkedHashMap<>();
-    for (ConsumerRecord<?, ?> record : some) {
-      records
-          .computeIfAbsent(partitionOf(record), first -> new ArrayList<>())
-          .add((ConsumerRecord<Object, Object>) record);
-    }
-    return new ConsumerRecords<>(records);
   }
 }

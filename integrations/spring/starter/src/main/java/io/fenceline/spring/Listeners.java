@@ -80,6 +80,7 @@ final class Listeners implements BeanPostProcessor {
         settings.setAdviceChain(chain.toArray(Advice[]::new));
         HeldOffsets.install(guard.get(), container);
       }
+      Interceptors.guard(container);
       CommonErrorHandler errors = container.getCommonErrorHandler();
       if (errors != null && !Proxies.has(errors, Recovery.class)) {
         Recoverers.guard(errors, guard.get(), unguarded);
@@ -124,6 +125,17 @@ final class Listeners implements BeanPostProcessor {
         || settings.getTransactionManager() != null;
   }
 
+  private static boolean commitsByItself(AbstractMessageListenerContainer<?, ?> container) {
+    return Boolean.parseBoolean(
+        String.valueOf(HeldOffsets.settingOf(container, ENABLE_AUTO_COMMIT_CONFIG)));
+  }
+
+  /** Whether its offsets are committed only through its consumer, and in the order of its jobs. */
+  static boolean canKeepJobs(AbstractMessageListenerContainer<?, ?> container) {
+    ContainerProperties settings = container.getContainerProperties();
+    return !settings.isAsyncAcks() && !hasTransactions(settings) && !commitsByItself(container);
+  }
+
   private static void requireGuardable(AbstractMessageListenerContainer<?, ?> container) {
     ContainerProperties settings = container.getContainerProperties();
     if (settings.isAsyncAcks()) {
@@ -144,8 +156,7 @@ final class Listeners implements BeanPostProcessor {
           "commits a transaction after its job's check is over",
           "Take the transaction manager off the container, and put @Transactional on the method.");
     }
-    Object autoCommit = HeldOffsets.settingOf(container, ENABLE_AUTO_COMMIT_CONFIG);
-    if (Boolean.parseBoolean(String.valueOf(autoCommit))) {
+    if (commitsByItself(container)) {
       throw unsafe(
           container,
           "would commit the offsets of jobs that wait for a lease",

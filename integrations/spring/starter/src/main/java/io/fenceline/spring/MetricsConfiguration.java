@@ -5,7 +5,9 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Lease;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Counts;
+import io.fenceline.kafka.KeptJobs;
 import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tag;
 import io.micrometer.core.instrument.TimeGauge;
@@ -61,6 +63,27 @@ final class MetricsConfiguration {
             .forEach((name, manager) -> bind(beans.getBean(CACHE_METERS), name, manager));
       }
     };
+  }
+
+  /** A class of its own, since a service may have no Kafka. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(
+      name = {
+        "io.micrometer.core.instrument.MeterRegistry",
+        "org.springframework.kafka.core.KafkaTemplate"
+      })
+  static final class OfKafka {
+    @Bean
+    MeterBinder fencelineKafkaMetrics() {
+      return registry -> {
+        Gauge.builder("fenceline.kafka.kept.keys", KeptJobs::waitingKeys)
+            .description("Keys whose jobs wait for a lift, or for a refusal to pass")
+            .register(registry);
+        Gauge.builder("fenceline.kafka.unprotected.topics", Sends::unprotectedTopics)
+            .description("Topics that get jobs from this service and are not encrypted")
+            .register(registry);
+      };
+    }
   }
 
   private static void bind(Object registrar, String managerName, CacheManager manager) {

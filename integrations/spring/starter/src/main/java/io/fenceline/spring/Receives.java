@@ -5,6 +5,7 @@ import io.fenceline.encryption.Unopened;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Jobs;
+import io.fenceline.kafka.Screening;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,7 +31,7 @@ record Receives(
       List<ConsumerRecord<?, ?>> records = new ArrayList<>();
       several.forEach(records::add);
       records.removeIf(record -> !mayBeRead(record));
-      return ListenerCall.asPoll(records);
+      return Screening.asPoll(records);
     }
     return found;
   }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
@@ -37,6 +38,8 @@ final class Sends<K, V> implements MethodInterceptor {
           "(?i)trace(parent|state)|baggage|b3|x-b3-.*|uber-trace-id|x-datadog-.*|__.*TypeId__"
               + "|spring_json_header_types|contentType|kafka_.*");
 
+  private static final Set<GuardedProducer<?, ?>> OPEN = ConcurrentHashMap.newKeySet();
+
   private final Producer<K, V> plain;
   private final ProducerFactory<K, V> factory;
   private final Guard guard;
@@ -52,6 +55,11 @@ final class Sends<K, V> implements MethodInterceptor {
     this.factory = factory;
     this.guard = guard;
     this.unguardedTopics = unguardedTopics;
+  }
+
+  /** How many topics this process sends to that are not encrypted. */
+  static long unprotectedTopics() {
+    return OPEN.stream().flatMap(each -> each.unprotectedTopics().stream()).distinct().count();
   }
 
   @SuppressWarnings("unchecked")
@@ -112,7 +120,13 @@ final class Sends<K, V> implements MethodInterceptor {
 
   private @Nullable Object sendWith(Producer<K, V> producer, MethodInvocation call)
       throws Throwable {
-    return AopUtils.invokeJoinpointUsingReflection(producer, call.getMethod(), call.getArguments());
+    try {
+      return AopUtils.invokeJoinpointUsingReflection(
+          producer, call.getMethod(), call.getArguments());
+    } catch (RuntimeException failure) {
+      Objections.raiseAnyIn(failure);
+      throw failure;
+    }
   }
 
   private static boolean holdsData(ProducerRecord<?, ?> record) {
@@ -190,12 +204,14 @@ final class Sends<K, V> implements MethodInterceptor {
               settings,
               factory.getKeySerializerSupplier().get(),
               factory.getValueSerializerSupplier().get());
+      OPEN.add(guarded);
     }
     return guarded;
   }
 
   private synchronized void close() {
     if (guarded != null) {
+      OPEN.remove(guarded);
       guarded.close();
     }
   }

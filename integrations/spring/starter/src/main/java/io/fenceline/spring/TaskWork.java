@@ -107,6 +107,11 @@ final class TaskWork implements BeanPostProcessor {
           try (Permit.Scope work =
               Work.ofTask(guard.get(), submitter, permit, true).limitedTo(limit).enterUntilEnd()) {
             held.run();
+          } catch (RuntimeException failure) {
+            if (submitter != null) {
+              submitter.failed(failure);
+            }
+            throw failure;
           } finally {
             atEnd.run();
           }

@@ -5,6 +5,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.spi.Counts;
 import io.fenceline.guard.spi.Integration;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
@@ -33,6 +34,10 @@ public final class Work {
   /** Stands for the outermost work on a thread that has none. */
   private static final Object NO_WORK = new Object();
 
+  static {
+    Counts.REFUSALS.listen(Work::noteUnconfirmed);
+  }
+
   private final Guard guard;
 
   /** Stands for it in objects that outlive it. */
@@ -54,6 +59,14 @@ public final class Work {
   private volatile Principal principal;
   private volatile @Nullable Refused lastRefusal;
   private volatile @Nullable Refused spoiledBy;
+  private volatile @Nullable Throwable objection;
+
+  /** The guard's last refusal, for a hold or for want of a lease, of its own thread. */
+  private volatile @Nullable Refused unconfirmed;
+
+  /** The same for all that is inside it, if it is the outermost. */
+  private volatile @Nullable Refused anyUnconfirmed;
+
   private volatile Role role = Role.OTHER;
   private volatile @Nullable Response response;
   private volatile boolean namedReader;
@@ -113,6 +126,14 @@ public final class Work {
     public void taskRefused(Refused why) {
       if (work.isForListener() && !recurs) {
         work.refused(why);
+      }
+    }
+
+    @Override
+    public void taskFailed(Exception failure) {
+      TaskOwner.super.taskFailed(failure);
+      if (!recurs) {
+        work.failed(failure);
       }
     }
 
@@ -469,7 +490,32 @@ public final class Work {
     }
     List<Ticket> tickets = unit.tickets();
     int revoked = guard.findRevoked(tickets).nextSetBit(0);
-    return revoked < 0 ? unit.abortedBy() : Refused.revoked(tickets.get(revoked));
+    if (revoked >= 0) {
+      return Refused.revoked(tickets.get(revoked));
+    }
+    int held = guard.findHeld(tickets).nextSetBit(0);
+    if (held >= 0) {
+      return Refused.held(tickets.get(held));
+    }
+    Refused abort = unit.abortedBy();
+    return abort != null ? abort : unconfirmed;
+  }
+
+  /** The guard's last refusal inside it for a hold or for want of a lease, whoever caught it. */
+  @Nullable Refused anyUnconfirmed() {
+    return anyUnconfirmed;
+  }
+
+  /** A sink that finds the guard full may wait and go on, so that is left to the unit. */
+  private static void noteUnconfirmed(Refused why) {
+    Work work = CURRENT.get();
+    if (work != null && why.ticket() == null && !why.isGuardFull()) {
+      work.outermost().anyUnconfirmed = why;
+      while (work.unit == null && work.outer != null) {
+        work = work.outer;
+      }
+      work.unconfirmed = why;
+    }
   }
 
   /** Has the step hear, at once or later and perhaps often, that a task of it was refused. */
@@ -479,6 +525,28 @@ public final class Work {
     if (why != null) {
       step.accept(why);
     }
+  }
+
+  /** Notes one of the {@link Objections}, after which a listener's job must run again. */
+  void objected(Throwable what) {
+    if (isPartOfJob()) {
+      Work job = outermost();
+      job.objection = what;
+      job.spoil(Refused.leaseExpired("the job will be delivered again: " + what.getMessage()));
+    }
+  }
+
+  /** Takes what it has thrown, or a task of it. */
+  void failed(Throwable failure) {
+    Throwable found = Objections.find(failure);
+    if (found != null) {
+      objected(found);
+    }
+  }
+
+  /** For a listener's call, the last objection to it or to a task of it, or null. */
+  @Nullable Throwable objection() {
+    return objection;
   }
 
   /** As {@link TaskOwner#taskGiven}. Only a listener's offset waits, and for no recurring task. */

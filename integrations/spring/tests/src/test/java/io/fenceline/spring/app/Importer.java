@@ -1,11 +1,14 @@
 package io.fenceline.spring.app;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.spring.Markers;
 import io.fenceline.spring.Work;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.kafka.annotation.KafkaListener;
@@ -88,5 +91,13 @@ class Importer {
       Thread.sleep(5);
     }
     kafka.send("changes", "late", note.body).join();
+  }
+
+  /** The request has no ticket, so the gate lets its lines into the log. */
+  @PostMapping("/send-stated")
+  void sendStated(String ticket) {
+    var record = new ProducerRecord<>("changes", "stated-key", "stated-value");
+    record.headers().add(Tickets.HEADER, ticket.getBytes(UTF_8));
+    kafka.send(record).join();
   }
 }

@@ -98,7 +98,9 @@ final class Broker implements AutoCloseable {
         new EncryptedValues(BlindGuard.create(), keys).encrypt(Ticketed.of(ticket, plain), context);
     var record = new ProducerRecord<String, byte[]>(topic, stored.uncheckedValue());
     record.headers().add(EncryptedRecords.HEADER, new byte[0]);
+    producer.flush();
     var unused = binary.send(record);
+    binary.flush();
   }
 
   /** Makes the topic one that is not new. The record's timestamp is too far ahead to be late. */
@@ -131,6 +133,13 @@ final class Broker implements AutoCloseable {
     var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
     var offset = offsets.get(new TopicPartition(topic, partition));
     return offset == null ? 0 : offset.offset();
+  }
+
+  /** What that group has stored beside its offset of the first partition. */
+  String metadata(String topic) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    var offset = offsets.get(new TopicPartition(topic, 0));
+    return offset == null ? "" : offset.metadata();
   }
 
   /** As when their sessions have timed out. */

@@ -1102,11 +1102,18 @@ class JobsIT extends ClinicWithBroker {
     Patient patient = site.patientWithChart();
     edit(boot, patient.id(), "render", patient.ticket());
     assertThat(site.chartCarries(patient.id() + "-view", patient.ticket())).isTrue();
-    edit(boot, patient.id(), "rendered", site.reader(patient, "importer"));
+    String topic = topic(boot, "edits");
+    int offset = broker.read(topic).size();
+    broker.send(topic, patient.id(), "rendered", site.reader(patient, "importer").toString());
+    site.app(boot)
+        .child
+        .awaitOutput("keeping %s-0@%d to run it later: cannot tell".formatted(topic, offset));
     assertThat(site.rows("chart", patient.id() + "-copy"))
         .as("copies without the source's ticket")
         .isZero();
     assertThat(site.app(boot).said("hit of-" + patient.id())).isPositive();
+    site.revokeReader(patient, "importer");
+    awaitCommitted(boot, topic, offset + 1L);
   }
 
   private static void assertJobBehindRuns(Boot boot, String name, String tickets) throws Exception {

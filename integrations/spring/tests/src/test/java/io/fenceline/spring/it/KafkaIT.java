@@ -151,6 +151,24 @@ class KafkaIT {
     assertThat(app.printed("withheld a line of " + LoggingProducerListener.class.getName()))
         .isPositive();
     assertThat(app.printed("of-" + patient.id())).isZero();
+
+    assertThat(app.post("/send-stated?ticket=" + patient.ticket()).statusCode()).isEqualTo(403);
+    assertThat(app.child.output())
+        .contains("when sending a message")
+        .doesNotContain("stated-key", "stated-value");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMeterCountsTheTopicsThatAreNotEncrypted(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = boot.id() + "-older";
+    broker.createGuarded(topic);
+    broker.sendOlder(topic);
+    assertThat(app.metric("fenceline.kafka.unprotected.topics")).isZero();
+    assertThat(app.post("/announce?id=key&to=" + topic, site.patient().ticket()).statusCode())
+        .isEqualTo(200);
+    assertThat(app.metric("fenceline.kafka.unprotected.topics")).isOne();
   }
 
   /** The application under Boot 4 is also stopped in good order while it is paused. */

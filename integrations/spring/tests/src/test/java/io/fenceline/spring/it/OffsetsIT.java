@@ -2,12 +2,15 @@ package io.fenceline.spring.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.Ticket;
+import io.fenceline.encryption.KeyRing;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -329,6 +332,190 @@ class OffsetsIT extends ClinicWithBroker {
     awaitCommitted(boot, topic, 2);
     assertThat(site.rows("chart", patient.id() + "-view")).as("the first job's rows").isOne();
     assertThat(broker.read(topic + "-out")).as("the second job's records").hasSize(1);
+  }
+
+  @Test
+  void aJobThatTheStarterRefusesIsKeptUntilItsListenerIsMended() throws Exception {
+    Patient revoked = site.patient();
+    site.revoke(revoked);
+    Map<String, Integer> jobs = new HashMap<>();
+    for (Boot boot : Boot.values()) {
+      String topic = topic(boot, "objects");
+      broker.createGuarded(topic, topic + "-batch");
+      String lax = topic(boot, "lax");
+      broker.create(lax);
+      broker.createGuarded(lax + "-out");
+      List<String> anywhere =
+          List.of(
+              "here send " + lax,
+              "future send " + lax,
+              "here check " + revoked.ticket(),
+              "here nothing -");
+      for (String way :
+          List.of("here change", "caught change", "async change", "here update", "future update")) {
+        Patient patient = site.patientWithChart();
+        queueFor(site.reader(patient, "viewer"), boot, topic, way + " " + patient.id());
+        jobs.merge(topic, 1, Integer::sum);
+      }
+      for (String each : List.of(topic, topic + "-batch")) {
+        anywhere.forEach(job -> queueFor(site.patient().ticket(), boot, each, job));
+        jobs.merge(each, anywhere.size(), Integer::sum);
+        listen(boot, each);
+      }
+    }
+    List<String> names = List.of("objects", "objects-batch");
+    forEachTopic(
+        names,
+        (boot, topic) -> {
+          awaitRan(boot, topic, jobs.getOrDefault(topic, 0) - 1);
+          assertThat(site.app(boot).post("/stop?to=" + topic).statusCode()).isEqualTo(200);
+          assertThat(broker.committed(topic, 0)).as("the offset of " + topic).isZero();
+          listen(boot, topic);
+          queueFor(site.patient().ticket(), boot, topic, "here nothing -");
+        });
+    forEachTopic(
+        names,
+        (boot, topic) -> {
+          awaitRan(boot, topic, jobs.getOrDefault(topic, 0));
+          site.open(topic);
+        });
+    forEachTopic(
+        names,
+        (boot, topic) -> {
+          awaitRan(boot, topic, IntStream.range(0, jobs.getOrDefault(topic, 0)).toArray());
+          awaitCommitted(boot, topic, jobs.getOrDefault(topic, 0) + 1L);
+        });
+  }
+
+  @Test
+  void heldJobsBlockNoOtherKeyAndRunInOrderAfterARestartAndTheLift() throws Exception {
+    Patient held = site.patientWithChart();
+    Patient free = site.patient();
+    List<String> names = List.of("keeps", "keeps-batch", "keeps-manual");
+    long hold = site.hold(held);
+    forEachTopic(
+        names,
+        (boot, topic) -> {
+          broker.create(topic);
+          queue(topic, held, "here nothing -");
+          broker.send(topic, held.id(), "here nothing -", free.ticket().toString());
+          broker.sendEncrypted(
+              topic, "here nothing -", held.ticket(), KeyRing.following(site.cluster.keyRing()));
+          for (String job :
+              List.of(
+                  "here read " + held.id(),
+                  "caught check " + held.ticket(),
+                  "async check " + held.ticket(),
+                  "here nothing -")) {
+            broker.send(topic, job, job, free.ticket().toString());
+          }
+          listen(boot, topic);
+        });
+    forEachTopic(
+        names,
+        (boot, topic) -> {
+          awaitRan(boot, topic, 6);
+          site.app(boot)
+              .child
+              .await("a note of all kept jobs", () -> broker.metadata(topic).contains("@0 7 "));
+          assertThat(site.app(boot).metric("fenceline.kafka.kept.keys")).isGreaterThanOrEqualTo(5);
+          assertThat(site.app(boot).post("/stop?to=" + topic).statusCode()).isEqualTo(200);
+          long runs = site.app(boot).said("ran " + topic + " 6");
+          queue(topic, free, "here nothing -");
+          listen(boot, topic);
+          awaitRan(boot, topic, 7);
+          assertThat(site.app(boot).child.output())
+              .doesNotContainPattern("ran " + topic + " [0-5]");
+          if (!topic.endsWith("batch")) {
+            assertThat(site.app(boot).said("ran " + topic + " 6"))
+                .as("runs of a finished job")
+                .isEqualTo(runs);
+          }
+        });
+    site.lift(hold);
+    forEachTopic(
+        names,
+        (boot, topic) -> {
+          awaitRan(boot, topic, 0, 1, 2, 3, 4, 5);
+          String output = site.app(boot).child.output();
+          assertThat(output.indexOf("[ran " + topic + " 0]"))
+              .isLessThan(output.indexOf("[ran " + topic + " 1]"));
+          awaitCommitted(boot, topic, 8);
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHeldChartIsNeitherMissingNorEvicted(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patientWithChart();
+    Ticket viewer = site.reader(patient, "viewer");
+    String cached = "/cached-body?id=" + patient.id();
+    assertThat(app.get(cached, viewer).body()).isEqualTo("of-" + patient.id());
+    long hold = site.hold(patient);
+    assertThat(app.get(cached, viewer).statusCode()).isEqualTo(503);
+    assertThat(app.get(cached, viewer).body()).contains("held").doesNotContain("of-");
+    for (String way :
+        List.of(
+            "read&what=" + patient.id(),
+            "cached&what=" + patient.id(),
+            "check&what=" + patient.ticket())) {
+      assertThat(app.get("/careless?way=" + way, viewer).statusCode()).as(way).isEqualTo(503);
+    }
+    site.postgres.execute(
+        "UPDATE chart_stored SET body = 'uncached' WHERE id = '" + patient.id() + "'");
+    site.lift(hold);
+    app.child.await("the lift", () -> app.get(cached, viewer).statusCode() == 200);
+    assertThat(app.get(cached, viewer).body()).isEqualTo("of-" + patient.id());
+  }
+
+  @Test
+  void noInterceptorIsShownARevokedJobAsADeletion() throws Exception {
+    Patient revoked = site.patient();
+    site.revoke(revoked);
+    forEachTopic(
+        List.of("watched", "watched-batch"),
+        (boot, topic) -> {
+          broker.create(topic);
+          for (Patient patient : List.of(revoked, site.patient(), revoked)) {
+            broker.sendEncrypted(
+                topic,
+                "here nothing -",
+                patient.ticket(),
+                KeyRing.following(site.cluster.keyRing()));
+          }
+          listen(boot, topic);
+          awaitCommitted(boot, topic, 3);
+          assertThat(site.app(boot).child.output())
+              .contains(
+                  topic + " shows its container a value",
+                  topic(boot, "watched") + " shows its consumer a value")
+              .doesNotContainPattern("shows its \\w+ null");
+        });
+  }
+
+  private interface TopicStep {
+    void run(Boot boot, String topic) throws Exception;
+  }
+
+  private static void forEachTopic(List<String> names, TopicStep step) throws Exception {
+    for (Boot boot : Boot.values()) {
+      for (String name : names) {
+        step.run(boot, topic(boot, name));
+      }
+    }
+  }
+
+  /** Has a request of that reader's send the job, under a key of its own. */
+  private static void queueFor(Ticket reader, Boot boot, String topic, String job) {
+    String path = "/queue?to=%s&key=%s&value=%s".formatted(topic, reader, job.replace(' ', '+'));
+    assertThat(site.app(boot).post(path, reader).statusCode()).isEqualTo(200);
+  }
+
+  private static void awaitRan(Boot boot, String topic, int... offsets) throws Exception {
+    for (int offset : offsets) {
+      site.app(boot).awaitSaid("ran " + topic + " " + offset);
+    }
   }
 
   private interface Step {

@@ -142,6 +142,16 @@ final class Site implements AutoCloseable {
     return cluster.revoke(patient.id(), "labs");
   }
 
+  /** Returns the hold's id, once its receipt is complete. */
+  long hold(Patient patient) {
+    var grant = Targets.grant(patient.id(), TestCluster.APP, "labs");
+    return FencelineClient.await(cluster.client().hold(grant, "case", "doubt")).id();
+  }
+
+  void lift(long hold) {
+    FencelineClient.await(cluster.client().lift(hold, "cleared"));
+  }
+
   void revokeReader(Patient patient, String app) {
     cluster.client().revoke(Targets.grant(patient.id(), app, "labs")).await();
   }

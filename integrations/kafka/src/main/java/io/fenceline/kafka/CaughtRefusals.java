@@ -4,6 +4,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Counts;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -14,27 +15,37 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
 
 /**
- * A handler may never look at the future that holds a send's refusal, so its consumer does.
+ * A handler may catch a refusal, or never look at the future that holds a send's, and return with
+ * its job half done. So its consumer hears of them.
  *
- * <p>Nothing says for which handler another thread sends. Such a send counts for each one that is
+ * <p>Nothing says for which handler another thread works. Its refusal counts for each one that is
  * running a job with one of its tickets.
  */
-final class RefusedSends implements AutoCloseable {
-  private static final Set<RefusedSends> WATCHING = ConcurrentHashMap.newKeySet();
+final class CaughtRefusals implements AutoCloseable {
+  private static final Set<CaughtRefusals> WATCHING = ConcurrentHashMap.newKeySet();
+
+  static {
+    // A revoke leaves its sign in the table, but a hold or an outage may be over when the job ends.
+    Counts.REFUSALS.listen(why -> {
+      if (why.ticket() == null && !WATCHING.isEmpty()) {
+        note(List.of(), why);
+      }
+    });
+  }
 
   private final Thread handler = Thread.currentThread();
   private final Queue<Refused> refusals = new ConcurrentLinkedQueue<>();
   private final List<? extends Ticketed<?>> jobs;
 
-  private RefusedSends(List<? extends Ticketed<?>> jobs) {
+  private CaughtRefusals(List<? extends Ticketed<?>> jobs) {
     this.jobs = jobs;
   }
 
   /** Gathers those of the handler that this thread gives these jobs, until it is closed. */
-  static RefusedSends watch(List<? extends Ticketed<?>> jobs) {
-    var sends = new RefusedSends(jobs);
-    WATCHING.add(sends);
-    return sends;
+  static CaughtRefusals watch(List<? extends Ticketed<?>> jobs) {
+    var caught = new CaughtRefusals(jobs);
+    WATCHING.add(caught);
+    return caught;
   }
 
   /** A record that names the revoked ticket itself could never be sent, so no job has lost it. */
@@ -46,11 +57,15 @@ final class RefusedSends implements AutoCloseable {
     if (revoked != null && stated.contains(revoked)) {
       return;
     }
+    note(stated, why);
+  }
+
+  private static void note(List<Ticket> stated, Refused why) {
     Set<Ticket> tickets = Set.copyOf(Tickets.withCurrent(stated));
-    for (RefusedSends sends : WATCHING) {
-      if (sends.handler.equals(Thread.currentThread())
-          || !Collections.disjoint(tickets, Tickets.of(sends.jobs))) {
-        sends.refusals.add(why);
+    for (CaughtRefusals caught : WATCHING) {
+      if (caught.handler.equals(Thread.currentThread())
+          || !Collections.disjoint(tickets, Tickets.of(caught.jobs))) {
+        caught.refusals.add(why);
       }
     }
   }

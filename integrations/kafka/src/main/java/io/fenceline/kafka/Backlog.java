@@ -1,0 +1,463 @@
+package io.fenceline.kafka;
+
+import io.fenceline.base.Ticket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The jobs of one partition that must wait while later ones run. It only decides, and {@link
+ * KeptJobs} acts.
+ *
+ * <p>Held data may not be copied, so a kept job stays in its topic. The jobs of one key form a
+ * <em>lane</em>, and once one is kept, so are all behind it. To run them, the consumer goes back
+ * and reads that stretch again, and its <em>owner</em> is given only those jobs.
+ *
+ * <p>Every record before {@link #done} is finished, in a lane, {@link #lent}, or among those that
+ * {@link #inherited} has yet to name. Whatever is in doubt is repeated, along with the rest of its
+ * lane.
+ */
+final class Backlog {
+  /** A position that the owner has asked for, and that only the broker can tell. */
+  static final long UNKNOWN = -2;
+
+  private static final long NONE = -1;
+  private static final long FIRST_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long LONGEST_RETRY_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Up to so many lanes, each commit gets a new summary. */
+  private static final int FEW = 1_024;
+
+  private enum State {
+    HELD,
+    REFUSED,
+    /** Nothing stops its jobs, but the consumer has yet to go back for them. */
+    DUE,
+    /** None of its jobs lies before the cursor, so each runs as it is read. */
+    OPEN
+  }
+
+  /** No job of the key has run from one offset on, and none that was read lies after the other. */
+  private static final class Lane {
+    long from = Long.MAX_VALUE;
+    long last;
+    State state = State.DUE;
+    @Nullable Ticket hold;
+
+    void waitFor(@Nullable Ticket held) {
+      state = held == null ? State.REFUSED : State.HELD;
+      hold = held;
+    }
+  }
+
+  /** A kept job that the owner was given, when no record from {@code seen} on had been read. */
+  private record Loan(QueuedJob job, long seen) {}
+
+  private final Map<Long, Lane> lanes = new HashMap<>();
+
+  /** Those that no commit covers yet, in the order in which they were given. */
+  private final List<Loan> lent = new ArrayList<>();
+
+  /** The jobs of the last poll that had any. Only these can be kept. */
+  private List<QueuedJob> given = List.of();
+
+  /** The {@link QueuedJob#apps} of every kept job. */
+  private final BitSet apps = new BitSet();
+
+  /** The consumer's position, but for a seek of the owner's that is still {@link #sought}. */
+  private long cursor = NONE;
+
+  private long sought = NONE;
+
+  /** Each record from here on is new to the owner. */
+  private long seen = NONE;
+
+  /** How far the owner has committed. It is never past {@link #seen}. */
+  private long done = NONE;
+
+  /** The owner's last commit, which is far behind while it runs kept jobs. */
+  private long asked = NONE;
+
+  /** Where the owner would go on after the kept job that it last dealt with. */
+  private long resumePoint = NONE;
+
+  /** What an earlier owner kept. It has been read up to {@link #unread}. */
+  private @Nullable KeptSummary inherited;
+
+  private long unread;
+
+  /** It names every kept job, and may still name {@link #staleness} others. */
+  private KeptSummary summary = new KeptSummary();
+
+  private int staleness;
+
+  /** The offset that the broker was last told. */
+  private long committed = NONE;
+
+  /** False while the owner's own commits say all that there is to say. */
+  private boolean isInUse;
+
+  private boolean isReplaying;
+  private long replayedSinceNanos;
+  private long restUntilNanos;
+  private long retryAtNanos;
+  private long retryNanos;
+
+  /** If this consumer has kept jobs here before, its owner may still have commits from then. */
+  Backlog(long nowNanos, boolean hasKeptBefore) {
+    restUntilNanos = nowNanos;
+    isInUse = hasKeptBefore;
+  }
+
+  /** Takes over from the owner that committed this summary. The consumer is at its first job. */
+  void inherit(KeptSummary earlier) {
+    inherited = earlier;
+    cursor = earlier.first();
+    unread = cursor;
+    committed = cursor;
+    seen = earlier.end();
+    done = seen;
+    apps.or(earlier.apps());
+    summary = earlier.from(unread);
+    isInUse = true;
+  }
+
+  boolean isInUse() {
+    return isInUse;
+  }
+
+  boolean hasPassed(long offset) {
+    return isInUse && seen > offset;
+  }
+
+  boolean hasPosition() {
+    return seen != NONE;
+  }
+
+  int lanes() {
+    return lanes.size();
+  }
+
+  /** Whether the consumer's position may have moved with no record to show it. */
+  boolean needsPosition() {
+    return !hasPosition() || sought == UNKNOWN || (sought == NONE && cursor < seen);
+  }
+
+  /** It takes effect at the next poll, since a pause steps back and forward again before then. */
+  void ownerSeeks(long offset) {
+    sought = offset;
+  }
+
+  /** Takes the consumer's position, or the offset of the first record that a poll has fetched. */
+  void foundAt(long position) {
+    if (!hasPosition()) {
+      cursor = position;
+      seen = position;
+      done = position;
+      sought = NONE;
+    }
+    sought = sought == UNKNOWN ? position : sought;
+    followOwner();
+    if (position < cursor) {
+      moveTo(position);
+    }
+    advanceTo(position);
+  }
+
+  /**
+   * Returns the indexes of those of a poll's jobs that the owner is to be given.
+   *
+   * @param isFull whether there is no memory for more lanes, so that nothing new may be read
+   */
+  BitSet admit(List<QueuedJob> jobs, boolean isFull) {
+    foundAt(jobs.get(0).offset());
+    BitSet admitted = new BitSet(jobs.size());
+    List<QueuedJob> giving = new ArrayList<>(jobs.size());
+    for (int i = 0; i < jobs.size(); i++) {
+      QueuedJob job = jobs.get(i);
+      if (job.offset() >= edge() && (cursor > edge() || (isFull && !lanes.isEmpty()))) {
+        cursor = job.offset() + 1;
+      } else if (admit(job)) {
+        admitted.set(i);
+        giving.add(job);
+      }
+    }
+    given = giving.isEmpty() ? given : giving;
+    return admitted;
+  }
+
+  private boolean admit(QueuedJob job) {
+    long offset = job.offset();
+    Lane lane = laneOf(job);
+    boolean isInherited = inherited != null && offset >= unread && inherited.claims(job);
+    boolean isNew = offset >= seen;
+    advanceTo(offset + 1);
+    if (lane == null && !isInherited && !isNew) {
+      return false;
+    } else if (job.closedBy() != null) {
+      park(job).waitFor(job.closedBy());
+      return false;
+    } else if (lane != null && lane.state != State.OPEN) {
+      park(job);
+      return false;
+    }
+    if (lane != null) {
+      lane.from = offset + 1;
+      if (offset >= lane.last) {
+        lanes.remove(job.lane());
+      }
+    }
+    if (lane != null || isInherited) {
+      note(job);
+      lent.add(new Loan(job, seen));
+    }
+    return true;
+  }
+
+  /**
+   * Keeps a job that the owner was given, and those behind it in its lane.
+   *
+   * @param hold the ticket whose lift it waits for, or null to try it again after a while
+   * @return false if the job is not one of the last poll's
+   */
+  boolean keep(long offset, @Nullable Ticket hold) {
+    int index = indexOf(offset);
+    if (index < 0) {
+      return false;
+    }
+    for (QueuedJob job : given.subList(index, given.size())) {
+      if (job.lane() == given.get(index).lane()) {
+        park(job).waitFor(hold);
+      }
+    }
+    return true;
+  }
+
+  /** Whether a job that the owner was given has been kept since, and so must not run now. */
+  boolean isKept(long offset) {
+    int index = lanes.isEmpty() ? -1 : indexOf(offset);
+    return index >= 0 && laneOf(given.get(index)) != null;
+  }
+
+  /** Has the owner given its jobs from this offset on again. */
+  void takeBack(long offset) {
+    if (offset >= seen) {
+      return;
+    }
+    // After a kept job's failure the owner means what it has not finished. Otherwise it means all.
+    if (offset == resumePoint
+        || (offset == asked && cursor < seen)
+        || lastLoanAt(offset) >= 0
+        || lastLoanAt(offset - 1) >= 0) {
+      resumePoint = offset;
+    } else {
+      done = Math.min(done, offset);
+    }
+    seen = Math.max(offset, done);
+    for (Loan loan : lent) {
+      if (loan.job().offset() >= offset) {
+        Lane lane = park(loan.job());
+        lane.state = lane.state == State.OPEN ? State.DUE : lane.state;
+      }
+    }
+    lent.removeIf(loan -> loan.job().offset() >= offset);
+    dropInheritedIfRead();
+  }
+
+  /**
+   * Opens the lanes that may run, and returns where the consumer must read next. The caller seeks
+   * there, or calls {@link #stayAt}.
+   */
+  long plan(long nowNanos, Predicate<Ticket> isHeld, boolean isFull) {
+    boolean mayWake = !isReplaying && nowNanos - restUntilNanos >= 0;
+    boolean mayRetry = mayWake && retryNanos > 0 && nowNanos - retryAtNanos >= 0;
+    boolean anyRefused = false;
+    long target = Long.MAX_VALUE;
+    for (var all = lanes.values().iterator(); all.hasNext(); ) {
+      Lane lane = all.next();
+      anyRefused |= lane.state == State.REFUSED;
+      boolean runs =
+          switch (lane.state) {
+            case HELD -> mayWake && !isHeld.test(lane.hold);
+            case REFUSED -> mayRetry;
+            case DUE, OPEN -> true;
+          };
+      if (runs) {
+        close(lane);
+        lane.state = State.OPEN;
+        if (lane.from > lane.last || lane.from >= seen) {
+          all.remove();
+          staleness++;
+        } else {
+          target = Math.min(target, lane.from);
+        }
+      }
+    }
+    paceReplays(nowNanos, target != Long.MAX_VALUE);
+    if (anyRefused && (mayRetry || retryNanos == 0)) {
+      retryNanos = Math.min(Math.max(2 * retryNanos, FIRST_RETRY_NANOS), LONGEST_RETRY_NANOS);
+      retryAtNanos = nowNanos + retryNanos;
+    } else if (!anyRefused && !isReplaying && lent.isEmpty()) {
+      retryNanos = 0;
+    }
+    boolean mustWait = isFull && !lanes.isEmpty();
+    cursor = isReplaying ? target : mustWait ? Math.max(cursor, edge()) : edge();
+    return cursor;
+  }
+
+  /** New jobs get at least half of the time, however often old ones fall due. */
+  private void paceReplays(long nowNanos, boolean replays) {
+    if (replays && !isReplaying) {
+      replayedSinceNanos = nowNanos;
+    } else if (!replays && isReplaying) {
+      restUntilNanos = nowNanos + (nowNanos - replayedSinceNanos);
+    }
+    isReplaying = replays;
+  }
+
+  /** Takes in a seek of the owner's to a known offset, and returns the consumer's position. */
+  long followOwner() {
+    if (sought >= 0 && sought != cursor) {
+      moveTo(sought);
+    }
+    sought = NONE;
+    return cursor;
+  }
+
+  /** The consumer could not go where {@link #plan} said. */
+  void stayAt(long position) {
+    lanes.values().forEach(this::close);
+    cursor = position;
+  }
+
+  /** Takes the owner's word that it has finished what it was given before this offset. */
+  void finish(long offset) {
+    // A commit may have been made for a job that was given before the consumer went back.
+    int named = lastLoanAt(offset - 1);
+    List<Loan> left = new ArrayList<>();
+    for (int i = 0; i < lent.size(); i++) {
+      Loan loan = lent.get(i);
+      if (Math.min(offset, seen) <= loan.seen() && (i > named || loan.job().offset() >= offset)) {
+        left.add(loan);
+      } else if (inherited != null && laneOf(loan.job()) == null) {
+        // If that was a repeat, the next owner must repeat the rest of its lane, whatever its apps.
+        apps.set(0, QueuedJob.APPS);
+      }
+    }
+    staleness += lent.size() - left.size();
+    lent.clear();
+    lent.addAll(left);
+    resumePoint = named >= 0 ? offset : offset > done ? NONE : resumePoint;
+    asked = offset;
+    done = Math.max(done, Math.min(offset, seen));
+    isInUse &= offset != done || cursor != seen || !isEmpty();
+  }
+
+  /** Whether the group's offset could move on with no word from the owner. */
+  boolean hasNews() {
+    return committed != NONE && firstUnfinished() > committed;
+  }
+
+  /** What the broker is to be told. */
+  OffsetAndMetadata commit(Supplier<UUID> place) {
+    committed = firstUnfinished();
+    return committed == done
+        ? new OffsetAndMetadata(done)
+        : new OffsetAndMetadata(committed, summary.format(place.get(), done, apps));
+  }
+
+  private long firstUnfinished() {
+    if (lanes.size() <= FEW || staleness > lanes.size() / 8) {
+      summary = inherited == null ? new KeptSummary() : inherited.from(unread);
+      lanes.forEach((key, lane) -> summary.add(key, lane.from));
+      lent.forEach(loan -> summary.add(loan.job().lane(), loan.job().offset()));
+      staleness = 0;
+    }
+    return Math.min(done, summary.first());
+  }
+
+  private boolean isEmpty() {
+    return lanes.isEmpty() && lent.isEmpty() && inherited == null;
+  }
+
+  /** Nothing from here on can be judged until all before it has been read. */
+  private long edge() {
+    return inherited == null ? seen : unread;
+  }
+
+  private void moveTo(long position) {
+    lanes.values().forEach(this::close);
+    takeBack(position);
+    seen = cursor <= seen ? Math.max(seen, position) : seen;
+    cursor = position;
+  }
+
+  /** There is no record between the cursor and this offset that has yet to be judged. */
+  private void advanceTo(long offset) {
+    if (cursor <= edge()) {
+      seen = Math.max(seen, offset);
+      unread = Math.max(unread, offset);
+      dropInheritedIfRead();
+    }
+    cursor = offset;
+  }
+
+  private void dropInheritedIfRead() {
+    if (inherited != null && unread >= Math.min(inherited.end(), seen)) {
+      inherited = null;
+    }
+  }
+
+  private void close(Lane lane) {
+    if (lane.state == State.OPEN) {
+      lane.from = Math.max(lane.from, Math.min(cursor, edge()));
+      lane.state = State.DUE;
+    }
+  }
+
+  private Lane park(QueuedJob job) {
+    if (isEmpty()) {
+      apps.clear();
+      summary = new KeptSummary();
+    }
+    note(job);
+    Lane lane = lanes.computeIfAbsent(job.lane(), key -> new Lane());
+    lane.from = Math.min(lane.from, job.offset());
+    lane.last = Math.max(lane.last, job.offset());
+    return lane;
+  }
+
+  private void note(QueuedJob job) {
+    isInUse = true;
+    apps.set(job.apps());
+    summary.add(job.lane(), job.offset());
+  }
+
+  private @Nullable Lane laneOf(QueuedJob job) {
+    Lane lane = lanes.isEmpty() ? null : lanes.get(job.lane());
+    return lane != null && job.offset() >= lane.from ? lane : null;
+  }
+
+  private int lastLoanAt(long offset) {
+    int index = lent.size() - 1;
+    while (index >= 0 && lent.get(index).job().offset() != offset) {
+      index--;
+    }
+    return index;
+  }
+
+  private int indexOf(long offset) {
+    return Collections.binarySearch(
+        given, new QueuedJob(offset, 0, null, null), Comparator.comparingLong(QueuedJob::offset));
+  }
+}

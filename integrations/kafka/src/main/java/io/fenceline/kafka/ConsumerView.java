@@ -1,0 +1,128 @@
+package io.fenceline.kafka;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows {@link KeptJobs} all that an owner does with its consumer. It is a proxy, as Kafka 3 and 4
+ * differ in methods. The owner must subscribe with a listener, and name the offsets of its commits.
+ */
+record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements InvocationHandler {
+  @SuppressWarnings("unchecked")
+  static <K, V> Consumer<K, V> of(Consumer<K, V> consumer, KeptJobs<K, V> kept) {
+    return (Consumer<K, V>)
+        Proxy.newProxyInstance(
+            Consumer.class.getClassLoader(),
+            new Class<?>[] {Consumer.class},
+            new ConsumerView(consumer, kept));
+  }
+
+  /** The owner's own listener may commit as partitions leave, and seek as they come. */
+  private record Rebalances(ConsumerRebalanceListener owner, KeptJobs<?, ?> kept)
+      implements ConsumerRebalanceListener {
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+      try {
+        kept.takeOver(partitions);
+      } finally {
+        owner.onPartitionsAssigned(partitions);
+      }
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+      try {
+        owner.onPartitionsRevoked(partitions);
+      } finally {
+        kept.giveUp(partitions);
+      }
+    }
+
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> partitions) {
+      try {
+        owner.onPartitionsLost(partitions);
+      } finally {
+        kept.giveUp(partitions);
+      }
+    }
+  }
+
+  @Override
+  @SuppressWarnings({"unchecked", "ReferenceEquality"})
+  public @Nullable Object invoke(Object view, Method method, Object @Nullable [] given)
+      throws Throwable {
+    Object[] arguments = given == null ? new Object[0] : given;
+    switch (method.getName()) {
+      case "equals" -> {
+        return view == arguments[0];
+      }
+      case "poll" -> {
+        return kept.poll(
+            arguments[0] instanceof Duration time ? time : Duration.ofMillis((Long) arguments[0]));
+      }
+      case "commitSync", "commitAsync" -> {
+        if (arguments.length == 0 || !(arguments[0] instanceof Map)) {
+          throw new IllegalArgumentException("a commit that names no offsets could pass kept jobs");
+        }
+        arguments[0] = kept.limit((Map<TopicPartition, OffsetAndMetadata>) arguments[0]);
+      }
+      case "subscribe" -> {
+        if (arguments.length > 1 && arguments[1] instanceof ConsumerRebalanceListener owner) {
+          arguments[1] = new Rebalances(owner, kept);
+        }
+      }
+      case "seek" -> {
+        // If it fails, it may or may not have taken effect.
+        var partition = (TopicPartition) arguments[0];
+        kept.ownerSeeks(partition, Backlog.UNKNOWN);
+        forward(method, arguments);
+        kept.ownerSeeks(
+            partition,
+            arguments[1] instanceof OffsetAndMetadata to ? to.offset() : (Long) arguments[1]);
+        return null;
+      }
+      case "seekToBeginning", "seekToEnd" -> {
+        var named = (Collection<TopicPartition>) arguments[0];
+        (named.isEmpty() ? consumer.assignment() : named)
+            .forEach(partition -> kept.ownerSeeks(partition, Backlog.UNKNOWN));
+      }
+      case "assign", "unsubscribe" -> {
+        Set<TopicPartition> before = Set.copyOf(consumer.assignment());
+        forward(method, arguments);
+        Set<TopicPartition> after = consumer.assignment();
+        kept.giveUp(before.stream().filter(each -> !after.contains(each)).toList());
+        kept.takeOver(after.stream().filter(each -> !before.contains(each)).toList());
+        return null;
+      }
+      case "close" -> {
+        try {
+          return forward(method, arguments);
+        } finally {
+          kept.close();
+        }
+      }
+      default -> {}
+    }
+    return forward(method, arguments);
+  }
+
+  private @Nullable Object forward(Method method, Object[] arguments) throws Throwable {
+    try {
+      return method.invoke(consumer, arguments);
+    } catch (InvocationTargetException failure) {
+      throw failure.getTargetException();
+    }
+  }
+}

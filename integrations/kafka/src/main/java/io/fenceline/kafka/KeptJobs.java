@@ -1,0 +1,317 @@
+package io.fenceline.kafka;
+
+import static io.fenceline.kafka.Refetches.partitionOf;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets a consumer's jobs wait in their topic, for a hold to be lifted or a refusal to pass, while
+ * those of other keys run. Only the consumer's thread uses it.
+ *
+ * <p>The owner polls, seeks and commits through {@link #consumer}, as if a job that it keeps were
+ * finished. The group's offset stays at the first kept job, and a later poll returns it again.
+ *
+ * @param <K> the key's type
+ * @param <V> the value's type
+ */
+public final class KeptJobs<K, V> {
+  private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
+
+  /** The longest poll while a job is kept. */
+  private static final Duration STEP = Duration.ofMillis(100);
+
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  /** Looking over the lanes takes at most a twentieth of the time. */
+  private static final int PAUSE_PER_WORK = 19;
+
+  /** A lane takes about 150 bytes, so those of all consumers fill a seventh of the heap at most. */
+  private static final long MAX_LANES = Runtime.getRuntime().maxMemory() / 1_024;
+
+  private static final AtomicLong LANES = new AtomicLong();
+
+  private final Guard guard;
+  private final Consumer<K, V> consumer;
+  private final Places places;
+  private final BiFunction<TopicPartition, OffsetAndMetadata, OffsetAndMetadata> lastWord;
+  private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
+  private final Map<TopicPartition, UUID> knownPlaces = new HashMap<>();
+
+  /** The broker takes a member's late commit even for a partition that it has lost. */
+  private final Set<TopicPartition> leftUnfinished = new HashSet<>();
+
+  private long nextPlanNanos = System.nanoTime();
+
+  /** This consumer's share of {@link #LANES}. */
+  private long lanes;
+
+  private boolean isFull;
+
+  /**
+   * Stands before a consumer that has no partition yet, and commits nothing by itself.
+   *
+   * @param settings the consumer's
+   */
+  public KeptJobs(Guard guard, Consumer<K, V> consumer, Map<String, Object> settings) {
+    this(guard, consumer, new Places(settings), (partition, offset) -> offset);
+  }
+
+  /** The last word may put an earlier offset in place of each that is committed. */
+  KeptJobs(
+      Guard guard,
+      Consumer<K, V> consumer,
+      Places places,
+      BiFunction<TopicPartition, OffsetAndMetadata, OffsetAndMetadata> lastWord) {
+    this.guard = guard;
+    this.consumer = consumer;
+    this.places = places;
+    this.lastWord = lastWord;
+  }
+
+  /** How many keys have a kept job, in all consumers of this process. */
+  public static long waitingKeys() {
+    return LANES.get();
+  }
+
+  /** What the owner must use in place of its consumer. */
+  public Consumer<K, V> consumer() {
+    return ConsumerView.of(consumer, this);
+  }
+
+  /** Whether a job of the last poll has been kept, or waits behind one that has. */
+  public boolean isKept(ConsumerRecord<?, ?> job) {
+    Backlog backlog = lanes == 0 ? null : backlogs.get(partitionOf(job));
+    return backlog != null && backlog.isKept(job.offset());
+  }
+
+  /** Keeps a job of the last poll if one of these tickets is on hold, and says whether it did. */
+  public boolean keepIfHeld(ConsumerRecord<?, ?> job, List<Ticket> tickets) {
+    int held = guard.findHeld(tickets).nextSetBit(0);
+    return held >= 0 && keep(job, tickets.get(held));
+  }
+
+  /**
+   * Keeps a job, and the later ones of its key.
+   *
+   * @param hold the ticket whose hold it waits out. With none, it comes back after a second, and
+   *     then after longer and longer pauses.
+   * @return false if the job is not one of the last poll's, and so has not been kept
+   */
+  public boolean keep(ConsumerRecord<?, ?> job, @Nullable Ticket hold) {
+    Backlog backlog = backlogs.get(partitionOf(job));
+    boolean isKept = backlog != null && backlog.keep(job.offset(), hold);
+    count();
+    return isKept;
+  }
+
+  /** For an owner that wants its jobs from this offset on again, wherever the consumer is now. */
+  public void takeBack(TopicPartition partition, long offset) {
+    backlogOf(partition).takeBack(offset);
+  }
+
+  /** Whether the job at this offset, which was taken back, has been kept or given out since. */
+  public boolean hasPassed(TopicPartition partition, long offset) {
+    return backlogOf(partition).hasPassed(offset);
+  }
+
+  boolean areWaiting() {
+    return lanes > 0;
+  }
+
+  ConsumerRecords<K, V> poll(Duration timeout) {
+    boolean isInUse = backlogs.values().stream().anyMatch(Backlog::isInUse);
+    if (isInUse && System.nanoTime() - nextPlanNanos >= 0) {
+      plan();
+    }
+    try {
+      return new Screening(this::admit)
+          .poll(consumer, isInUse && timeout.compareTo(STEP) > 0 ? STEP : timeout);
+    } finally {
+      count();
+    }
+  }
+
+  private BitSet admit(TopicPartition partition, List<QueuedJob> jobs) {
+    return backlogOf(partition).admit(jobs, isFull);
+  }
+
+  void ownerSeeks(TopicPartition partition, long offset) {
+    backlogOf(partition).ownerSeeks(offset);
+  }
+
+  /** What to commit in place of the owner's offsets. */
+  Map<TopicPartition, OffsetAndMetadata> limit(Map<TopicPartition, OffsetAndMetadata> asked) {
+    Map<TopicPartition, OffsetAndMetadata> allowed = new HashMap<>();
+    asked.forEach((partition, offset) -> {
+      Backlog backlog = backlogOf(partition);
+      backlog.finish(offset.offset());
+      if (!backlog.isInUse()) {
+        allowed.put(partition, lastWord.apply(partition, offset));
+      } else if (backlog.hasPosition()) {
+        allowed.put(partition, commitOf(partition, backlog));
+      }
+    });
+    return allowed;
+  }
+
+  private OffsetAndMetadata commitOf(TopicPartition partition, Backlog backlog) {
+    return lastWord.apply(partition, backlog.commit(() -> placeOf(partition)));
+  }
+
+  /** If the brokers do not answer, every job behind the group's offset runs. */
+  void takeOver(Collection<TopicPartition> partitions) {
+    try {
+      if (!partitions.isEmpty()) {
+        consumer.committed(Set.copyOf(partitions)).forEach(this::takeOver);
+      }
+    } catch (ApiException unknown) {
+      LOG.log(Level.DEBUG, "nothing is known of the kept jobs of " + partitions, unknown);
+    }
+  }
+
+  private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
+    if (committed == null) {
+      return;
+    } else if (!KeptSummary.isIn(committed)) {
+      backlogOf(partition).foundAt(committed.offset());
+      return;
+    }
+    long start = retainedFrom(partition, committed.offset());
+    consumer.seek(partition, start);
+    long end = consumer.endOffsets(Set.of(partition)).getOrDefault(partition, 0L);
+    KeptSummary summary = KeptSummary.parse(committed, placeOf(partition), end);
+    if (summary != null) {
+      backlogOf(partition).inherit(summary);
+      backlogOf(partition).foundAt(start);
+    }
+  }
+
+  void giveUp(Collection<TopicPartition> partitions) {
+    for (TopicPartition partition : partitions) {
+      Backlog backlog = backlogs.remove(partition);
+      knownPlaces.remove(partition);
+      if (backlog != null && backlog.isInUse()) {
+        leftUnfinished.add(partition);
+      }
+    }
+    count();
+  }
+
+  void close() {
+    giveUp(List.copyOf(backlogs.keySet()));
+    places.close();
+  }
+
+  /** A paused partition is left alone, since its owner may still hold records of it. */
+  private void plan() {
+    Set<TopicPartition> running = new HashSet<>(consumer.assignment());
+    running.removeAll(consumer.paused());
+    Map<TopicPartition, OffsetAndMetadata> news = new HashMap<>();
+    nextPlanNanos = System.nanoTime();
+    for (TopicPartition partition : running) {
+      Backlog backlog = backlogOf(partition);
+      try {
+        if (backlog.isInUse()) {
+          steer(partition, backlog);
+          if (backlog.hasNews()) {
+            news.put(partition, commitOf(partition, backlog));
+          }
+        }
+      } catch (ApiException unanswered) {
+        LOG.log(Level.DEBUG, "a later poll goes back for the jobs of " + partition, unanswered);
+      }
+    }
+    if (!news.isEmpty()) {
+      consumer.commitAsync(news, null);
+    }
+    count();
+  }
+
+  private void steer(TopicPartition partition, Backlog backlog) {
+    if (backlog.needsPosition()) {
+      backlog.foundAt(consumer.position(partition, PATIENCE));
+    }
+    long position = backlog.followOwner();
+    // A guard with no table knows of no hold.
+    boolean hasLease = guard.hasLease();
+    long startNanos = System.nanoTime();
+    long target =
+        backlog.plan(
+            startNanos, hold -> !hasLease || !guard.findHeld(List.of(hold)).isEmpty(), isFull);
+    nextPlanNanos +=
+        Math.min(PAUSE_PER_WORK * (System.nanoTime() - startNanos), PATIENCE.toNanos());
+    boolean isThere = target == position;
+    try {
+      if (!isThere) {
+        long start = target < position ? retainedFrom(partition, target) : target;
+        consumer.seek(partition, start);
+        backlog.foundAt(start);
+        isThere = true;
+      }
+    } finally {
+      if (!isThere) {
+        backlog.stayAt(position);
+      }
+    }
+  }
+
+  /** At an offset that is gone, Kafka would reset the position, perhaps to the partition's end. */
+  private long retainedFrom(TopicPartition partition, long offset) {
+    long earliest =
+        consumer.beginningOffsets(Set.of(partition), PATIENCE).getOrDefault(partition, 0L);
+    if (earliest > offset) {
+      LOG.log(
+          Level.ERROR,
+          "retention has removed offsets %d to %d of %s, and any kept jobs among them are lost"
+              .formatted(offset, earliest - 1, partition));
+    }
+    return Math.max(earliest, offset);
+  }
+
+  private void count() {
+    long now = 0;
+    for (Backlog backlog : backlogs.values()) {
+      now += backlog.lanes();
+    }
+    if (lanes == 0 && now > 0) {
+      LOG.log(Level.WARNING, "jobs are kept in their topic, whose retention must outlast them");
+    }
+    boolean wasFull = isFull;
+    isFull = (now == lanes ? LANES.get() : LANES.addAndGet(now - lanes)) >= MAX_LANES;
+    lanes = now;
+    if (isFull && !wasFull) {
+      LOG.log(
+          Level.ERROR,
+          "the heap has no room for more kept keys, so partitions that have any take no new job");
+    }
+  }
+
+  private Backlog backlogOf(TopicPartition partition) {
+    return backlogs.computeIfAbsent(
+        partition, first -> new Backlog(System.nanoTime(), leftUnfinished.remove(first)));
+  }
+
+  private UUID placeOf(TopicPartition partition) {
+    return knownPlaces.computeIfAbsent(partition, places::of);
+  }
+}

@@ -1,0 +1,243 @@
+package io.fenceline.kafka;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Runs a partition's owner against a made-up broker and clock. */
+class BacklogTest {
+  private static final UUID PLACE = UUID.randomUUID();
+
+  @Test
+  void withNoFaultEachJobRunsOnceAndInItsKeysOrder() {
+    for (int seed = 0; seed < 300; seed++) {
+      assertThat(storm(seed, 0).runs).as("seed " + seed).containsOnly(1);
+    }
+  }
+
+  @Test
+  void crashesSeeksAndLateCommitsLoseNoJobAndKeepEachKeysOrder() {
+    for (int seed = 0; seed < 1_500; seed++) {
+      assertThat(storm(seed, 1 + seed % 20).runs).as("seed " + seed).doesNotContain(0);
+    }
+  }
+
+  /** Every tenth job is held. Each key has one grant, of one of ten apps or all of the same. */
+  @ParameterizedTest
+  @CsvSource({"2000, 1, 0", "10000, 1, 1", "50000, 1, 15", "100000, 10, 0"})
+  void theNextOwnerRepeatsFewFinishedJobs(int keys, int apps, int mostPercent) {
+    var owner = new Owner(1, 100_000, i -> Queued.of(i % keys, i % keys, i % apps));
+    owner.pollSize = 1_000;
+    owner.isHeld = ticket -> ticket.grant() % 10 == 0;
+    owner.readToEnd();
+    assertThat(IntStream.of(owner.runs).sum()).isEqualTo(90_000);
+    assertThat(owner.committed.metadata().length()).isBetween(1, 4_096);
+
+    owner.crash();
+    owner.readToEnd();
+    assertThat(IntStream.of(owner.runs).sum() - 90_000).isLessThanOrEqualTo(900 * mostPercent);
+    owner.finish();
+    assertThat(owner.runs).doesNotContain(0);
+  }
+
+  @Test
+  void aSummaryCountsOnlyWhereItWasWritten() {
+    var owner = new Owner(1, 10, i -> Queued.of(i, i, 0));
+    owner.isHeld = ticket -> ticket.grant() == 3;
+    owner.readToEnd();
+    String text = owner.committed.metadata();
+    assertThat(KeptSummary.parse(new OffsetAndMetadata(3, text), PLACE, 10)).isNotNull();
+    assertThat(KeptSummary.parse(new OffsetAndMetadata(3, text), UUID.randomUUID(), 10)).isNull();
+    assertThat(KeptSummary.parse(new OffsetAndMetadata(2, text), PLACE, 10)).isNull();
+    assertThat(KeptSummary.parse(new OffsetAndMetadata(3, text), PLACE, 9)).isNull();
+    for (int length = 0; length < text.length(); length++) {
+      assertThat(KeptSummary.parse(new OffsetAndMetadata(3, text.substring(0, length)), PLACE, 10))
+          .isNull();
+    }
+  }
+
+  private static Owner storm(int seed, int faultPercent) {
+    var random = new Random(seed);
+    boolean isWide = seed % 50 == 0;
+    int keys = isWide ? 1_000 : 1 + random.nextInt(12);
+    var owner =
+        new Owner(
+            seed,
+            isWide ? 2_000 : 150,
+            i -> Queued.of(random.nextInt(keys), random.nextInt(6), random.nextInt(3)));
+    owner.faultPercent = faultPercent;
+    owner.refusalPercent = 3;
+    owner.pollSize = isWide ? 200 : 12;
+    BitSet held = new BitSet();
+    owner.isHeld = ticket -> held.get(ticket.grant()) && ticket.app() < 2;
+    for (int step = 0; step < 80; step++) {
+      if (random.nextInt(3) == 0) {
+        held.flip(random.nextInt(6));
+      }
+      owner.isFull = random.nextInt(10) == 0;
+      owner.poll();
+    }
+    owner.finish();
+    Map<Long, Integer> before = new HashMap<>();
+    for (int job = 0; job < owner.log.size(); job++) {
+      Integer earlier = before.put(owner.log.get(job).lane(), job);
+      if (earlier != null && owner.lastRuns[earlier] >= owner.lastRuns[job]) {
+        throw new AssertionError("seed %d ran job %d after job %d".formatted(seed, earlier, job));
+      }
+    }
+    return owner;
+  }
+
+  private record Queued(long lane, Ticket ticket, Header header) {
+    static Queued of(int key, int grant, int app) {
+      var ticket = new Ticket(1, grant, app, 0);
+      return new Queued(
+          QueuedJob.laneOf(US_ASCII.encode("key" + key)),
+          ticket,
+          new RecordHeader(Tickets.HEADER, ticket.toString().getBytes(US_ASCII)));
+    }
+  }
+
+  private static final class Owner {
+    final List<Queued> log;
+    final int[] runs;
+    final long[] lastRuns;
+    OffsetAndMetadata committed = new OffsetAndMetadata(0);
+    Predicate<Ticket> isHeld = ticket -> false;
+    int faultPercent;
+    int refusalPercent;
+    int pollSize = 12;
+    boolean isFull;
+
+    private final Random random;
+    private final Queue<Long> lateCommits = new ArrayDeque<>();
+    private Backlog backlog = new Backlog(0, false);
+    private long position;
+    private long nowNanos;
+
+    Owner(int seed, int jobs, IntFunction<Queued> job) {
+      random = new Random(~seed);
+      log = IntStream.range(0, jobs).mapToObj(job).toList();
+      runs = new int[jobs];
+      lastRuns = new long[jobs];
+    }
+
+    void readToEnd() {
+      while (position < log.size()) {
+        poll();
+      }
+    }
+
+    void finish() {
+      isHeld = ticket -> false;
+      faultPercent = 0;
+      refusalPercent = 0;
+      isFull = false;
+      for (int step = 0; step < 2_000 && committed.offset() < log.size(); step++) {
+        poll();
+      }
+      assertThat(committed).isEqualTo(new OffsetAndMetadata(log.size()));
+    }
+
+    void crash() {
+      lateCommits.clear();
+      position = committed.offset();
+      backlog = new Backlog(nowNanos, false);
+      KeptSummary summary = KeptSummary.parse(committed, PLACE, log.size());
+      if (summary != null) {
+        backlog.inherit(summary);
+      }
+    }
+
+    void poll() {
+      nowNanos += Duration.ofSeconds(1).toNanos();
+      if (backlog.isInUse()) {
+        if (backlog.needsPosition()) {
+          backlog.foundAt(position);
+        }
+        assertThat(backlog.followOwner()).isEqualTo(position);
+        position = backlog.plan(nowNanos, isHeld, isFull);
+        committed = backlog.hasNews() ? backlog.commit(() -> PLACE) : committed;
+      }
+      long finished = -1;
+      for (QueuedJob job : fetch()) {
+        if (!lateCommits.isEmpty() && random.nextBoolean()) {
+          commit(lateCommits.remove());
+        }
+        if (isFault() && random.nextInt(pollSize) < 4) {
+          if (random.nextBoolean()) {
+            crash();
+            return;
+          }
+          position = job.offset();
+          backlog.ownerSeeks(position);
+          break;
+        }
+        run((int) job.offset());
+        finished = job.offset() + 1;
+      }
+      if (finished >= 0) {
+        lateCommits.add(finished);
+      }
+      while (!lateCommits.isEmpty() && !isFault()) {
+        commit(lateCommits.remove());
+      }
+    }
+
+    /** The records of even grants are encrypted. */
+    private List<QueuedJob> fetch() {
+      List<QueuedJob> jobs = new ArrayList<>();
+      for (int n = 1 + random.nextInt(pollSize); n > 0 && position < log.size(); n--) {
+        Queued next = log.get((int) position);
+        boolean isClosed = next.ticket().grant() % 2 == 0 && isHeld.test(next.ticket());
+        jobs.add(
+            new QueuedJob(position++, next.lane(), next.header(), isClosed ? next.ticket() : null));
+      }
+      return jobs.isEmpty()
+          ? jobs
+          : backlog.admit(jobs, isFull).stream().mapToObj(jobs::get).toList();
+    }
+
+    private void run(int offset) {
+      Ticket ticket = log.get(offset).ticket();
+      if (backlog.isKept(offset)) {
+        return;
+      } else if (isHeld.test(ticket) || random.nextInt(100) < refusalPercent) {
+        assertThat(backlog.keep(offset, isHeld.test(ticket) ? ticket : null)).isTrue();
+        return;
+      }
+      runs[offset]++;
+      lastRuns[offset] = ++nowNanos;
+    }
+
+    private void commit(long offset) {
+      backlog.finish(offset);
+      committed = backlog.isInUse() ? backlog.commit(() -> PLACE) : new OffsetAndMetadata(offset);
+    }
+
+    private boolean isFault() {
+      return random.nextInt(100) < faultPercent;
+    }
+  }
+}

@@ -1,5 +1,6 @@
 package io.fenceline.cache;
 
+import io.fenceline.client.Targets;
 import static io.fenceline.guard.Refused.Reason.LEASE_EXPIRED;
 import static io.fenceline.guard.Refused.Reason.REVOKED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -136,6 +137,28 @@ class GuardedCacheIT {
     }
     cache.read("kept", handedOver::add);
     assertThat(loads).isEqualTo(3);
+  }
+
+  @Test
+  void aHeldEntryIsRefusedOutlastsThePurgerAndWorksAfterTheLift() throws Exception {
+    var cache = cache(guard);
+    for (String patient : List.of("held", "ended")) {
+      source.put(patient, Ticketed.of(cluster.grant(patient, "labs"), patient));
+      cache.read(patient, unused -> {});
+    }
+    var hold = cluster.client().hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt").get();
+    AtomicLong purged = new AtomicLong();
+    var patiently = await().atMost(Duration.ofMinutes(1));
+    try (var unused = Purger.start(guard, () -> purged.addAndGet(cache.purge()))) {
+      cluster.revoke("ended", "labs");
+      patiently.until(() -> purged.get() > 0);
+    }
+    assertThatThrownBy(() -> cache.read("held", handedOver::add)).hasMessageEndingWith("on hold");
+    assertThatThrownBy(() -> cache.fetch("held")).hasMessageEndingWith("on hold");
+    cluster.client().lift(hold.id(), "cleared").get();
+    patiently.ignoreExceptions().until(() -> cache.read("held", handedOver::add));
+    assertThat(handedOver).containsExactly("held");
+    assertThat(loads).isEqualTo(2);
   }
 
   @Test

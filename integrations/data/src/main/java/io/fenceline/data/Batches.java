@@ -1,5 +1,6 @@
 package io.fenceline.data;
 
+import java.util.function.Function;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
@@ -51,6 +52,26 @@ public final class Batches {
 
   /** The indexes of the items that are known to be revoked. The others are permitted nothing. */
   public static BitSet findRevoked(Guard guard, List<? extends Ticketed<?>> items) {
+    BitSet revoked = find(items, guard::findRevoked);
+    for (int i = 0; i < items.size(); i++) {
+      if (items.get(i).isEmptied()) {
+        revoked.set(i);
+      }
+    }
+    return revoked;
+  }
+
+  /** The indexes of the items that are known to be on hold, and not to be revoked. Keep those. */
+  public static BitSet findHeld(Guard guard, List<? extends Ticketed<?>> items) {
+    BitSet held = find(items, guard::findHeld);
+    if (!held.isEmpty()) {
+      held.andNot(findRevoked(guard, items));
+    }
+    return held;
+  }
+
+  /** The indexes of the items of which the search finds a ticket. */
+  private static BitSet find(List<? extends Ticketed<?>> items, Function<List<Ticket>, BitSet> search) {
     List<Ticket> tickets = new ArrayList<>(items.size());
     for (Ticketed<?> item : items) {
       List<Ticket> own = item.tickets();
@@ -58,20 +79,15 @@ public final class Batches {
         tickets.add(own.get(i));
       }
     }
-    BitSet revokedTickets = guard.findRevoked(tickets);
-    BitSet revoked = new BitSet();
+    BitSet foundTickets = search.apply(tickets);
+    BitSet found = new BitSet();
     int first = 0;
-    for (int i = 0; first < revokedTickets.length(); i++) {
+    for (int i = 0; first < foundTickets.length(); i++) {
       int end = first + items.get(i).tickets().size();
-      revoked.set(i, revokedTickets.nextSetBit(first) < end);
+      found.set(i, foundTickets.nextSetBit(first) < end);
       first = end;
     }
-    for (int i = 0; i < items.size(); i++) {
-      if (items.get(i).isEmptied()) {
-        revoked.set(i);
-      }
-    }
-    return revoked;
+    return found;
   }
 
   /** The items whose indexes are not in the set. */

@@ -99,7 +99,12 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private void handle(Request request, HttpExport response) throws Exception {
     String resumeAfter = request.headers().get(Resumption.HEADER);
-    if (resumeAfter == null || Resumption.isValid(resumeAfter)) {
+    String leaveOut = request.headers().get(HttpExport.LEAVE_OUT);
+    if (leaveOut != null && !leaveOut.equalsIgnoreCase("held")) {
+      response.fail(400, "invalid", HttpExport.LEAVE_OUT + " can only be 'held'");
+    } else if (leaveOut != null && resumeAfter != null) {
+      throw new Resumption.Impossible("the earlier part may lack records whose hold has been lifted since; start again");
+    } else if (resumeAfter == null || Resumption.isValid(resumeAfter)) {
       handler.handle(request, response);
     } else {
       response.fail(400, "invalid", Resumption.HEADER + " must be a record's SHA-256, in hex");
@@ -112,6 +117,8 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
       response.finish();
     } catch (Resumption.Impossible impossible) {
       response.fail(409, "cannot-resume", String.valueOf(impossible.getMessage()));
+    } catch (ProxyLimit.Exceeded exceeded) {
+      response.fail(421, "behind-proxy", String.valueOf(exceeded.getMessage()));
     } catch (HttpExport.Uncountable uncountable) {
       response.fail(406, "cannot-count", String.valueOf(uncountable.getMessage()));
     } catch (Exception | Error failure) {

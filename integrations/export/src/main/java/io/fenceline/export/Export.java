@@ -29,6 +29,10 @@ public abstract sealed class Export permits FileExport, HttpExport {
 
   final Guard guard;
   long leftOut;
+  long held;
+
+  /** Whether a held record is left out and counted, in place of refusing the call. */
+  boolean leavesOutHeld;
 
   /** Streams of which a failed transfer has used up the start. */
   private final Set<InputStream> spent = Collections.newSetFromMap(new WeakHashMap<>());
@@ -53,41 +57,69 @@ public abstract sealed class Export permits FileExport, HttpExport {
   }
 
   /**
-   * Writes small records of many grants, such as rows, and leaves out the revoked ones.
+   * Writes small records of many grants, such as rows, and leaves out the revoked ones. A held one refuses the call, unless this export has been asked to leave those out too.
    *
    * @return the indexes of the records that were left out
    */
   public final BitSet writeAll(List<Ticketed<byte[]>> records) throws Refused, IOException {
     beforeWriteAll();
     Runnable undo = mark();
-    long leftOutBefore = leftOut;
+    long leftOutBefore = leftOut; long heldBefore = held;
     try {
       return writeInGroups(records);
     } catch (Refused | IOException | RuntimeException | Error failure) {
-      leftOut = leftOutBefore;
+      leftOut = leftOutBefore; held = heldBefore;
       undo.run();
       throw failure;
     }
   }
 
   private BitSet writeInGroups(List<Ticketed<byte[]>> records) throws Refused, IOException {
-    BitSet skipped = Batches.findRevoked(guard, records);
+    BitSet skipped = takeHeld(records);
+ skipped.or(Batches.findRevoked(guard, records));
     // Before the first write, with which a response's head goes out.
     leftOut += skipped.cardinality();
-    int[] indexes = new int[records.size() - skipped.cardinality()];
-    for (int i = 0, at = skipped.nextClearBit(0); i < indexes.length; i++) {
-      indexes[i] = at;
-      at = skipped.nextClearBit(at + 1);
-    }
+    int[] indexes = indexesBesides(skipped, records.size());
     List<Ticketed<byte[]>> rest = Batches.without(records, skipped);
     for (int from = wanted(rest); from < rest.size(); ) {
       int first = from;
       from = endOfGroup(rest, from);
-      BitSet late = Batches.skippingRevoked(guard, rest.subList(first, from), this::writeRecords);
+      BitSet late = writeGroup(rest.subList(first, from));
       late.stream().forEach(index -> skipped.set(indexes[first + index]));
       leftOut += late.cardinality();
     }
     return skipped;
+  }
+
+  /** Returns the indexes of the records that a new revoke or hold has left out. */
+  private BitSet writeGroup(List<Ticketed<byte[]>> group) throws Refused, IOException {
+    try {
+      return Batches.skippingRevoked(guard, group, this::writeRecords);
+    } catch (Refused refused) {
+      BitSet skipped = refused.isHeld() ? takeHeld(group) : new BitSet();
+      if (skipped.isEmpty()) {
+        throw refused;
+      }
+      int[] indexes = indexesBesides(skipped, group.size());
+      writeGroup(Batches.without(group, skipped)).stream().forEach(index -> skipped.set(indexes[index]));
+      return skipped;
+    }
+  }
+
+  /** Finds and counts the records that are to be left out as held. */
+  private BitSet takeHeld(List<Ticketed<byte[]>> records) {
+    BitSet found = leavesOutHeld ? Batches.findHeld(guard, records) : new BitSet();
+    held += found.cardinality();
+    return found;
+  }
+
+  private static int[] indexesBesides(BitSet skipped, int size) {
+    int[] indexes = new int[size - skipped.cardinality()];
+    for (int i = 0, at = skipped.nextClearBit(0); i < indexes.length; i++) {
+      indexes[i] = at;
+      at = skipped.nextClearBit(at + 1);
+    }
+    return indexes;
   }
 
   /**
@@ -122,9 +154,14 @@ public abstract sealed class Export permits FileExport, HttpExport {
     spent.remove(in);
   }
 
-  /** How many records have been left out because they were revoked. */
+  /** How many records have been left out because they were revoked or {@link #held}. */
   public final long leftOut() {
     return leftOut;
+  }
+
+  /** How many of those were only on hold, so that a later export may have them. */
+  public final long held() {
+    return held;
   }
 
   /** Returns what to run if the call that starts now fails. */

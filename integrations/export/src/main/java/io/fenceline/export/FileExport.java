@@ -59,6 +59,12 @@ public final class FileExport extends Export implements AutoCloseable {
     return spans.tickets();
   }
 
+  /** Has {@link #writeAll} and {@link #finish} leave out held records, which {@link #held} counts. */
+  public FileExport leaveOutHeld() {
+    leavesOutHeld = true;
+    return this;
+  }
+
   /** Throws, with the cause, if no export can be made in this directory. */
   public static void checkDirectory(Path directory) throws IOException {
     UnnamedFile.in(directory).close();
@@ -75,6 +81,7 @@ public final class FileExport extends Export implements AutoCloseable {
     // Most of the rewriting and of the wait for the disk come before anything is held open.
     guard.requireLease();
     remove(Batches.findRevoked(guard, spans.sources()));
+ var unused = removeHeld();
     pending.sync();
     for (int round = 0; round < MAX_ROUNDS; round++) {
       if (tryToFinish()) {
@@ -149,7 +156,21 @@ public final class FileExport extends Export implements AutoCloseable {
       remove(check.begin(spans.sources()));
       pending.sync();
       return check.link();
+    } catch (Refused refused) {
+      if (refused.isHeld() && removeHeld()) {
+        return false;
+      }
+      throw refused;
     }
+  }
+
+  /** Returns whether there was anything to remove. */
+  private boolean removeHeld() throws IOException {
+    BitSet found = leavesOutHeld ? Batches.findHeld(guard, spans.sources()) : new BitSet();
+    long before = leftOut;
+    remove(found);
+    held += leftOut - before;
+    return !found.isEmpty();
   }
 
   private void remove(BitSet revoked) throws IOException {

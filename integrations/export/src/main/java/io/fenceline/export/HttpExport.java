@@ -46,6 +46,12 @@ public final class HttpExport extends Export {
   /** Says how many records were left out, as a trailer, or as a header if none was sent. */
   public static final String LEFT_OUT = "fenceline-left-out";
 
+  /** Stands beside {@link #LEFT_OUT} if some of those records were only on hold. */
+  public static final String HELD = "fenceline-held";
+
+  /** With the value {@code held}, a reader asks for the others in place of a refusal. */
+  static final String LEAVE_OUT = "fenceline-leave-out";
+
   /** Each would have a proxy keep the response in spite of {@code Cache-Control}. */
   private static final List<String> CACHING =
       List.of("x-accel-expires", "cdn-cache-control", "surrogate-control");
@@ -57,7 +63,7 @@ public final class HttpExport extends Export {
   /** Java's own HTTP client fails on a trailer, so only a reader that asks gets one. */
   private final boolean takesTrailers;
 
-  private final Resumption resumption;
+  private final Resumption resumption; private final ProxyLimit proxyLimit;
   private final HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
   private boolean started;
   private boolean ended;
@@ -82,6 +88,8 @@ public final class HttpExport extends Export {
     headOnly = request.method().equals("HEAD");
     takesTrailers = request.headers().takesTrailers();
     resumption = new Resumption(request.headers().get(Resumption.HEADER));
+    proxyLimit = new ProxyLimit(request.headers(), !chunked);
+    leavesOutHeld = request.headers().get(LEAVE_OUT) != null;
   }
 
   void closesConnection() {
@@ -109,6 +117,12 @@ public final class HttpExport extends Export {
    */
   public HttpExport closingLine(LongFunction<String> line) {
     closingLine = line;
+    return this;
+  }
+
+  /** Says how long the body will be, so that one which a proxy may not have is refused at once. */
+  public HttpExport expectBytes(long bytes) throws IOException {
+    proxyLimit.require(headOnly ? 0 : bytes);
     return this;
   }
 
@@ -223,7 +237,8 @@ public final class HttpExport extends Export {
     if (lostPlace) {
       throw new IOException("a failed write has used up this response's place to resume from");
     }
-    if (!started && !chunked) {
+    var unused = expectBytes(sentBytes + chunk.remaining());
+ if (!started && !chunked) {
       socket.resetUnlessClosed();
     }
     socket.send(Tickets.withCurrent(tickets), () -> messages(chunk));
@@ -260,19 +275,24 @@ public final class HttpExport extends Export {
     if (!started && resumption.isSeeking()) {
       throw new Resumption.Impossible("that record is revoked or gone; name an earlier one");
     } else if (!started) {
-      if (leftOut > 0) {
-        head.headers().set(LEFT_OUT, leftOut);
-      }
+      addCounts(head.headers());
       sendUnguarded(notice());
     } else if (!ended) {
       ended = true;
       LastHttpContent end = new DefaultLastHttpContent(Unpooled.wrappedBuffer(notice()));
-      if (leftOut > 0 && takesTrailers) {
-        end.trailingHeaders().set(LEFT_OUT, leftOut);
-      }
+      if (takesTrailers) { addCounts(end.trailingHeaders()); }
       socket.sendUnguarded(end);
     }
     socket.drain();
+  }
+
+  private void addCounts(HttpHeaders headers) {
+    if (leftOut > 0) {
+      headers.set(LEFT_OUT, leftOut);
+    }
+    if (held > 0) {
+      headers.set(HELD, held);
+    }
   }
 
   private String type() {
@@ -292,10 +312,11 @@ public final class HttpExport extends Export {
     if (closingLine != null) {
       return closingLine.apply(leftOut).getBytes(UTF_8);
     }
-    String line =
-        type().contains("fhir")
-            ? "{\"resourceType\":\"OperationOutcome\",\"issue\":[{\"severity\":\"warning\",\"code\":\"suppressed\",\"diagnostics\":\"revoked records left out: %d\"}]}\n"
-            : "{\"fenceline_left_out\":%d}\n";
-    return String.format(Locale.ROOT, line, leftOut).getBytes(UTF_8);
+    if (!type().contains("fhir")) {
+      String ofHeld = held == 0 ? "" : ",\"fenceline_held\":" + held;
+      return ("{\"fenceline_left_out\":" + leftOut + ofHeld + "}\n").getBytes(UTF_8);
+    }
+    String counts = (leftOut - held) + (held == 0 ? "" : "; held records left out: " + held);
+    return "{\"resourceType\":\"OperationOutcome\",\"issue\":[{\"severity\":\"warning\",\"code\":\"suppressed\",\"diagnostics\":\"revoked records left out: %s\"}]}\n".formatted(counts).getBytes(UTF_8);
   }
 }

@@ -1,5 +1,6 @@
 package io.fenceline.export;
 
+import io.fenceline.guard.Refused;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import java.io.IOException;
@@ -142,9 +143,16 @@ final class Spans implements AutoCloseable {
     }
     keeper.keep(from, to, kept);
     length = to + kept;
-    revoked.stream().mapToObj(sources::get).forEach(gone -> byTickets.remove(gone.tickets(), gone));
+    revoked.stream().forEach(this::retire);
     removed.or(revoked);
     return dropped;
+  }
+
+  /** From now on it counts as revoked, so that a hold on it no longer stops the file. */
+  private void retire(int source) {
+    Ticketed<Integer> gone = sources.get(source);
+    byTickets.remove(gone.tickets(), gone);
+    sources.set(source, Ticketed.revoked(Refused.revoked(gone.tickets().get(0))));
   }
 
   private void store() throws IOException {

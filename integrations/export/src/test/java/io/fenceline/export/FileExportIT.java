@@ -96,6 +96,29 @@ class FileExportIT {
         .isEqualTo(Rows.allBut(1_000, 0, 700, 701, 999));
   }
 
+  @Test
+  void aHeldRecordStopsAFileUnlessItMayBeLeftOutAndCounted() throws Exception {
+    var rows = Rows.grant(cluster, "held", 4, 10);
+    try (var whole = new FileExport(guard, directory.resolve("whole"));
+        var partial = new FileExport(guard, directory.resolve("partial")).leaveOutHeld()) {
+      whole.writeAll(rows);
+      partial.writeAll(rows);
+      var hold = cluster.client().hold(Targets.grant("p1", TestCluster.APP, "held"), "case", "doubt").get();
+      cluster.revoke("p2", "held");
+      assertThatThrownBy(() -> whole.writeAll(rows)).hasMessageEndingWith("on hold");
+      assertThatThrownBy(whole::finish).hasMessageEndingWith("on hold");
+      assertThat(directory).isEmptyDirectory();
+      assertThat(partial.writeAll(rows).stream()).containsExactly(1, 2);
+      partial.finish();
+      assertThat(List.of(partial.leftOut(), partial.held())).containsExactly(4L, 2L);
+      cluster.client().lift(hold.id(), "cleared").get();
+      Wait.until("the lift", Duration.ofMinutes(1), () -> guard.findHeld(rows.get(1).tickets()).isEmpty());
+      whole.finish();
+    }
+    assertThat(Rows.patients(Files.readAllLines(directory.resolve("partial")))).containsExactly(0, 3, 0, 3);
+    assertThat(Rows.patients(Files.readAllLines(directory.resolve("whole")))).containsExactly(0, 1, 3);
+  }
+
   /** The larger file has more tickets than a guard can hold open. */
   @ParameterizedTest
   @ValueSource(ints = {2_000, 20_000})

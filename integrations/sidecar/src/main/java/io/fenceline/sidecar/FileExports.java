@@ -65,6 +65,19 @@ final class FileExports {
     return open.add(new FileExport(guard, directory.resolve(name)), marker);
   }
 
+  /** Has the file leave out held records, and count them. */
+  void leaveOutHeld(String id) {
+    FileExport file = open.find(id);
+    synchronized (file) {
+      var unused = file.leaveOutHeld();
+    }
+  }
+
+  /** What tells how many held records the file has left out, also once it is finished. */
+  LongSupplier heldIn(String id) {
+    return open.find(id)::held;
+  }
+
   /** A failure discards the file, as the caller cannot tell which of the records it holds. */
   void write(String id, List<Ticketed<byte[]>> records) throws Refused, IOException {
     FileExport file = open.find(id);

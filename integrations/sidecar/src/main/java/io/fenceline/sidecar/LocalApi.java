@@ -1,5 +1,6 @@
 package io.fenceline.sidecar;
 
+import java.util.function.LongSupplier;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -136,7 +137,8 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     } else if (call.equals("POST /v1/files")) {
       JsonNode body = JSON.readTree(request.body());
       String id = files.create(Json.text(body, "name"), Json.marker(body));
-      reply(response.status(201), Map.of("file", id));
+      if (body.path("leave_out_held").asBoolean()) { files.leaveOutHeld(id); }
+ reply(response.status(201), Map.of("file", id));
     } else if (file.matches()) {
       useFile(file.group(2), file.group(3) != null, request, response);
     } else {
@@ -170,7 +172,12 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       files.discard(id);
       response.status(204);
     } else if (finish) {
-      reply(response, Map.of("left_out", files.finish(id)));
+      LongSupplier held = files.heldIn(id);
+      Map<String, Long> counts = new LinkedHashMap<>(Map.of("left_out", files.finish(id)));
+      if (held.getAsLong() > 0) {
+        counts.put("held", held.getAsLong());
+      }
+      reply(response, counts);
     } else {
       JsonNode given = JSON.readTree(request.body()).path("records");
       if (!given.isArray()) {

@@ -1,5 +1,6 @@
 package io.fenceline.sidecar;
 
+import io.fenceline.client.Targets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ProxyIT {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final int DOWNLOAD_BYTES = 50_000_000;
+ private static final int PROXIED_BYTES = 1 << 20;
 
   /** Linux's buffers for nginx's two sockets are all that it may hold. */
   private static final int SOCKET_BUFFER_BYTES = 12_000_000;
@@ -144,10 +146,43 @@ class ProxyIT {
   }
 
   @Test
+  void aHeldResponseIsRefusedUntilTheLiftAndHeldLinesAreLeftOutOnRequest() throws Exception {
+    String held = cluster.grant("held", "labs").toString();
+    var hold = cluster.client().hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt").get();
+    serve(held, "secret");
+    assertThat(send(port, "GET", "/", "").body()).contains("503", "held").doesNotContain("secret");
+    serve("per-line", held + "\tsecret\n" + cluster.grant("free", "labs") + "\trow\n");
+    assertThat(send(port, "GET", "/", "").statusCode()).isEqualTo(503);
+    assertThat(get("fenceline-leave-out", "held").body()).isEqualTo("row\n{\"fenceline_left_out\":1,\"fenceline_held\":1}\n");
+    cluster.client().lift(hold.id(), "cleared").get();
+    sidecar.await("the lift", () -> send(port, "GET", "/", "").body().equals("secret\nrow\n"));
+  }
+
+  @Test
+  void aProxyThatIsNotKnownToBeBoundedGetsNoLargeDownload() throws Exception {
+    int front = FreePorts.one();
+    String server = "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
+    String ticket = cluster.grant("proxied", "labs").toString();
+    try (Child nginx = startNginx(server.formatted(front, port), front)) {
+      serve(ticket, "x".repeat(PROXIED_BYTES));
+      assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(PROXIED_BYTES);
+      serve(ticket, "x".repeat(PROXIED_BYTES + 1));
+      assertThat(send(front, "GET", "/", "").statusCode()).isEqualTo(421);
+    }
+    assertThat(get("x-forwarded-for", "192.0.2.1").body()).contains("Fenceline-Proxy: bounded");
+    serve("per-line", (ticket + "\t" + "x".repeat(999) + "\n").repeat(2_000));
+    assertThatIOException().isThrownBy(() -> get("via", "1.1 gateway"));
+  }
+
+  private static HttpResponse<String> get(String header, String value) throws Exception {
+    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/")).header(header, value);
+    return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Test
   void aDefaultNginxDoesNotFinishADownloadAfterTheReceipt() throws Exception {
     int front = FreePorts.one();
-    String server =
-        "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
+    String server = "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; proxy_set_header Fenceline-Proxy bounded; } }";
     try (Child nginx = startNginx(server.formatted(front, port), front)) {
       serve(cluster.grant("bob", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
       assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(DOWNLOAD_BYTES);
@@ -175,7 +210,7 @@ class ProxyIT {
     int front = FreePorts.one();
     String server =
         "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
-    serve(cluster.grant("di", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
+    serve(cluster.grant("di", "labs").toString(), "x".repeat(PROXIED_BYTES));
     try (Child nginx = startNginx(server.formatted(front, port), front);
         var reader = new Socket(InetAddress.getLoopbackAddress(), front)) {
       InputStream download = reader.getInputStream();

@@ -259,6 +259,28 @@ class SidecarIT {
   }
 
   @Test
+  void aFileLeavesOutHeldRecordsOnlyOnRequest(@TempDir Path exports) throws Exception {
+    String records = "{\"records\":[{\"tickets\":[\"%s\"],\"data\":\"YQ==\"},{\"tickets\":[\"%s\"],\"data\":\"Yg==\"}]}"
+        .formatted(cluster.grant("held", "labs"), cluster.grant("free", "labs"));
+    cluster.client().hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt").get();
+    try (Guard guard = host.guard("files");
+        var api = new LocalApi(guard, Set.of(Caller.ownUser()), false, new FileExports(guard, exports, Handles.IDLE_TIMEOUT));
+        var server = ExportServer.onLoopback(guard, 0, api)) {
+      int port = server.port();
+      Gate.declare("address:127.0.0.1:" + port);
+      assertAnswer(port, "POST", newFile(port, "{\"name\":\"whole\"}"), records, 503, "held");
+      String partial = newFile(port, "{\"name\":\"partial\",\"leave_out_held\":true}");
+      assertAnswer(port, "POST", partial, records, 204, "");
+      assertAnswer(port, "POST", partial + "/finish", "", 200, "{\"left_out\":1,\"held\":1}");
+    }
+    assertThat(exports.resolve("partial")).hasContent("b");
+  }
+
+  private static String newFile(int port, String body) throws Exception {
+    return "/v1/files/" + send(port, "POST", "/v1/files", body).get().body().split("\"", -1)[3];
+  }
+
+  @Test
   void theApiAnswersNotEvenRootUnlessItIsNamed() throws Exception {
     Guard guard = host.guard("strangers");
     var files = new FileExports(guard, null, Handles.IDLE_TIMEOUT);

@@ -30,6 +30,7 @@
     <module>integrations/data</module>
     <module>integrations/encryption</module>
     <module>integrations/cache</module>
+    <module>integrations/valkey</module>
     <module>integrations/jdbc</module>
     <module>integrations/kafka</module>
     <module>integrations/export</module>

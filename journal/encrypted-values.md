@@ -61,10 +61,20 @@ These choices were made by reasoning and from the clients' source. The other opt
 The black-box check times each record by finding its text in the broker's segments, so its two topics are listed in
 `fenceline.plain.topics`. The pipeline's storms run encrypted.
 
+Interceptors saw a revoked job as a null value. Dropping it before them would also hide it from `Skipped` and from the
+commit. So an interceptor of ours stands first and takes it out, and it is put back after theirs have run.
+
+## Destroying a key
+The command has no guard and cannot reach the stores, so components count and the command judges their files. A value
+needs its key unless it is proved revoked, which covers held, damaged and foreign ones. A count made before the ring had a
+later key is refused. Nothing can show that a writer with an old ring will not write afterwards.
+
+## Valkey
+The plan was a codec. But Lettuce gives a codec no key to bind the value to, and encodes on its own thread with no
+deadline. So every call is a Lua script, which compares the server's clock with the deadline, and each client needs an
+adapter of one method. The first version let a revoke interrupt the call, which would have failed the rest of a batch.
+The tests passed on Redis 7.0 and on Valkey. No rate was measured.
+
 ## What is left
-
-An interceptor sees a revoked job with a null value, and may fail on it or take it for a deletion. Spring's own
-interceptors could be spared such records.
-
-Nothing rewrites values or destroys a key. A Spring service shows an unprotected topic only in its log, and receipts do
-not name such topics. Python and the sidecar cannot open values.
+Receipts do not name unprotected topics. There is no Spring cache on Valkey, no S3 export and no JPA type. Python and the
+sidecar cannot open values.

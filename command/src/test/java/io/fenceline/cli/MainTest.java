@@ -3,6 +3,8 @@ package io.fenceline.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.api.ServerConfig;
+import io.fenceline.base.KeyRingFile;
+import io.fenceline.base.KeyStores;
 import io.fenceline.cli.local.AgentConfig;
 import io.fenceline.client.Profile;
 import java.io.IOException;
@@ -11,6 +13,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,6 +115,45 @@ class MainTest {
     assertThat(err.toString()).contains("line 3 of the key ring is damaged");
     assertThat(ring).hasContent(torn);
     assertThat(directory.resolve("ring.new")).doesNotExist();
+  }
+
+  @Test
+  void aKeyIsDestroyedOnlyOnceEveryStoreHasShownThatItIsUnneeded() throws IOException {
+    Path ring = directory.resolve("ring");
+    KeyRingFile.create(ring);
+    KeyRingFile.addKey(ring);
+    var keys = KeyRingFile.parse(Files.readString(ring));
+    long old = keys.get(0).id();
+    long newest = keys.get(1).id();
+    String destroy = "keyring destroy DIR/ring " + keys.get(0);
+    assertKeyIsKept("keyring destroy DIR/ring " + keys.get(1), "add another first");
+    assertKeyIsKept("keyring destroy DIR/ring 0", "has no key 0");
+    assertKeyIsKept(destroy, "no store is listed");
+    assertKeyIsKept("keyring store DIR/ring ../ring", "a store's name has");
+    assertThat(run("keyring store DIR/ring labs")).isZero();
+    assertKeyIsKept(destroy, "labs has not been counted");
+
+    Path census = directory.resolve("ring.stores/labs");
+    Files.writeString(census, KeyStores.census(old, Map.of()));
+    assertKeyIsKept(destroy, "under a later key");
+    Files.writeString(census, KeyStores.census(newest, Map.of(old, 7L)));
+    assertKeyIsKept(destroy, "labs has values that need it: 7");
+    Files.writeString(census, KeyStores.census(newest, Map.of()).replace("end", ""));
+    assertKeyIsKept(destroy, "damaged");
+    Files.writeString(census, KeyStores.census(newest, Map.of(newest, 7L)));
+    assertThat(run("keyring store DIR/ring labs")).isZero();
+    assertThat(run(destroy)).isZero();
+    assertThat(out.toString()).contains("backups");
+    assertThat(KeyRingFile.parse(Files.readString(ring)))
+        .map(KeyRingFile.Key::id)
+        .containsExactly(newest);
+  }
+
+  private void assertKeyIsKept(String words, String why) throws IOException {
+    err.getBuffer().setLength(0);
+    assertThat(run(words)).isEqualTo(2);
+    assertThat(err.toString()).contains(why);
+    assertThat(Files.readString(directory.resolve("ring"))).hasLineCount(3);
   }
 
   private int run(String words) {

@@ -21,10 +21,11 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The file that holds the keys of encrypted values, as docs/encrypted-values.md describes it. A
- * lost key loses its values, so nothing here replaces a ring or removes a key.
+ * lost key loses its values, so nothing here replaces a ring, or removes a key that may be needed.
  */
 public final class KeyRingFile {
   /** The name under which components find a ring in their host directory. */
@@ -96,24 +97,58 @@ public final class KeyRingFile {
   public static void create(Path ring) throws IOException {
     Files.createFile(
         ring, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    writeWithNewKey(ring, FIRST_LINE);
+    Files.writeString(ring, withNewKey(FIRST_LINE), TRUNCATE_EXISTING, SYNC);
     syncDirectoryOf(ring);
   }
 
   /** Adds a key in one step. The file keeps its owner and permissions. */
   public static void addKey(Path file) throws IOException {
+    change(file, KeyRingFile::withNewKey);
+  }
+
+  /**
+   * Removes a key, which erases its values once no other copy of the ring has it.
+   *
+   * @throws IllegalArgumentException unless the {@link KeyStores} show that no value needs it
+   */
+  public static void destroyKey(Path file, String id) throws IOException {
+    change(
+        file,
+        text -> {
+          List<String> ids = parse(text).stream().map(Key::toString).toList();
+          int index = ids.indexOf(id);
+          if (index < 0) {
+            throw new IllegalArgumentException(
+                "%s has no key %s, only %s".formatted(file, id, ids));
+          } else if (ids.lastIndexOf(id) == ids.size() - 1) {
+            throw new IllegalArgumentException(
+                "new values get the key " + id + ", so add another first");
+          }
+          KeyStores.requireUnneeded(file, id, ids.subList(ids.lastIndexOf(id) + 1, ids.size()));
+          return text.lines()
+              .filter(line -> !line.startsWith(id))
+              .collect(Collectors.joining("\n", "", "\n"));
+        });
+  }
+
+  private interface Change {
+    String apply(String text) throws IOException;
+  }
+
+  private static void change(Path file, Change change) throws IOException {
     Path ring = file.toRealPath();
     Path next = ring.resolveSibling(ring.getFileName() + ".new");
     try {
       Files.copy(ring, next, COPY_ATTRIBUTES);
     } catch (FileAlreadyExistsException taken) {
-      throw new IOException(next + " exists. Delete it, unless a key is being added now.", taken);
+      throw new IOException(
+          next + " exists. Delete it, unless the ring is being changed now.", taken);
     }
     try {
       // The copy is the lock, so the ring may have changed just before it was made.
       String text = read(ring);
       var unused = parse(text);
-      writeWithNewKey(next, text.strip());
+      Files.writeString(next, change.apply(text.strip()), TRUNCATE_EXISTING, SYNC);
       Files.move(next, ring, ATOMIC_MOVE);
     } catch (IOException | RuntimeException failure) {
       Files.delete(next);
@@ -130,11 +165,10 @@ public final class KeyRingFile {
     Files.move(next, hostDirectory.resolve(NAME), ATOMIC_MOVE);
   }
 
-  private static void writeWithNewKey(Path file, String lines) throws IOException {
+  private static String withNewKey(String lines) {
     byte[] secret = new byte[KEY_BYTES];
     new SecureRandom().nextBytes(secret);
-    String text = lines + "\n" + new Key(secret) + " " + HEX.formatHex(secret) + "\n";
-    Files.writeString(file, text, TRUNCATE_EXISTING, SYNC);
+    return lines + "\n" + new Key(secret) + " " + HEX.formatHex(secret) + "\n";
   }
 
   private static void syncDirectoryOf(Path file) throws IOException {

@@ -1,12 +1,12 @@
 package io.fenceline.data;
 
-import java.util.function.Function;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 
 /** Acts on a batch of items so that one revoked item does not fail the others. */
 public final class Batches {
@@ -71,7 +71,8 @@ public final class Batches {
   }
 
   /** The indexes of the items of which the search finds a ticket. */
-  private static BitSet find(List<? extends Ticketed<?>> items, Function<List<Ticket>, BitSet> search) {
+  private static BitSet find(
+      List<? extends Ticketed<?>> items, Function<List<Ticket>, BitSet> search) {
     List<Ticket> tickets = new ArrayList<>(items.size());
     for (Ticketed<?> item : items) {
       List<Ticket> own = item.tickets();

@@ -66,11 +66,17 @@ public final class ReceiverClock {
    */
   public <X extends Exception> Permit begin(
       List<Ticket> tickets, Duration limit, Countdown<X> countdown) throws X, Refused {
+    return this.<X>begin(tickets, EffectOptions.receiverEnforced(limit), countdown);
+  }
+
+  /** The same, with receiver-enforced options whose budget is the limit. */
+  public <X extends Exception> Permit begin(
+      List<Ticket> tickets, EffectOptions options, Countdown<X> countdown) throws X, Refused {
     for (long since = System.nanoTime(); ; LockSupport.parkNanos(RETRY.toNanos())) {
       long startedMillis = countdown.start();
       observe(startedMillis);
-      if (covers(startedMillis + limit.toMillis())) {
-        return guard.begin(tickets, EffectOptions.receiverEnforced(limit).withReceiverClock());
+      if (covers(startedMillis + options.budget().toMillis())) {
+        return guard.begin(tickets, options.withReceiverClock());
       }
       guard.check(tickets);
       requireWithinTimeout(since);

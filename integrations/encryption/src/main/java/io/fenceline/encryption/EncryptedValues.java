@@ -6,6 +6,7 @@ import io.fenceline.encryption.Unopened.Reason;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Encrypts values under their tickets, and opens them only while those are current. The store in
@@ -71,6 +72,33 @@ public final class EncryptedValues {
     return value.tickets().contains(reader)
         ? value
         : value.and(reader).withReaders(List.of(reader));
+  }
+
+  /**
+   * The same value under the ring's newest key, or nothing if it has that key already. Writing it
+   * is an effect, and must replace only the version that was given here.
+   */
+  public Optional<Ticketed<byte[]>> rewrite(byte[] stored, byte[] context) throws Unopened {
+    if (Envelope.keyOf(stored) == ring.newest().id()) {
+      return Optional.empty();
+    }
+    Ticketed<byte[]> value = open(stored, context);
+    byte[] fresh = Envelope.encrypt(ring, value.tickets(), value.uncheckedValue(), context);
+    return Optional.of(Ticketed.of(value.tickets(), fresh).checkedBy(guard));
+  }
+
+  /** Whether the value is authentic and revoked, and so may be deleted. It needs no lease. */
+  public boolean isRevoked(byte[] stored, byte[] context) {
+    try {
+      return Envelope.decrypt(ring, stored, context).isKnownRevoked(guard);
+    } catch (Unopened unproved) {
+      return false;
+    }
+  }
+
+  /** Begins a count of the keys that one store needs. */
+  public KeyCensus census() {
+    return new KeyCensus(this, ring.newest().id());
   }
 
   private static Unopened unopened(Refused why, Reason ifRevoked, List<Ticket> own) {

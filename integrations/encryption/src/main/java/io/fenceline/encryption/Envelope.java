@@ -59,6 +59,11 @@ final class Envelope {
     }
   }
 
+  /** The id of the key that the value names, which nothing has proved. */
+  static long keyOf(byte[] stored) throws Unopened {
+    return ByteBuffer.wrap(headerOf(stored)).getLong(KEY_ID_AT);
+  }
+
   private static byte[] headerOf(byte[] stored) throws Unopened {
     if (stored.length < TICKETS_AT
         || !Arrays.equals(stored, 0, MAGIC.length, MAGIC, 0, MAGIC.length)) {

@@ -10,6 +10,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.encryption.EncryptedValues;
+import io.fenceline.encryption.KeyCensus;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.encryption.Unopened;
 import io.fenceline.guard.Guard;
@@ -137,7 +138,11 @@ public final class EncryptedRecords {
     return headers.remove(HEADER).remove(Tickets.HEADER).remove(Jobs.READERS);
   }
 
-  private static byte[] contextOf(byte @Nullable [] key) {
+  KeyCensus census() {
+    return values.census();
+  }
+
+  static byte[] contextOf(byte @Nullable [] key) {
     var context = ByteBuffer.allocate(CONTEXT.length + sizeOf(key)).put(CONTEXT);
     put(context, key);
     return context.array();

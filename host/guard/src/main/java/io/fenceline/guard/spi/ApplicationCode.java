@@ -29,7 +29,7 @@ public final class ApplicationCode {
 
   private static final Pattern OWN_LIBRARIES =
       Pattern.compile(
-          "io\\.fenceline\\.(guard(\\..*)?|spring|data|jdbc|kafka|cache|export|client)");
+          "io\\.fenceline\\.(guard(\\..*)?|spring|data|jdbc|kafka|cache|export|encryption|valkey|client)");
 
   /** Domains that unrelated makers share, so that the next part of a name tells them apart. */
   private static final Pattern SHARED_DOMAINS =

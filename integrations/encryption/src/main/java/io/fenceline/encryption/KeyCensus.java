@@ -1,0 +1,43 @@
+package io.fenceline.encryption;
+
+import io.fenceline.base.KeyStores;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Counts the values of one store that need each key, for {@code fenceline keyring destroy}. A value
+ * needs its key unless it is proved to be revoked. One thread uses it.
+ */
+public final class KeyCensus {
+  private final EncryptedValues values;
+  private final long newest;
+  private final Map<Long, Long> needed = new TreeMap<>();
+
+  KeyCensus(EncryptedValues values, long newest) {
+    this.values = values;
+    this.newest = newest;
+  }
+
+  /**
+   * Counts one value. Give it every value of the store.
+   *
+   * @throws IllegalStateException if a later release wrote it, so that its key is not known
+   */
+  public void count(byte[] stored, byte[] context) {
+    try {
+      if (!values.isRevoked(stored, context)) {
+        needed.merge(Envelope.keyOf(stored), 1L, Long::sum);
+      }
+    } catch (Unopened namesNoKey) {
+      if (namesNoKey.reason() != Unopened.Reason.DAMAGED) {
+        throw new IllegalStateException(
+            "a value cannot be counted: " + namesNoKey.getMessage(), namesNoKey);
+      }
+    }
+  }
+
+  /** The text for the store's file beside the ring. It holds no secret and no patient's data. */
+  public String text() {
+    return KeyStores.census(newest, needed);
+  }
+}

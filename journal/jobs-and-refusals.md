@@ -14,10 +14,11 @@ done. Each guess lost valid jobs.
 | --- | --- | --- |
 | A ticket of the job's own | It is skipped | That job is left out |
 | Another ticket, for the first time | It runs again | It runs again, and is halved at the next refusal |
-| The same ticket again | The failure is its own | It is halved until the job is alone |
+| The same ticket again | A listener [keeps it](kept-jobs.md), and a plain consumer throws | It is halved until the job is alone |
 | No lease | It waits | It waits |
 | A full guard | It waits | It is halved |
-| More tickets than can ever fit | The failure is its own | It is halved |
+| More tickets than can ever fit | As for the same ticket again | It is halved |
+| A hold | It is kept | It is halved |
 
 A caught refusal counts only if the work depends on the ticket. A listener that sends to ten apps, and passes over the
 one that is revoked, has done its job. Counting every caught refusal would have run it twice.

@@ -23,6 +23,10 @@ A prototype sent 512 KiB through a default nginx, as 8 KiB every 50 ms. The send
 write, whether the reader took everything or nothing, so it had nothing to wait for. It then ended the response with a
 reset, or with a broken chunk and a reset. Either way, the stalled reader got 402,407 more bytes afterwards.
 
+So it is only narrowed. An export or a sidecar gives a proxy at most 1 MiB, unless the proxy says that its buffers are
+bounded. A limit of 64 KiB would have refused ordinary searches. Spring's responses have no limit, since most services
+stand behind an ingress, and a cloud's balancer may be unable to add the header.
+
 ## Test
 
 `ProxyIT.aDefaultNginxDeliversNothingAfterTheReceipt` is an expected failure.

@@ -1,6 +1,5 @@
 package io.fenceline.cache;
 
-import io.fenceline.client.Targets;
 import static io.fenceline.guard.Refused.Reason.LEASE_EXPIRED;
 import static io.fenceline.guard.Refused.Reason.REVOKED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.reflect.Reflection;
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
 import io.fenceline.data.Purger;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
@@ -146,7 +146,11 @@ class GuardedCacheIT {
       source.put(patient, Ticketed.of(cluster.grant(patient, "labs"), patient));
       cache.read(patient, unused -> {});
     }
-    var hold = cluster.client().hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt").get();
+    var hold =
+        cluster
+            .client()
+            .hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt")
+            .get();
     AtomicLong purged = new AtomicLong();
     var patiently = await().atMost(Duration.ofMinutes(1));
     try (var unused = Purger.start(guard, () -> purged.addAndGet(cache.purge()))) {

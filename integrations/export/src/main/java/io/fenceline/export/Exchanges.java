@@ -103,7 +103,8 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     if (leaveOut != null && !leaveOut.equalsIgnoreCase("held")) {
       response.fail(400, "invalid", HttpExport.LEAVE_OUT + " can only be 'held'");
     } else if (leaveOut != null && resumeAfter != null) {
-      throw new Resumption.Impossible("the earlier part may lack records whose hold has been lifted since; start again");
+      throw new Resumption.Impossible(
+          "the earlier part may lack records whose hold has been lifted since; start again");
     } else if (resumeAfter == null || Resumption.isValid(resumeAfter)) {
       handler.handle(request, response);
     } else {

@@ -57,18 +57,21 @@ public abstract sealed class Export permits FileExport, HttpExport {
   }
 
   /**
-   * Writes small records of many grants, such as rows, and leaves out the revoked ones. A held one refuses the call, unless this export has been asked to leave those out too.
+   * Writes small records of many grants, such as rows, and leaves out the revoked ones. A held one
+   * refuses the call, unless this export has been asked to leave those out too.
    *
    * @return the indexes of the records that were left out
    */
   public final BitSet writeAll(List<Ticketed<byte[]>> records) throws Refused, IOException {
     beforeWriteAll();
     Runnable undo = mark();
-    long leftOutBefore = leftOut; long heldBefore = held;
+    long leftOutBefore = leftOut;
+    long heldBefore = held;
     try {
       return writeInGroups(records);
     } catch (Refused | IOException | RuntimeException | Error failure) {
-      leftOut = leftOutBefore; held = heldBefore;
+      leftOut = leftOutBefore;
+      held = heldBefore;
       undo.run();
       throw failure;
     }
@@ -76,7 +79,7 @@ public abstract sealed class Export permits FileExport, HttpExport {
 
   private BitSet writeInGroups(List<Ticketed<byte[]>> records) throws Refused, IOException {
     BitSet skipped = takeHeld(records);
- skipped.or(Batches.findRevoked(guard, records));
+    skipped.or(Batches.findRevoked(guard, records));
     // Before the first write, with which a response's head goes out.
     leftOut += skipped.cardinality();
     int[] indexes = indexesBesides(skipped, records.size());
@@ -101,7 +104,8 @@ public abstract sealed class Export permits FileExport, HttpExport {
         throw refused;
       }
       int[] indexes = indexesBesides(skipped, group.size());
-      writeGroup(Batches.without(group, skipped)).stream().forEach(index -> skipped.set(indexes[index]));
+      writeGroup(Batches.without(group, skipped)).stream()
+          .forEach(index -> skipped.set(indexes[index]));
       return skipped;
     }
   }

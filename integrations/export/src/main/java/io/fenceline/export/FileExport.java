@@ -59,7 +59,9 @@ public final class FileExport extends Export implements AutoCloseable {
     return spans.tickets();
   }
 
-  /** Has {@link #writeAll} and {@link #finish} leave out held records, which {@link #held} counts. */
+  /**
+   * Has {@link #writeAll} and {@link #finish} leave out held records, which {@link #held} counts.
+   */
   public FileExport leaveOutHeld() {
     leavesOutHeld = true;
     return this;
@@ -81,7 +83,7 @@ public final class FileExport extends Export implements AutoCloseable {
     // Most of the rewriting and of the wait for the disk come before anything is held open.
     guard.requireLease();
     remove(Batches.findRevoked(guard, spans.sources()));
- var unused = removeHeld();
+    var unused = removeHeld();
     pending.sync();
     for (int round = 0; round < MAX_ROUNDS; round++) {
       if (tryToFinish()) {

@@ -63,7 +63,8 @@ public final class HttpExport extends Export {
   /** Java's own HTTP client fails on a trailer, so only a reader that asks gets one. */
   private final boolean takesTrailers;
 
-  private final Resumption resumption; private final ProxyLimit proxyLimit;
+  private final Resumption resumption;
+  private final ProxyLimit proxyLimit;
   private final HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.OK);
   private boolean started;
   private boolean ended;
@@ -238,7 +239,7 @@ public final class HttpExport extends Export {
       throw new IOException("a failed write has used up this response's place to resume from");
     }
     var unused = expectBytes(sentBytes + chunk.remaining());
- if (!started && !chunked) {
+    if (!started && !chunked) {
       socket.resetUnlessClosed();
     }
     socket.send(Tickets.withCurrent(tickets), () -> messages(chunk));
@@ -280,7 +281,9 @@ public final class HttpExport extends Export {
     } else if (!ended) {
       ended = true;
       LastHttpContent end = new DefaultLastHttpContent(Unpooled.wrappedBuffer(notice()));
-      if (takesTrailers) { addCounts(end.trailingHeaders()); }
+      if (takesTrailers) {
+        addCounts(end.trailingHeaders());
+      }
       socket.sendUnguarded(end);
     }
     socket.drain();
@@ -317,6 +320,8 @@ public final class HttpExport extends Export {
       return ("{\"fenceline_left_out\":" + leftOut + ofHeld + "}\n").getBytes(UTF_8);
     }
     String counts = (leftOut - held) + (held == 0 ? "" : "; held records left out: " + held);
-    return "{\"resourceType\":\"OperationOutcome\",\"issue\":[{\"severity\":\"warning\",\"code\":\"suppressed\",\"diagnostics\":\"revoked records left out: %s\"}]}\n".formatted(counts).getBytes(UTF_8);
+    return "{\"resourceType\":\"OperationOutcome\",\"issue\":[{\"severity\":\"warning\",\"code\":\"suppressed\",\"diagnostics\":\"revoked records left out: %s\"}]}\n"
+        .formatted(counts)
+        .getBytes(UTF_8);
   }
 }

@@ -28,7 +28,8 @@ final class ProxyLimit {
   /** A reader's own HTTP/1.0 has no need to ask that the connection be closed, but nginx's does. */
   ProxyLimit(Headers asked, boolean isHttp10) {
     boolean isForwarded =
-        Stream.of("forwarded", "via", "x-forwarded-for", "x-real-ip").anyMatch(name -> asked.get(name) != null)
+        Stream.of("forwarded", "via", "x-forwarded-for", "x-real-ip")
+                .anyMatch(name -> asked.get(name) != null)
             || (isHttp10 && asked.get("connection", "").equalsIgnoreCase("close"));
     applies = isForwarded && !asked.get(HEADER, "").equalsIgnoreCase("bounded");
   }

@@ -1,8 +1,8 @@
 package io.fenceline.export;
 
-import io.fenceline.guard.Refused;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Refused;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;

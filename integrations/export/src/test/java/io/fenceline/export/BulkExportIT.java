@@ -1,9 +1,9 @@
 package io.fenceline.export;
 
-import io.fenceline.client.Targets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.Targets;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
@@ -70,19 +70,27 @@ class BulkExportIT {
         var few = serve(rows.subList(8_999, 9_002), "application/fhir+ndjson");
         var reader = Gate.exempt();
         var socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
-      socket.getOutputStream().write("GET / HTTP/1.0\r\nFenceline-Leave-Out: held\r\n\r\n".getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write("GET / HTTP/1.0\r\nFenceline-Leave-Out: held\r\n\r\n".getBytes(UTF_8));
       assertThat(SlowReader.awaitFull(socket)).isLessThan(9_000 * ROW_BYTES);
       cluster.client().hold(Targets.grant("p9000", TestCluster.APP, "held"), "case", "doubt").get();
       cluster.revoke("p9001", "held");
       var body = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       var lines = new ArrayList<>(body.lines().dropWhile(line -> !line.isEmpty()).skip(1).toList());
-      assertThat(lines.remove(lines.size() - 1)).isEqualTo("{\"fenceline_left_out\":2,\"fenceline_held\":1}");
+      assertThat(lines.remove(lines.size() - 1))
+          .isEqualTo("{\"fenceline_left_out\":2,\"fenceline_held\":1}");
       assertThat(Rows.patients(lines)).isEqualTo(Rows.allBut(10_000, 9_000, 9_001));
 
       assertThat(get(few).body()).contains("503", "held");
-      assertThat(get(few, HttpExport.LEAVE_OUT, "held").body()).hasLineCount(2).contains("revoked records left out: 1; held records left out: 1");
+      assertThat(get(few, HttpExport.LEAVE_OUT, "held").body())
+          .hasLineCount(2)
+          .contains("revoked records left out: 1; held records left out: 1");
       assertThat(get(few, HttpExport.LEAVE_OUT, "all").statusCode()).isEqualTo(400);
-      assertThat(get(few, HttpExport.LEAVE_OUT, "held", Resumption.HEADER, hash(rows.get(8_999))).statusCode()).isEqualTo(409);
+      assertThat(
+              get(few, HttpExport.LEAVE_OUT, "held", Resumption.HEADER, hash(rows.get(8_999)))
+                  .statusCode())
+          .isEqualTo(409);
     }
   }
 

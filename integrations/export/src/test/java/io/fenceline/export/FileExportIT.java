@@ -103,7 +103,11 @@ class FileExportIT {
         var partial = new FileExport(guard, directory.resolve("partial")).leaveOutHeld()) {
       whole.writeAll(rows);
       partial.writeAll(rows);
-      var hold = cluster.client().hold(Targets.grant("p1", TestCluster.APP, "held"), "case", "doubt").get();
+      var hold =
+          cluster
+              .client()
+              .hold(Targets.grant("p1", TestCluster.APP, "held"), "case", "doubt")
+              .get();
       cluster.revoke("p2", "held");
       assertThatThrownBy(() -> whole.writeAll(rows)).hasMessageEndingWith("on hold");
       assertThatThrownBy(whole::finish).hasMessageEndingWith("on hold");
@@ -112,11 +116,14 @@ class FileExportIT {
       partial.finish();
       assertThat(List.of(partial.leftOut(), partial.held())).containsExactly(4L, 2L);
       cluster.client().lift(hold.id(), "cleared").get();
-      Wait.until("the lift", Duration.ofMinutes(1), () -> guard.findHeld(rows.get(1).tickets()).isEmpty());
+      Wait.until(
+          "the lift", Duration.ofMinutes(1), () -> guard.findHeld(rows.get(1).tickets()).isEmpty());
       whole.finish();
     }
-    assertThat(Rows.patients(Files.readAllLines(directory.resolve("partial")))).containsExactly(0, 3, 0, 3);
-    assertThat(Rows.patients(Files.readAllLines(directory.resolve("whole")))).containsExactly(0, 1, 3);
+    assertThat(Rows.patients(Files.readAllLines(directory.resolve("partial"))))
+        .containsExactly(0, 3, 0, 3);
+    assertThat(Rows.patients(Files.readAllLines(directory.resolve("whole"))))
+        .containsExactly(0, 1, 3);
   }
 
   /** The larger file has more tickets than a guard can hold open. */

@@ -34,7 +34,7 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
       try {
-        kept.takeOver(partitions);
+        kept.takeOver(partitions, Duration.ofMinutes(1));
       } finally {
         owner.onPartitionsAssigned(partitions);
       }
@@ -103,7 +103,9 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
         forward(method, arguments);
         Set<TopicPartition> after = consumer.assignment();
         kept.giveUp(before.stream().filter(each -> !after.contains(each)).toList());
-        kept.takeOver(after.stream().filter(each -> !before.contains(each)).toList());
+        // A service's start may be waiting for this call.
+        kept.takeOver(
+            after.stream().filter(each -> !before.contains(each)).toList(), KeptJobs.PATIENCE);
         return null;
       }
       case "close" -> {

@@ -40,7 +40,7 @@ public final class KeptJobs<K, V> {
   /** The longest poll while a job is kept. */
   private static final Duration STEP = Duration.ofMillis(100);
 
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /** Looking over the lanes takes at most a twentieth of the time. */
   private static final int PAUSE_PER_WORK = 19;
@@ -179,10 +179,10 @@ public final class KeptJobs<K, V> {
   }
 
   /** If the brokers do not answer, every job behind the group's offset runs. */
-  void takeOver(Collection<TopicPartition> partitions) {
+  void takeOver(Collection<TopicPartition> partitions, Duration timeout) {
     try {
       if (!partitions.isEmpty()) {
-        consumer.committed(Set.copyOf(partitions)).forEach(this::takeOver);
+        consumer.committed(Set.copyOf(partitions), timeout).forEach(this::takeOver);
       }
     } catch (ApiException unknown) {
       LOG.log(Level.DEBUG, "nothing is known of the kept jobs of " + partitions, unknown);

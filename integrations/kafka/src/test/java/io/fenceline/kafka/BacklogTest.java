@@ -61,6 +61,32 @@ class BacklogTest {
     assertThat(owner.runs).doesNotContain(0);
   }
 
+  /** Each key has a finished job of the held app, then one of another app, and then a held one. */
+  @Test
+  void aRepeatedJobIsFollowedByTheRestOfItsKeyThroughFurtherCrashes() {
+    for (int seed = 0; seed < 20; seed++) {
+      var owner =
+          new Owner(
+              seed,
+              1_201,
+              i ->
+                  Queued.of(
+                      i < 300 || i == 1_200 ? -1 - i : i % 300, i / 300 % 3, i / 300 == 2 ? 1 : 0));
+      owner.pollSize = 100;
+      owner.isHeld = ticket -> ticket.grant() == 0;
+      owner.readToEnd();
+      owner.crash();
+      owner.isHeld = seed % 2 == 0 ? owner.isHeld : ticket -> false;
+      for (int poll = 0; poll < seed; poll++) {
+        owner.poll();
+      }
+      owner.crash();
+      owner.finish();
+      assertThat(owner.runs[300]).isGreaterThan(1);
+      assertOrder(seed, owner);
+    }
+  }
+
   @Test
   void aSummaryCountsOnlyWhereItWasWritten() {
     var owner = new Owner(1, 10, i -> Queued.of(i, i, 0));
@@ -99,6 +125,11 @@ class BacklogTest {
       owner.poll();
     }
     owner.finish();
+    assertOrder(seed, owner);
+    return owner;
+  }
+
+  private static void assertOrder(int seed, Owner owner) {
     Map<Long, Integer> before = new HashMap<>();
     for (int job = 0; job < owner.log.size(); job++) {
       Integer earlier = before.put(owner.log.get(job).lane(), job);
@@ -106,7 +137,6 @@ class BacklogTest {
         throw new AssertionError("seed %d ran job %d after job %d".formatted(seed, earlier, job));
       }
     }
-    return owner;
   }
 
   private record Queued(long lane, Ticket ticket, Header header) {
@@ -172,7 +202,8 @@ class BacklogTest {
 
     void poll() {
       nowNanos += Duration.ofSeconds(1).toNanos();
-      if (backlog.isInUse()) {
+      // A consumer with many lanes plans only now and then.
+      if (backlog.isInUse() && random.nextInt(4) > 0) {
         if (backlog.needsPosition()) {
           backlog.foundAt(position);
         }

@@ -840,7 +840,7 @@ class GuardedQueueIT {
     producer.send(job(free, "a", "a2"));
     long hold = hold("held");
     var unused = hold("ended");
-    var settings = Map.of("group.protocol", protocol);
+    var settings = Map.of("group.protocol", protocol, "max.poll.interval.ms", 300_000);
     try (var consumer = consumer(guard, settings)) {
       pollUntil(consumer, guard, batch, () -> events.contains("a2"));
     }
@@ -974,7 +974,15 @@ class GuardedQueueIT {
     long hold = hold("held");
     List<String> shown = new ArrayList<>();
     try (var consumer =
-        consumer(guard, Map.of("interceptor.classes", List.of(Watching.class), "shown", shown))) {
+        consumer(
+            guard,
+            Map.of(
+                "interceptor.classes",
+                List.of(Watching.class),
+                "shown",
+                shown,
+                "max.poll.interval.ms",
+                300_000))) {
       pollUntil(consumer, guard, false, () -> events.contains("live"));
       cluster.client().lift(hold, "cleared").get();
       pollUntil(consumer, guard, false, () -> events.contains("held"));
@@ -1011,6 +1019,22 @@ class GuardedQueueIT {
     producer.delete(topic, "key");
     producer.send(job(cluster.grant("ann", topic), "secret"));
     assertThat(Topics.raw(kafka, topic).toString()).doesNotContain("secret");
+  }
+
+  @Test
+  void aCensusCountsTheLiveAndHeldRecordsOfEachKey() throws Exception {
+    for (String patient : List.of("live", "held", "dead")) {
+      Ticket ticket = cluster.grant(patient, topic);
+      producer.sendAll(
+          List.of(job(ticket, "value"), job(ticket, "key", "value"), job(ticket, "key", null)));
+    }
+    producer.delete(topic, "key");
+    cluster.revoke("dead", topic);
+    var unused = hold("held");
+    var config = Map.of("bootstrap.servers", kafka.address());
+    assertThat(TopicCensus.of(guard, config, topic).text()).endsWith(" 6\nend\n").hasLineCount(4);
+    assertThatThrownBy(() -> TopicCensus.of(guard, config, "mistyped"))
+        .hasMessage("there is no topic mistyped");
   }
 
   /** Returns its id, once its receipt is complete. */
@@ -1379,7 +1403,7 @@ class GuardedQueueIT {
 
   private GuardedConsumer<String, String> consumer(Guard owner, Map<String, ?> more) {
     var strings = new StringDeserializer();
-    Map<String, Object> config = new HashMap<>(more);
+    Map<String, Object> config = new HashMap<>();
     config.putAll(
         Map.of(
             "bootstrap.servers",
@@ -1388,6 +1412,7 @@ class GuardedQueueIT {
             topic,
             "max.poll.interval.ms",
             3_000));
+    config.putAll(more);
     return new GuardedConsumer<>(owner, config, strings, strings, List.of(topic), new Log());
   }
 

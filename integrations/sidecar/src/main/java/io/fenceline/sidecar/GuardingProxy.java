@@ -224,7 +224,9 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     } else if (named.equals(NO_TICKETS)) {
       relayUnguarded(body, response);
     } else {
-      response.expectBytes(headers.firstValueAsLong("content-length").orElse(0)).transfer(Ticketed.of(Tickets.parse(named), body));
+      response
+          .expectBytes(headers.firstValueAsLong("content-length").orElse(0))
+          .transfer(Ticketed.of(Tickets.parse(named), body));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.fenceline.sidecar;
 
-import java.util.function.LongSupplier;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -137,8 +137,10 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
     } else if (call.equals("POST /v1/files")) {
       JsonNode body = JSON.readTree(request.body());
       String id = files.create(Json.text(body, "name"), Json.marker(body));
-      if (body.path("leave_out_held").asBoolean()) { files.leaveOutHeld(id); }
- reply(response.status(201), Map.of("file", id));
+      if (body.path("leave_out_held").asBoolean()) {
+        files.leaveOutHeld(id);
+      }
+      reply(response.status(201), Map.of("file", id));
     } else if (file.matches()) {
       useFile(file.group(2), file.group(3) != null, request, response);
     } else {

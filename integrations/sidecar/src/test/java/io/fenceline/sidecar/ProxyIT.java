@@ -1,6 +1,5 @@
 package io.fenceline.sidecar;
 
-import io.fenceline.client.Targets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -12,6 +11,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
 import io.fenceline.data.Tickets;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
@@ -54,7 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ProxyIT {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final int DOWNLOAD_BYTES = 50_000_000;
- private static final int PROXIED_BYTES = 1 << 20;
+  private static final int PROXIED_BYTES = 1 << 20;
 
   /** Linux's buffers for nginx's two sockets are all that it may hold. */
   private static final int SOCKET_BUFFER_BYTES = 12_000_000;
@@ -148,12 +148,17 @@ class ProxyIT {
   @Test
   void aHeldResponseIsRefusedUntilTheLiftAndHeldLinesAreLeftOutOnRequest() throws Exception {
     String held = cluster.grant("held", "labs").toString();
-    var hold = cluster.client().hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt").get();
+    var hold =
+        cluster
+            .client()
+            .hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt")
+            .get();
     serve(held, "secret");
     assertThat(send(port, "GET", "/", "").body()).contains("503", "held").doesNotContain("secret");
     serve("per-line", held + "\tsecret\n" + cluster.grant("free", "labs") + "\trow\n");
     assertThat(send(port, "GET", "/", "").statusCode()).isEqualTo(503);
-    assertThat(get("fenceline-leave-out", "held").body()).isEqualTo("row\n{\"fenceline_left_out\":1,\"fenceline_held\":1}\n");
+    assertThat(get("fenceline-leave-out", "held").body())
+        .isEqualTo("row\n{\"fenceline_left_out\":1,\"fenceline_held\":1}\n");
     cluster.client().lift(hold.id(), "cleared").get();
     sidecar.await("the lift", () -> send(port, "GET", "/", "").body().equals("secret\nrow\n"));
   }
@@ -161,7 +166,8 @@ class ProxyIT {
   @Test
   void aProxyThatIsNotKnownToBeBoundedGetsNoLargeDownload() throws Exception {
     int front = FreePorts.one();
-    String server = "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
+    String server =
+        "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; } }";
     String ticket = cluster.grant("proxied", "labs").toString();
     try (Child nginx = startNginx(server.formatted(front, port), front)) {
       serve(ticket, "x".repeat(PROXIED_BYTES));
@@ -175,14 +181,16 @@ class ProxyIT {
   }
 
   private static HttpResponse<String> get(String header, String value) throws Exception {
-    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/")).header(header, value);
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/")).header(header, value);
     return HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
   @Test
   void aDefaultNginxDoesNotFinishADownloadAfterTheReceipt() throws Exception {
     int front = FreePorts.one();
-    String server = "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; proxy_set_header Fenceline-Proxy bounded; } }";
+    String server =
+        "server { listen 127.0.0.1:%d; location / { proxy_pass http://127.0.0.1:%d; proxy_set_header Fenceline-Proxy bounded; } }";
     try (Child nginx = startNginx(server.formatted(front, port), front)) {
       serve(cluster.grant("bob", "labs").toString(), "x".repeat(DOWNLOAD_BYTES));
       assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(DOWNLOAD_BYTES);

@@ -260,11 +260,17 @@ class SidecarIT {
 
   @Test
   void aFileLeavesOutHeldRecordsOnlyOnRequest(@TempDir Path exports) throws Exception {
-    String records = "{\"records\":[{\"tickets\":[\"%s\"],\"data\":\"YQ==\"},{\"tickets\":[\"%s\"],\"data\":\"Yg==\"}]}"
-        .formatted(cluster.grant("held", "labs"), cluster.grant("free", "labs"));
+    String records =
+        "{\"records\":[{\"tickets\":[\"%s\"],\"data\":\"YQ==\"},{\"tickets\":[\"%s\"],\"data\":\"Yg==\"}]}"
+            .formatted(cluster.grant("held", "labs"), cluster.grant("free", "labs"));
     cluster.client().hold(Targets.grant("held", TestCluster.APP, "labs"), "case", "doubt").get();
     try (Guard guard = host.guard("files");
-        var api = new LocalApi(guard, Set.of(Caller.ownUser()), false, new FileExports(guard, exports, Handles.IDLE_TIMEOUT));
+        var api =
+            new LocalApi(
+                guard,
+                Set.of(Caller.ownUser()),
+                false,
+                new FileExports(guard, exports, Handles.IDLE_TIMEOUT));
         var server = ExportServer.onLoopback(guard, 0, api)) {
       int port = server.port();
       Gate.declare("address:127.0.0.1:" + port);

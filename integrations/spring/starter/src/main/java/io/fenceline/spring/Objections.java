@@ -24,7 +24,7 @@ final class Objections {
 
   private static final Pattern OWN_CLASSES =
       Pattern.compile(
-          "io\\.fenceline\\.(guard\\..*|(spring|jdbc|kafka|cache|export|encryption)\\.[^.]*)");
+          "io\\.fenceline\\.(guard\\..*|(spring|jdbc|kafka|cache|export|encryption|valkey)\\.[^.]*)");
 
   private Objections() {}
 

@@ -12,6 +12,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Decrypting;
 import io.fenceline.kafka.EncryptedRecords;
 import io.fenceline.kafka.GuardedProducer;
+import io.fenceline.kafka.Jobs;
 import io.fenceline.testkit.BlindGuard;
 import io.fenceline.testkit.TestKafka;
 import java.io.IOException;
@@ -86,6 +87,13 @@ final class Broker implements AutoCloseable {
     if (tickets != null) {
       record.headers().add(Tickets.HEADER, tickets.getBytes(UTF_8));
     }
+    var unused = producer.send(record);
+  }
+
+  void sendForReader(String topic, String key, String value, Ticket reader) {
+    var record = new ProducerRecord<>(topic, key, value);
+    byte[] ticket = reader.toString().getBytes(UTF_8);
+    record.headers().add(Tickets.HEADER, ticket).add(Jobs.READERS, ticket);
     var unused = producer.send(record);
   }
 

@@ -341,7 +341,7 @@ class OffsetsIT extends ClinicWithBroker {
     Map<String, Integer> jobs = new HashMap<>();
     for (Boot boot : Boot.values()) {
       String topic = topic(boot, "objects");
-      broker.createGuarded(topic, topic + "-batch");
+      broker.create(topic, topic + "-batch");
       String lax = topic(boot, "lax");
       broker.create(lax);
       broker.createGuarded(lax + "-out");
@@ -354,11 +354,11 @@ class OffsetsIT extends ClinicWithBroker {
       for (String way :
           List.of("here change", "caught change", "async change", "here update", "future update")) {
         Patient patient = site.patientWithChart();
-        queueFor(site.reader(patient, "viewer"), boot, topic, way + " " + patient.id());
+        queueFor(site.reader(patient, "viewer"), topic, way + " " + patient.id());
         jobs.merge(topic, 1, Integer::sum);
       }
       for (String each : List.of(topic, topic + "-batch")) {
-        anywhere.forEach(job -> queueFor(site.patient().ticket(), boot, each, job));
+        anywhere.forEach(job -> queueFor(site.patient().ticket(), each, job));
         jobs.merge(each, anywhere.size(), Integer::sum);
         listen(boot, each);
       }
@@ -371,7 +371,7 @@ class OffsetsIT extends ClinicWithBroker {
           assertThat(site.app(boot).post("/stop?to=" + topic).statusCode()).isEqualTo(200);
           assertThat(broker.committed(topic, 0)).as("the offset of " + topic).isZero();
           listen(boot, topic);
-          queueFor(site.patient().ticket(), boot, topic, "here nothing -");
+          queueFor(site.patient().ticket(), topic, "here nothing -");
         });
     forEachTopic(
         names,
@@ -506,10 +506,9 @@ class OffsetsIT extends ClinicWithBroker {
     }
   }
 
-  /** Has a request of that reader's send the job, under a key of its own. */
-  private static void queueFor(Ticket reader, Boot boot, String topic, String job) {
-    String path = "/queue?to=%s&key=%s&value=%s".formatted(topic, reader, job.replace(' ', '+'));
-    assertThat(site.app(boot).post(path, reader).statusCode()).isEqualTo(200);
+  /** Queues a job as a request of that reader's would, under a key of its own. */
+  private static void queueFor(Ticket reader, String topic, String job) {
+    broker.sendForReader(topic, reader.toString(), job, reader);
   }
 
   private static void awaitRan(Boot boot, String topic, int... offsets) throws Exception {

@@ -170,7 +170,7 @@ public class Kept {
 
   private void use(String way, String what, boolean isMended) {
     switch (way) {
-      case "read" -> charts.findById(what).orElseThrow();
+      case "read" -> charts.findById(what).orElseThrow().text();
       case "cached" -> lookups.body(what);
       case "check" -> check(isMended ? List.of() : List.of(Ticket.parse(what)));
       case "change", "update" -> {

@@ -21,7 +21,9 @@ import io.fenceline.protocol.pb.RecoveryState;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Sealed;
+import io.fenceline.protocol.pb.Settling;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.protocol.pb.Tidy;
 import io.fenceline.sim.Lineage.Life;
 import io.fenceline.sim.Violation.Kind;
 import java.util.ArrayList;
@@ -75,7 +77,7 @@ final class GapSimulation {
   void run() {
     found();
     for (int step = 0; step < STEPS; step++) {
-      switch (random.nextInt(16)) {
+      switch (random.nextInt(17)) {
         case 0, 1, 2, 3, 4 -> grant(anyGrant());
         case 5, 6 -> revoke(anyTarget());
         case 7 -> hold(anyTarget());
@@ -83,6 +85,7 @@ final class GapSimulation {
         case 10, 11, 12 -> confirm(anyGrant());
         case 13 -> sealAndRestart();
         case 14 -> saved.add(new Saved(store.copy(), lineage.copy()));
+        case 15 -> jumpAheadAndBack();
         default -> recover();
       }
       expire();
@@ -217,6 +220,29 @@ final class GapSimulation {
         .forEach(this::revoked);
   }
 
+  /** The ends that the wall clocks jump over must be held, and be as before once they are back. */
+  private void jumpAheadAndBack() {
+    long jumpMicros = STEP_MICROS * random.nextInt(1, 60);
+    Expiry.Builder ahead =
+        Expiry.newBuilder()
+            .setOrdered(now())
+            .setJumpMicros(jumpMicros)
+            .setPassedMicros(nowMicros + jumpMicros);
+    apply(LogEntry.newBuilder().setExpiry(ahead));
+    // No hold has a negative id.
+    lineage.endsMicros.forEach((grant, end) -> {
+      if (end <= ahead.getPassedMicros()) {
+        lineage.holds.put(-1L - lineage.holds.size(), grant);
+        tally.add("ends that were jumped over");
+      }
+    });
+    judge();
+    lineage.holds.headMap(0L).clear();
+    Settling.Builder back =
+        Settling.newBuilder().setEndedMicros(nowMicros).setStandingMicros(nowMicros + 1);
+    apply(LogEntry.newBuilder().setExpiry(Expiry.newBuilder().setOrdered(now()).setSettling(back)));
+  }
+
   /** Sealing lets the numbers of dead grants be used again. */
   private void sealAndRestart() {
     Sealed.Builder sealed = Sealed.newBuilder().setAt(now());
@@ -229,6 +255,9 @@ final class GapSimulation {
                 .setFirst(open.lowerEndpoint())
                 .setLast(open.upperEndpoint() - 1));
     apply(LogEntry.newBuilder().setSeals(sealed));
+    Tidy tidy = ledger.tidying().plan(ledger.tidying().read().join());
+    apply(LogEntry.newBuilder().setTidy(tidy));
+    tidy.getPatientsList().forEach(_ -> tally.add("patients whose numbers were freed"));
     ledger = open(store);
   }
 

@@ -52,7 +52,13 @@ class SimulatorTest {
     assertThat(Simulator.run(GapSimulation.FIRST_SEED, 100, tally))
         .as("replay with verification/sim/run SEED")
         .isEmpty();
-    assertThat(List.of("recoveries", "confirmed")).allMatch(what -> tally.count(what) > 100);
+    assertThat(
+            List.of(
+                "recoveries",
+                "confirmed",
+                "patients whose numbers were freed",
+                "ends that were jumped over"))
+        .allMatch(what -> tally.count(what) > 100);
   }
 
   @Test

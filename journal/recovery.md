@@ -21,10 +21,13 @@ of another hold could not free the grant. The turns modulo 4 say that instead, s
 moves an end. The price is eight recoveries between restores, and about 100 holds of a recovered grant.
 
 ## The cluster's id
-The plan was to keep all of it. But hosts, the start gate, witnesses and progress files all take an equal id for an
-equal history, and two checkpoints that contradict each other would have had one origin. Tickets compare only the low 32
-bits, so a recovery keeps those and draws the rest anew. Everything that a restore had taught to tell two logs apart then
-worked unchanged, and no recovery number had to be added to the link or the table.
+The plan was to keep it. But hosts, the start gate, witnesses and progress files all take an equal id for an equal
+history, and two checkpoints that contradict each other would have had one origin. So the first version kept only the 32
+bits that tickets compare. A test by someone else then lost 10 of 10 valid rows. A host that had not yet moved over took
+each new ticket for its own cluster's, found that the tag did not fit, and purged the data as never issued. Guards of
+0.4.0 would do the same, so the fix had to be in the ticket. The whole id is now new, and a table lists the ids whose
+tickets it still judges. The simulator had only one host, which always moved at once, and now has a late one too.
+The price is that a Kafka partition with jobs set aside may repeat some when it changes owner.
 
 ## What a survivor may be believed about
 Its last entries may never have committed, and another leader may have given their numbers to other patients. So each

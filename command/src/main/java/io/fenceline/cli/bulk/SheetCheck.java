@@ -66,7 +66,8 @@ public final class SheetCheck {
             .toList());
   }
 
-  private static Stream<Target> widerThan(Target target) {
+  /** The targets of whole patients and apps that cover this one. */
+  public static Stream<Target> widerThan(Target target) {
     return Stream.of(
         new Target(target.patient(), target.app(), ""),
         new Target(target.patient(), "", ""),

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -120,9 +121,7 @@ public final class BackfillCommand extends ClientCommand {
     try (Connection connection = DriverManager.getConnection(url)) {
       Backfill backfill = new Backfill(connection, table);
       Backfill.Progress done = backfill.fill(columns, keys -> tickets(client, keys), this::show);
-      long foreign =
-          backfill.countForeign(
-              HexFormat.fromHexDigitsToLong(FencelineClient.await(client.status()).cluster()));
+      long foreign = backfill.countForeign(ownClusters(client));
       boolean isComplete = done.left() == 0 && foreign == 0;
       Result result = new Result(done.ticketed(), done.left(), foreign, finish && isComplete);
       if (result.finished) {
@@ -213,5 +212,11 @@ public final class BackfillCommand extends ClientCommand {
             + (result.finished
                 ? "The table is protected."
                 : "Stop the programs that are not guarded, and run this again with --finish.");
+  }
+
+  private static long[] ownClusters(FencelineClient client) {
+    List<String> ids = new ArrayList<>(List.of(FencelineClient.await(client.status()).cluster()));
+    FencelineClient.await(client.recovery()).ifPresent(last -> ids.addAll(last.lostClusters()));
+    return ids.stream().mapToLong(HexFormat::fromHexDigitsToLong).toArray();
   }
 }

@@ -58,7 +58,7 @@ final class GapTables {
     this.grants = new RecoveredGrants(client, state);
     this.dryRun = dryRun;
     this.notes = notes;
-    long lost = HexFormat.fromHexDigitsToLong(state.lostCluster());
+    long lost = HexFormat.fromHexDigitsToLong(state.lostClusters().getLast());
     for (Path file : files) {
       LostTable table = LostTable.read(file);
       if (table.follows(lost, state.keptThrough())) {

@@ -107,9 +107,7 @@ public final class RecoverCommands {
       Recovered state = state();
       GapTables saved = new GapTables(client(), state, tables, dryRun, this::note);
       Replay replay = new Replay(client(), evidence, this::note);
-      Result result =
-          new Result(
-              state.open() ? replay.run(dryRun) : replay.runBeforeAnyGrant(dryRun), saved.apply());
+      Result result = new Result(replay.run(dryRun), saved.apply());
       while (!dryRun && !state.open()) {
         state = await(client().openRecovery()).orElseThrow();
       }

@@ -5,6 +5,7 @@ import static io.fenceline.client.FencelineClient.await;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import io.fenceline.cli.bulk.SheetCheck;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
@@ -14,6 +15,7 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,19 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
               .revokeOnly(grant.target(), only, key("revoke", grant.target()), null)
               .complete();
         });
+  }
+
+  /** Revokes the recovered grants that these canonical targets cover, and none given since. */
+  void revokeUnder(List<Target> targets) {
+    Set<Target> named = Set.copyOf(targets);
+    for (Recovered.Page page : pages(false)) {
+      revoke(
+          page.grants().stream()
+              .filter(grant ->
+                  named.contains(grant.target())
+                      || SheetCheck.widerThan(grant.target()).anyMatch(named::contains))
+              .toList());
+    }
   }
 
   /** Only while nothing can have been granted since the recovery. */

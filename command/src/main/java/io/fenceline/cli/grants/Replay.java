@@ -10,6 +10,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Preview;
 import io.fenceline.client.Problem;
+import io.fenceline.client.Recovered;
 import io.fenceline.client.Revocation;
 import io.fenceline.fhir.RestoreGap;
 import io.fenceline.receipt.BundleFile;
@@ -26,14 +27,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +86,10 @@ final class Replay {
 
   private final FencelineClient client;
   private final Consumer<Object> notes;
-  private final Set<Proven> proven = new LinkedHashSet<>();
+
+  /** Each with the latest time at which it can have been accepted. */
+  private final Map<Proven, Instant> proven = new LinkedHashMap<>();
+
   private final Set<Proven> holds = new LinkedHashSet<>();
   private final Set<Long> closed = new HashSet<>();
 
@@ -104,35 +111,40 @@ final class Replay {
     }
   }
 
-  /** Leaves alone a revoke that would end a grant, which may have been given since. */
+  /** Leaves alone a revoke that would end a grant which may have been given since. */
   Result run(boolean dryRun) {
-    return sendWith(dryRun, dropped -> dryRun ? endingNothing(dropped).size() : send(dropped));
-  }
-
-  /** For a recovery that is not open yet. Every live grant is then older than these revokes. */
-  Result runBeforeAnyGrant(boolean dryRun) {
-    return sendWith(
-        dryRun,
-        dropped -> {
-          if (!dryRun) {
-            dropped.stream()
-                .map(one -> client.revoke(one.target, one.key(), one.caseReference))
-                .toList()
-                .forEach(Revocation::await);
-          }
-          return dropped.size();
-        });
-  }
-
-  private Result sendWith(boolean dryRun, ToIntFunction<List<Proven>> sender) {
+    List<Proven> dropped = new ArrayList<>();
+    Lists.partition(List.copyOf(proven.keySet()), AT_ONCE)
+        .forEach(some -> dropped.addAll(dropped(some)));
+    long lacking = dropped.size();
     long sent = 0;
-    long lacking = 0;
-    for (List<Proven> some : Lists.partition(List.copyOf(proven), AT_ONCE)) {
-      List<Proven> dropped = dropped(some);
-      lacking += dropped.size();
-      sent += sender.applyAsInt(dropped);
+    Recovered recovery = await(client.recovery()).orElse(null);
+    if (recovery != null) {
+      Predicate<Proven> isOfGap =
+          one -> !requireNonNull(proven.get(one)).isBefore(recovery.recovery().from());
+      List<Proven> ofGap = dropped.stream().filter(isOfGap).toList();
+      if (dryRun || !recovery.open()) {
+        sent += dryRun ? ofGap.size() : sendWhole(ofGap);
+        dropped.removeIf(isOfGap);
+      } else if (!ofGap.isEmpty()) {
+        new RecoveredGrants(client, recovery).revokeUnder(Lists.transform(ofGap, Proven::target));
+      }
+    }
+    for (List<Proven> some : Lists.partition(dropped, AT_ONCE)) {
+      sent += dryRun ? endingNothing(some).size() : send(some);
     }
     return new Result(dryRun, proven.size(), sent, lacking - sent, holdAgain(dryRun));
+  }
+
+  /** For a recovery that is not open yet. Every live grant is then older than its gap's revokes. */
+  private int sendWhole(List<Proven> ofGap) {
+    for (List<Proven> some : Lists.partition(ofGap, AT_ONCE)) {
+      some.stream()
+          .map(one -> client.revoke(one.target, one.key(), one.caseReference))
+          .toList()
+          .forEach(Revocation::await);
+    }
+    return ofGap.size();
   }
 
   private void read(Verifier verifier, Path file) throws IOException, VerificationException {
@@ -151,7 +163,7 @@ final class Replay {
 
   private void add(Revoke one) {
     if (one.action().revokes()) {
-      proven.add(Proven.of(one));
+      proven.put(Proven.of(one), one.accepted().latest());
     }
     if (one.action() == HoldStep.Action.HOLD || one.action() == HoldStep.Action.REVOKE_AND_BAR) {
       holds.add(new Proven(one.cluster(), one.id(), one.target(), one.caseReference()));

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a cluster is with its last recovery.
  *
- * @param lostCluster the id of the log that was lost
+ * @param lostClusters the ids of the logs whose tickets it has carried, with the latest last
  * @param keptThrough the last of that log's receipts that the recovered state has
  * @param open whether the operator has applied what is known of the gap. Until then nothing is
  *     granted.
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Recovered(
     Recovery recovery,
-    String lostCluster,
+    List<String> lostClusters,
     long keptThrough,
     boolean open,
     int recovered,

@@ -40,7 +40,7 @@ public final class RecoverySignature {
     }
   }
 
-  /** It names the half of the cluster's id that tickets carry, which a recovery keeps. */
+  /** It names the cluster by the id that it had before any recovery. */
   private static byte[] text(RecoveryStatement recovery, long cluster) {
     return ("fenceline recovery 1 "
             + (int) cluster

@@ -176,6 +176,9 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   /** Begins an orderly stop, and returns whether it is over. */
   boolean stop(boolean drainFirst) {
+    if (!stopping && !stopped && core.status().nodesInTouch() == 0 && !core.status().serving()) {
+      RecoveredLog.saveInCase(resources.table.writer.table(), directory);
+    }
     stopping = true;
     if (drainFirst) {
       core.drain(false);

@@ -31,18 +31,33 @@ final class RecoveredLog {
    */
   static void follow(NodeState state, Table table, Credential credential, Path directory)
       throws IOException {
-    long cluster = state.getCluster();
-    if (state.hasRecovery()
-        && table.hasCluster()
-        && cluster != table.cluster()
-        && (int) cluster == (int) table.cluster()
-        && RecoverySignature.isValid(state.getRecovery(), cluster, credential.authority())) {
-      save(table, directory.resolve("lost-table-%016x".formatted(table.cluster())));
+    if (!state.hasRecovery() || !table.hasCluster() || state.getCluster() == table.cluster()) {
+      return;
+    }
+    TicketTags tags = table.tags();
+    long first =
+        tags == null || tags.earlier().isEmpty()
+            ? table.cluster()
+            : tags.earlier().getFirst().tags().cluster();
+    if (RecoverySignature.isValid(state.getRecovery(), first, credential.authority())) {
+      save(table, directory);
       throw new DamagedFileException("the log has been recovered, so the table is built anew");
     }
   }
 
-  private static void save(Table table, Path file) throws IOException {
+  /**
+   * For an agent that stops while the log is away. With no guard to keep it, its table ends too.
+   */
+  static void saveInCase(Table table, Path directory) {
+    try {
+      save(table, directory);
+    } catch (IOException e) {
+      LOG.warn("Cannot save the table for a recovery: {}", e.toString());
+    }
+  }
+
+  private static void save(Table table, Path directory) throws IOException {
+    Path file = directory.resolve("lost-table-%016x".formatted(table.cluster()));
     TicketTags tags = table.tags();
     if (tags == null || table.position() <= 0 || (table.grants() | table.apps()) < 0) {
       return;
@@ -56,7 +71,7 @@ final class RecoveredLog {
         table.apps(),
         cell -> evidence(table, cell, generation));
     LOG.warn(
-        "Saved the lost log's table, which reaches receipt {}, as {}. Give it to 'fenceline recover apply'",
+        "Saved the table, which reaches receipt {}, as {}. If the log is lost, give it to 'fenceline recover apply'",
         table.position(),
         file);
   }

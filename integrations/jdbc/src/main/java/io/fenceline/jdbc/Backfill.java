@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.postgresql.util.PSQLState;
 
 /**
@@ -131,8 +132,10 @@ public final class Backfill {
   /**
    * Counts the rows that have a ticket of another cluster, as all from before a restore have. No
    * ticket can safely replace those, since a revoke may have been lost with that cluster.
+   *
+   * @param clusters its own id, and those of the logs that it was recovered from
    */
-  public long countForeign(long cluster) throws SQLException {
+  public long countForeign(long... clusters) throws SQLException {
     long foreign = 0;
     try (Statement query = connection.createStatement()) {
       query.execute(seeingAllRows());
@@ -142,7 +145,8 @@ public final class Backfill {
               "SELECT array_to_string(tickets, ',') FROM " + table + " WHERE NOT " + UNFILLED);
       while (row.next()) {
         foreign +=
-            Reports.readable(row.getString(1)).stream().allMatch(ticket -> ticket.isOf(cluster))
+            Reports.readable(row.getString(1)).stream()
+                    .allMatch(ticket -> LongStream.of(clusters).anyMatch(ticket::isOf))
                 ? 0
                 : 1;
       }

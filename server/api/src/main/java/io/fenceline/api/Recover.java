@@ -30,7 +30,7 @@ public record Recover(Restore restore, RecoveryState state, List<String> hosts) 
         throw new IllegalArgumentException("cannot recover " + source + ": " + e.getMessage(), e);
       }
       Path replaced = files.refound();
-      lost.signRecovery(files.authority().signRecovery(state.getStatement(), lost.cluster()));
+      lost.signRecovery(files.authority().signRecovery(state.getStatement(), lost.firstCluster()));
       return new Recover(Restore.install(files, lost.save(), replaced), state, lost.hosts());
     }
   }

@@ -1261,10 +1261,10 @@ components:
             properties:
               last:
                 type: object
-                required: [recovery, lost_cluster, kept_through, open, recovered, unconfirmed]
+                required: [recovery, lost_clusters, kept_through, open, recovered, unconfirmed]
                 properties:
                   recovery: { $ref: "#/components/schemas/Recovery" }
-                  lost_cluster: { type: string }
+                  lost_clusters: { type: array, items: { type: string }, description: Oldest first. }
                   kept_through: { type: integer, description: The lost log's last receipt that was kept. }
                   open: { type: boolean }
                   recovered: { type: integer }

@@ -72,8 +72,9 @@ public final class LostLog implements AutoCloseable {
     }
   }
 
-  public long cluster() {
-    return state.ledger().cluster();
+  /** As {@link io.fenceline.log.ledger.Recoveries#firstCluster}. */
+  public long firstCluster() {
+    return state.ledger().recoveries().firstCluster();
   }
 
   /** The names of the hosts in its registry. */

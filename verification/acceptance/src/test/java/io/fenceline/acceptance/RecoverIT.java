@@ -74,7 +74,9 @@ class RecoverIT extends OnSite {
     assertThat(site.run(0, "status")).contains("A RECOVERY is unfinished");
     export("stands", "later", "direct", "receipt", "held");
     assertThat(confirm(2, Instant.now())).contains("recover apply");
-    site.ok("recover apply --evidence unheard.json --table " + tables());
+    site.ok("recover apply --table " + tables());
+    // This receipt turns up later.
+    site.ok("recover apply --no-table --evidence unheard.json");
     assertThat(confirm(2, tooEarly)).contains("before the old log stopped");
     assertThat(grant("stands")).as("an ordinary grant").isEqualTo(old.get("stands"));
     assertThat(job(guard, old.get("stands"))).isEqualTo("LEASE_EXPIRED");
@@ -97,7 +99,7 @@ class RecoverIT extends OnSite {
     // The backup knows neither the gap nor that recovery.
     site.stop(List.of("h1"));
     recover(_ -> backup, guard, old.get("stands"));
-    site.ok("recover apply --table " + tables());
+    site.ok("recover apply --evidence unheard.json --table " + tables());
     Files.writeString(
         site.file("Consent.ndjson"),
         consent("kept", LONG_AGO) + consent("rewritten", tooEarly.toString()));

@@ -62,6 +62,11 @@ final class GapSimulation {
   private Ledger ledger = open(store);
   private Lineage lineage = new Lineage();
   private @Nullable TableWriter table;
+
+  /** The table of a host that has not moved to the last recovery, and the tickets that it knew. */
+  private @Nullable TableWriter lateTable;
+
+  private int knownToLateTable;
   private long nowMicros = STEP_MICROS;
   private boolean revokedSinceRecovery;
 
@@ -269,6 +274,8 @@ final class GapSimulation {
     if (open(from.store().copy()).restores() == CarriedCells.MAX_RECOVERIES) {
       return;
     }
+    lateTable = table;
+    knownToLateTable = issued.size();
     store = from.store().copy();
     ledger = open(store);
     lineage = from.lineage().copy();
@@ -304,7 +311,7 @@ final class GapSimulation {
         LogEntry.newBuilder()
             .setFound(
                 Founded.newBuilder()
-                    .setCluster(ledger.recoveries().nextCluster(random.nextLong() | 1))
+                    .setCluster(random.nextLong() | 1)
                     .setLeaseMillis(LeaseTerms.DEFAULT.leaseMillis())
                     .setRestoredCluster(ledger.cluster())
                     .setRestoredEvent(ledger.event())
@@ -348,7 +355,7 @@ final class GapSimulation {
       Verdict due = due(life);
       // The revoke of its grant, or of the next owner of its number, may overtake a lost ticket.
       boolean overtaken =
-          due == Verdict.LOST
+          due == Verdict.FOREIGN
               && verdict == Verdict.REVOKED
               && (revokedSinceRecovery || ledger.restores() > 1);
       Violation.unless(
@@ -356,6 +363,11 @@ final class GapSimulation {
           verdict == Verdict.CURRENT ? Kind.LATE_EFFECT : Kind.WRONG_REFUSAL,
           () -> life + " is " + verdict + ", and should be " + due);
     }
+    List<Ticket> later = issued.keySet().stream().skip(knownToLateTable).toList();
+    Violation.unless(
+        lateTable == null || lateTable.table().findRevoked(later).isEmpty(),
+        Kind.WRONG_REFUSAL,
+        () -> "a host that has not moved over would purge one of " + later);
     int counted = ledger.recoveries().last().map(RecoveryState::getUnconfirmed).orElse(0);
     Violation.unless(
         counted == lineage.unconfirmed.size(),
@@ -365,7 +377,7 @@ final class GapSimulation {
 
   private Verdict due(Life life) {
     if (!lineage.known.contains(life)) {
-      return Verdict.LOST;
+      return Verdict.FOREIGN;
     } else if (!life.equals(lineage.live.get(life.target()))) {
       return Verdict.REVOKED;
     }

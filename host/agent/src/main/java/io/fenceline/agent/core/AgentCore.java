@@ -157,6 +157,10 @@ public final class AgentCore {
     try {
       LeaseTerms terms = new LeaseTerms(state.getLeaseMillis());
       if (!table.hasCluster()) {
+        // With the id and no keys, a guard would take a recovered log's old tickets for foreign.
+        if (state.hasRecovery()) {
+          table.setTags(TicketKeys.tags(state.getCluster(), state.getTicketKey()));
+        }
         table.setCluster(state.getCluster());
       } else if (state.getCluster() != table.table().cluster()) {
         throw new IllegalArgumentException(

@@ -82,7 +82,9 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
         new Recovered.Last(
             new Recovered(
                 recovery,
-                HexFormat.of().toHexDigits(state.getLostCluster()),
+                state.getLostClustersList().stream()
+                    .map(id -> HexFormat.of().toHexDigits(id))
+                    .toList(),
                 state.getKeptThrough(),
                 state.getOpen(),
                 state.getRecovered(),

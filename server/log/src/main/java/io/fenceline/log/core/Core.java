@@ -177,7 +177,7 @@ public final class Core {
       setting.random().nextBytes(secret);
       leader.found(
           Founded.newBuilder()
-              .setCluster(ledger.recoveries().nextCluster(setting.random().nextLong() | 1))
+              .setCluster(setting.random().nextLong() | 1)
               .setLeaseMillis(setting.terms().leaseMillis())
               .setRestoredCluster(ledger.cluster())
               .setRestoredEvent(ledger.event())

@@ -73,15 +73,6 @@ public final class Recoveries {
   }
 
   /**
-   * The id to found the cluster under. A recovery keeps the half that tickets carry. The other half
-   * tells the two histories apart for hosts, witnesses and the lost log's own nodes.
-   */
-  public long nextCluster(long random) {
-    long lost = head.getFounded().getCluster();
-    return isPrepared() ? lost ^ (random << Integer.SIZE) : random;
-  }
-
-  /**
    * Holds every live grant, and retires the ticket key. It reads every patient's row.
    *
    * @param offMicros the operator's word that the lost log was off by then
@@ -127,13 +118,19 @@ public final class Recoveries {
     head.setRecovery(
         RecoveryState.newBuilder()
             .setStatement(statement)
-            .setLostCluster(head.getFounded().getCluster())
             .setKeptThrough(head.getPosition())
             .setRecovered(carried.cardinality())
             .setUnconfirmed(carried.cardinality())
             .setOwed(owed.size()));
     retireKey();
+    head.getEarlierKeysList()
+        .forEach(key -> head.getRecoveryBuilder().addLostClusters(key.getCluster()));
     commit.run();
+  }
+
+  /** The id of the cluster before any of its recoveries. Only once one is prepared. */
+  public long firstCluster() {
+    return head.getEarlierKeys(0).getCluster();
   }
 
   /** Completes {@link #prepare}. */

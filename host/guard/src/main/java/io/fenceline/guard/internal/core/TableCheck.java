@@ -39,7 +39,7 @@ final class TableCheck {
     boolean current = table.hasCluster();
     for (int i = 0; current && i < tickets.size(); i++) {
       Ticket ticket = tickets.get(i);
-      current = ticket.isOf(table.cluster()) && table.verdict(ticket) == Table.Verdict.CURRENT;
+      current = table.verdict(ticket) == Table.Verdict.CURRENT;
     }
     return current;
   }
@@ -69,18 +69,14 @@ final class TableCheck {
     Ticket held = null;
     for (int i = 0; i < tickets.size(); i++) {
       Ticket ticket = tickets.get(i);
-      if (!ticket.isOf(table.cluster())) {
-        throw new IllegalArgumentException(
-            "the ticket is from cluster ...%08x, and this host serves cluster %016x; after a restore, that is so of every older ticket, whose data must be imported again"
-                .formatted((int) ticket.cluster(), table.cluster()));
-      }
       switch (table.verdict(ticket)) {
         case CURRENT -> {}
         case REVOKED -> throw Refused.revoked(ticket);
         case NEVER_ISSUED -> throw Refused.neverIssued(ticket);
-        case LOST ->
+        case FOREIGN ->
             throw new IllegalArgumentException(
-                "the ticket is from the gap of a recovery, so the log no longer knows its grant; its data must be imported again");
+                "the ticket is from cluster ...%08x, and this host serves cluster %016x; that is so of every ticket from before a restore or from the gap of a recovery, whose data must be imported again"
+                    .formatted((int) ticket.cluster(), table.cluster()));
         case AHEAD -> current = false;
         case HELD -> held = held == null ? ticket : held;
         case DAMAGED -> {

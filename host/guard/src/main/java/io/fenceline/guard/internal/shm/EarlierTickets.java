@@ -66,22 +66,27 @@ public final class EarlierTickets {
     return TableLayout.EARLIER_KEYS + Long.BYTES * (1L + (long) key * WORDS_OF_A_KEY + word);
   }
 
-  /**
-   * Judges a ticket that a recovered log's own key does not fit. One that fits no key may be of a
-   * recovery that was itself lost, so it too is called lost, and nothing purges its data.
-   */
-  static Verdict verdict(Table table, Ticket ticket, TicketTags known) {
-    List<TicketTags.Earlier> keys = known.earlier();
-    if (table.position() <= keys.get(keys.size() - 1).position()) {
-      return Verdict.AHEAD;
+  /** Judges a ticket that does not have the table's own cluster. */
+  static Verdict verdict(Table table, Memory memory, Ticket ticket) {
+    TicketTags known = table.tags();
+    if (known == null) {
+      // The keys are written before the cluster's id.
+      return CheckedWords.get(memory, TableLayout.EARLIER_KEYS) == 0
+          ? Verdict.FOREIGN
+          : Verdict.AHEAD;
     }
+    List<TicketTags.Earlier> keys = known.earlier();
     for (int generation = 0; generation < keys.size(); generation++) {
       TicketTags.Earlier key = keys.get(generation);
-      if (ticket.grant() < key.grants() && ticket.app() < key.apps() && key.tags().fits(ticket)) {
-        return verdict(table, ticket, known, generation);
+      if (ticket.isOf(key.tags().cluster())
+          && ticket.grant() < key.grants()
+          && ticket.app() < key.apps()
+          && key.tags().fits(ticket)) {
+        boolean loaded = table.position() > keys.get(keys.size() - 1).position();
+        return loaded ? verdict(table, ticket, known, generation) : Verdict.AHEAD;
       }
     }
-    return Verdict.LOST;
+    return Verdict.FOREIGN;
   }
 
   /**
@@ -97,6 +102,6 @@ public final class EarlierTickets {
       // A revoke may have come between the two readings.
       counted = table.verdict(ticket.grant(), ticket.app(), ticket.stamp());
     }
-    return counted == Verdict.REVOKED || counted == Verdict.DAMAGED ? counted : Verdict.LOST;
+    return counted == Verdict.REVOKED || counted == Verdict.DAMAGED ? counted : Verdict.FOREIGN;
   }
 }

@@ -26,8 +26,8 @@ public final class Table {
     NEVER_ISSUED,
     /** It would be current, but its grant or its app is on hold. */
     HELD,
-    /** A log that lost its majority may have issued it, and its recovery does not know it. */
-    LOST
+    /** It is another cluster's, or is from the gap of a recovery. */
+    FOREIGN
   }
 
   /** What the agent says about the table. */
@@ -205,13 +205,14 @@ public final class Table {
         && CellValues.turns(value) <= highestTurns;
   }
 
-  /** The caller has made sure that the ticket claims to be this cluster's. */
+  /** Only once the table {@link #hasCluster}. */
   public Verdict verdict(Ticket ticket) {
+    if (!ticket.isOf(cluster())) {
+      return EarlierTickets.verdict(this, memory, ticket);
+    }
     TicketTags known = tags();
     if (known != null && isNeverIssued(ticket, known)) {
-      return known.earlier().isEmpty()
-          ? Verdict.NEVER_ISSUED
-          : EarlierTickets.verdict(this, ticket, known);
+      return Verdict.NEVER_ISSUED;
     }
     Verdict verdict = verdict(ticket.grant(), ticket.app(), ticket.stamp());
     boolean unchecked = known == null && ticket.cluster() != cluster();
@@ -220,12 +221,8 @@ public final class Table {
         : verdict;
   }
 
-  /** Whether the ticket is known to be another cluster's, or {@link Verdict#LOST}. */
   public boolean isForeign(Ticket ticket) {
-    TicketTags known = tags();
-    boolean recovered = known != null && !known.earlier().isEmpty();
-    return hasCluster()
-        && (!ticket.isOf(cluster()) || (recovered && verdict(ticket) == Verdict.LOST));
+    return hasCluster() && !ticket.isOf(cluster()) && verdict(ticket) == Verdict.FOREIGN;
   }
 
   /** A stamp without a tag cannot be newer than a table that holds every revoke which made one. */
@@ -309,7 +306,7 @@ public final class Table {
     if (hasCluster() && highestTurns() > 0) {
       int index = 0;
       for (Ticket ticket : tickets) {
-        held.set(index++, ticket.isOf(cluster()) && verdict(ticket) == Verdict.HELD);
+        held.set(index++, verdict(ticket) == Verdict.HELD);
       }
     }
     return held;
@@ -330,10 +327,9 @@ public final class Table {
     for (int i = 0; i < count; i++) {
       Ticket ticket = batch[i];
       if (!ticket.isOf(cluster)) {
-        continue;
-      }
-      if (known != null && isNeverIssued(ticket, known)) {
-        revoked.set(first + i, known.earlier().isEmpty() || verdict(ticket) == Verdict.REVOKED);
+        revoked.set(first + i, verdict(ticket) == Verdict.REVOKED);
+      } else if (known != null && isNeverIssued(ticket, known)) {
+        revoked.set(first + i);
       } else if (ticket.grant() < grants && ticket.app() < apps) {
         int grantEpoch = cells.valueLoaded(ticket.grant(), stored[i]);
         if (ticket.app() != app) {

@@ -35,6 +35,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <!-- The linter reads the PostgreSQL driver's annotations. -->
+      <groupId>org.checkerframework</groupId>
+      <artifactId>checker-qual</artifactId>
+      <version>3.55.1</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>io.fenceline</groupId>
       <artifactId>fenceline-jdbc</artifactId>
       <version>${project.version}</version>

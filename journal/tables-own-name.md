@@ -27,10 +27,10 @@ the policy, which reports every row before the condition sees it. Such a query d
 that goes on to write passes the limit of 16,384 tickets. Tables that 0.3.0 renamed would keep the bug as well.
 
 ## Making the dump fail
-The server logged every statement of `pg_dump -s`, with `-t t` and without. Apart from lists of OIDs, the first sent only
-two that the second did not: `RESET search_path`, and the look-up of the name in `pg_class`, which is fully qualified.
-So no code of ours runs, and whatever failed the one dump would fail whole dumps too. The look-up itself fails only if
-nothing has the name in the table's schema, and then every qualified query fails with it.
+The server logged every statement of `pg_dump -s`, with `-t t` and without. Apart from lists of OIDs, the first sent
+only two that the second did not: `RESET search_path`, and the look-up of the name in `pg_class`, which is fully
+qualified. So no code of ours runs, and whatever failed the one dump would fail whole dumps too. The look-up itself
+fails only if nothing has the name in the table's schema, and then every qualified query fails with it.
 
 ## A second trial: the planner refuses the owner
 The first trial's leak can be closed without forcing row security. The planner already runs a function of ours for each
@@ -63,8 +63,15 @@ relations that match, and a view's data is always skipped, even as an extension'
 in with it, and a whole dump has that too.
 
 A dump that failed with the remedy would be no loss, but all that the dump of one view asks of the server, a whole dump
-asks too. Only the second trial makes it whole, and that takes indexed queries from 5 ms to 1 s. So it can be tried again
-once a policy no longer has to report each row that it scans.
+asks too. Only the second trial makes it whole, and that takes indexed queries from 5 ms to 1 s. So it can be tried
+again once a policy no longer has to report each row that it scans.
+
+## A fourth trial: a view that whole dumps skip
+A view could be made to fail its own dump if whole dumps never asked about it, and they skip an extension's members. On
+PostgreSQL 15 the whole dump did then leave the view out. But so did `pg_dump -t t`, which exited with 0.
+
+A view's column can own the sequence. `pg_get_serial_sequence('t', 'id')` then gave the right answer, and the dump still
+had no rows. The same call on `t_stored`, which the manual advises, gave null, so that only moves the silent fault.
 
 ## The choice
 The table stays renamed, since each trial left a silent fault and broke working programs. The view

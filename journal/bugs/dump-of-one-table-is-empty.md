@@ -11,8 +11,9 @@ The name is a view's, and the rows are in `t_stored`.
 
 ## Fix
 None was kept. [Three trials](../tables-own-name.md) each mended a part and broke something else, and show why the dump
-cannot be made to fail. The view now has a comment, so a dump that holds the schema says that it has no rows and where they are.
-It still exits with 0. The SQL that needs a table and not a view stays refused for the same reason.
+cannot be made to fail. The view now has a comment, so a dump that holds the schema says that it has no rows and where
+they are. It still exits with 0. A guarded connection's `getPrimaryKeys` and its like now answer from the stored table.
+The SQL that needs a table and not a view stays refused for the same reason.
 
 ## Test
 `OpenBugsIT.aDumpOfOneTableHasItsRows` and `aQueryMayGroupByThePrimaryKey` are expected to fail.

@@ -1,4 +1,4 @@
-# Open in part: a call that no rollback undoes can come after the receipt
+# A call that no rollback undoes could come after the receipt
 
 ## Who found it
 A fixer, a model, while listing what [the fix for inserts](insert-trigger-calls-another-server.md) leaves open.
@@ -17,14 +17,27 @@ its transaction has tickets. A sequence is set in a transaction that has none.
 
 To refuse by privilege alone would delete the whole search. It was weighed and not built. It refuses every service that
 owns a table with a `serial` column or has `GRANT ALL` on sequences, and every audit trigger that runs as its owner,
-though none of them makes such a call. So privilege decides only who is searched. A role that can reach no such call,
-as one with only `USAGE` in a database with no definer function, pays nothing. For the others, the search goes in the
-message that begins the statement, and replaces the later one.
+though none of them makes such a call.
 
-The privileges are read with the list of tables, every 30 s. A plain connection has no such message, and Python's
-`transaction` lets a program use the connection itself, so both stay open. The next step for a plain connection is to
-ask for the privileges once, and to send `report_lasting` ahead of the statements of a role that has them.
+For a while, privilege decided who was searched. That was read every 30 s, which left a gap after each grant. The guess
+had been that the privileges were the cheap question, and it was wrong. These are the means of 300 calls from `pgbench`
+on PostgreSQL 15, where an empty query took 0.06 ms.
+
+| before each statement | two runs |
+| --- | --- |
+| read the role's privileges | 1.62 and 1.81 ms, and 2.28 ms with 300 sequences |
+| search an insert | 0.65 and 0.72 ms |
+| search a query | 0.42 and 0.55 ms |
+
+So every statement under a ticket is searched, and the code for privileges is gone. One that uses a protected table paid
+for that search already. A plain connection asks in a round trip of its own, once for a text that a transaction repeats.
+It asks nothing before `SET` or `LOCK`, which must precede a transaction's first query. Python lets a program use any
+cursor, so its module wraps psycopg's classes. A cursor factory would have missed the cursors that were made earlier.
+
+The text travels in hexadecimal. In the clear, each test that holds a statement up in the network would have held the
+search instead, and passed without showing anything.
 
 ## Test
-`EscapesIT.underATicketNoStatementMakesSuchACallThoughItUsesNoProtectedTable` failed before.
-`OpenBugsIT.aPlainConnectionsCallThatNoRollbackUndoesIsNotMadeAfterTheReceipt` is expected to fail.
+`EscapesIT.underATicketNoStatementMakesSuchACallThoughItUsesNoProtectedTable` and
+`PlainConnectionsIT.aPlainConnectionsCallThatNoRollbackUndoesIsNotMadeAfterTheReceipt` failed before. The tests after
+the latter cover triggers, `COPY` and a new grant, and `tables.py` covers seven ways to send a statement from Python.

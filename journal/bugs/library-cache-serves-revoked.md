@@ -9,7 +9,7 @@ Ann's effect put a row in a Guava cache. After her receipt, Bob's effect got it 
 ## Cause
 A hit runs no statement and makes no write, so nothing checks the tickets.
 
-## Why it is open
+## Why it is open in part
 No general fix is possible, as for [a library's buffer](refused-bytes-leave-with-next-patient.md). A cache is a map in
 memory, and the guard cannot know whose data a value holds: the same effect may cache a row and a list of codes.
 `GuardedCache` keeps the tickets with each value.
@@ -19,8 +19,16 @@ once one was revoked. Ann's row was then a miss, as it should be. But a cache's 
 that Ann's job had created, and to which Bob's had added a valid record, vanished with her revoke. A list that Bob's job
 had created still gave out what Ann's had added. So it made a silent loss and left the leak, and was dropped.
 
-To refuse every `put` under tickets would stop the caches that frameworks fill on first use, and a plain `HashMap` would
-still pass.
+## What is fixed
+To refuse every `put` under tickets would stop the caches that frameworks fill on first use. So the guard refuses only
+the application's own code, when it fills a cache of Caffeine's or Guava's. The rule is that of tables: a cache is
+guarded, or is declared to hold no patient data. Hits are not hooked, and the stack is read once for each cache that
+passes.
+
+The price is one declaration for an application that caches a list of codes inside a request. Another library's cache,
+one that the application reaches through a library, and a plain `HashMap` still pass. A hook for each would never end,
+and an [encrypted value](../encrypted-values.md) is safe in all of them.
 
 ## Test
-`OpenBugsIT.librarysCacheGivesNothingAfterTheReceipt` is an expected failure.
+`GateIT.librarysCacheGivesNothingAfterTheReceipt` tries ten ways to fill three kinds of cache. Its first was an expected
+failure. `OpenBugsIT` keeps that failure for Jackson's `LRUMap`.

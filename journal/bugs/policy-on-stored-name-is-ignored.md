@@ -29,8 +29,16 @@ that is newer than the passing one, or such a row from another transaction. Stat
 `begin_migration` all refuse then, since a migration would otherwise settle the doubt in silence. They refuse a rule or
 a trigger on the view too, though the `put` of a table that is already open looks only at the policies.
 
-Two cases leave no trace: an `ENABLE` on a table that has no policy at all, and one that follows `protect` in the same
-transaction. They are the known issue `enable-on-stored-name-leaves-no-trace`.
+An `ENABLE` that follows `protect` in the same transaction is told by the numbers of the commands, since `protect` now
+touches the passing policy last. `SetUpIT.anEnableInTheTransactionOfProtectIsNoticed` covers it.
+
+An `ENABLE` on a table that has no policy at all is the known issue `enable-on-stored-name-leaves-no-trace`. Two designs
+were tried on PostgreSQL 15.
+
+| design | why it failed |
+| --- | --- |
+| refuse a table whose row in `pg_class` is newer but unchanged | A repeated `GRANT ... ON ALL TABLES`, as deploy scripts run, left the very same trace: a new `xmin` and the same hash. It would stop a sound service. |
+| an event trigger, which `hide_values` could add as a superuser | It refused the plain command, but missed one that a `DO` block computed, since SQL cannot read a command's parts. The owner's `pg_restore -1` then failed with "permission denied to create event trigger". |
 
 ## Test
 Three tests in `SetUpIT`, and `MigrationsIT.aPolicyThatIsEnabledUnderTheStoredNameIsNotIgnored`, failed before.

@@ -25,10 +25,10 @@ token on at once would cost a system call for each, and a revoke would leave hal
 leaves none.
 
 ## What is fixed
-`JsonGenerators` notes which work last used one of Jackson's JSON generators. The next user's first call, which runs
-under the program's own lock, passes those bytes on under their own tickets. The array thus never has two jobs' bytes,
-which answers both objections above. If that is refused, the generator fails from then on, since its JSON would be
-broken. The job that meets this gets no `Refused`, and is repeated.
+`LibraryBuffers` notes which work last used one of Jackson's JSON generators or Okio's buffered sinks. The next user's
+first call, which runs under the program's own lock, passes those bytes on under their own tickets. The array thus never
+has two jobs' bytes, which answers both objections above. If that is refused, the generator fails from then on, since
+its JSON would be broken. The job that meets this gets no `Refused`, and is repeated.
 
 In `InterceptionBench`, a number took 22 to 40 ns to memory and 30 to 50 ns to a file, against 7 to 15 ns without the
 hook, in three JVMs each. The design carries over to any library whose buffer and flush are known, one hook at a time.
@@ -37,5 +37,6 @@ A JDK buffer above a stream that keeps its targets in an array, a collection or 
 [is now followed](tee-to-stdout-hides-file.md).
 
 ## Test
-`OpenBugsIT.bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients` is an expected failure, with
-Okio. `GateIT.sharedGeneratorSendsEachJobsBytesOnlyUnderItsOwnTickets` covers Jackson 2 and 3, and failed without the hook.
+`OpenBugsIT.bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients` is an expected failure, with an XML writer.
+`GateIT.sharedGeneratorSendsEachJobsBytesOnlyUnderItsOwnTickets` covers Jackson 2 and 3 and Okio, and failed without the
+hook.

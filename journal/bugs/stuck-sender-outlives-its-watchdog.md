@@ -12,7 +12,10 @@ after the receipt.
 The watchdog has the only other descriptor of the socket. It is killed after 1 s without a processor, and a stuck
 exporter cannot lend its sockets to the next one.
 
-## Why it is open
+## Why it is open in part
+The kernel [now makes the reset by itself](../kernel-resets.md), where it allows that and the process has not been
+paused or killed.
+
 Only a running process that has the socket can reset it, and each further holder can be lost in the same way. A holder
 without a kill timer, such as the agent, would keep the socket open whenever it froze
 ([export-sockets](../export-sockets.md)). The watchdog now raises its own priority, which it only inherited before.
@@ -24,7 +27,7 @@ These were thought through, and not built.
 | The sender drops incoming packets with a socket filter while it has no watchdog | A sender that is stuck first, which is the usual order |
 | `TCP_USER_TIMEOUT` | A reader that reads at all |
 | The next watchdog takes the sockets with `pidfd_getfd` | Components in another container or of another user, and it needs their deadlines |
-| The agent resets them with `SOCK_DESTROY` | Agents without `CAP_NET_ADMIN` in the component's network namespace. It is the best one to try next |
 
 ## Test
-`StuckExporterIT.norIfTheWatchdogDiesMeanwhile` is an expected failure.
+`StuckExporterIT.norIfTheWatchdogDiesMeanwhile` failed before. `norIfSomeoneAlsoKillsTheExporterBeforeItsDeadline` is an
+expected failure.

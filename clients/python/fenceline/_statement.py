@@ -68,10 +68,12 @@ class Statement:
         self._failure: psycopg.Error | None = None
         self._step: dict[str, Any] = {}
 
-    def run(self, work: list[str] | None) -> list[str]:
+    def run(self, work: list[str] | None, omit_held: bool = False) -> list[str]:
         """Takes a write's tickets, or None for a query, and returns those that a commit needs."""
         marker = Marker()
-        request = {} if work is None else {"tickets": work, "bound": _bound(self._parameters)}
+        request: dict[str, Any] = {"omit_held": True} if omit_held else {}
+        if work is not None:
+            request.update(tickets=work, bound=_bound(self._parameters))
         with marker.file, _native_thread() as helper:
             self._step = self._api.call("POST", _PATH, {**request, **marker.fields})
             path = f"{_PATH}/{self._step['statement']}"
@@ -87,6 +89,9 @@ class Statement:
             raise_if_unchecked(self._failure)
             raise self._failure
         return list(self._step["written"])
+
+    def held(self) -> int:
+        return int(self._step.get("held", 0))
 
     def rows(self) -> list[Row]:
         columns: list[int] = self._step["ticket_columns"]

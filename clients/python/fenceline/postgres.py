@@ -10,6 +10,7 @@ from psycopg.pq import TransactionStatus
 from psycopg.rows import tuple_row
 
 from ._api import READY, Error, Held, Refused, Revoked, listed
+from ._lasting import require_none, searching
 from ._sidecar import Sidecar
 from ._statement import Parameters, Row, Statement, raise_if_unchecked
 
@@ -82,7 +83,8 @@ class Database:
                 self._written = set()
                 self._unsettled = 0
                 try:
-                    yield
+                    with searching(self._connection, True):
+                        yield
                 finally:
                     self._tickets = []
                 self._commit(list(self._written.union(own)))
@@ -102,7 +104,9 @@ class Database:
         try:
             # After a failure, the savepoint takes back what has not been checked.
             with _without_values(), self._connection.transaction():
-                self._written.update(check.run(self._tickets))
+                require_none(self._connection, statement)
+                with searching(self._connection, False):
+                    self._written.update(check.run(self._tickets))
         except psycopg.Error:
             self._unsettled -= 1
             raise
@@ -111,13 +115,23 @@ class Database:
 
     def select(self, query: str, parameters: Parameters = None) -> list[Row]:
         """What the query would give if all revoked rows had been deleted."""
+        return self._query(query, parameters, False).rows()
+
+    def select_without_held(
+        self, query: str, parameters: Parameters = None
+    ) -> tuple[list[Row], int]:
+        """Also leaves out the rows that are on hold, and returns how many grants had such rows."""
+        check = self._query(query, parameters, True)
+        return check.rows(), check.held()
+
+    def _query(self, query: str, parameters: Parameters, omit_held: bool) -> Statement:
         self._require_idle()
         self._protocol = self._protocol or self._api.call("GET", "/v1/postgres")
         check = Statement(self._api, self._connection, self._protocol, query, parameters)
         with _without_values(), self._connection.transaction(force_rollback=True):
             self._connection.execute("SET TRANSACTION READ ONLY", prepare=False)
-            check.run(None)
-        return check.rows()
+            check.run(None, omit_held)
+        return check
 
     def _require_idle(self) -> None:
         if self._connection.info.transaction_status != TransactionStatus.IDLE:

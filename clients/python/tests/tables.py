@@ -22,7 +22,7 @@ import fenceline
 from fenceline._statement import Statement
 from fenceline.postgres import Database, Parameters
 
-LIVE, OTHER, DEAD = ([os.environ[name]] for name in ("LIVE", "OTHER", "DEAD"))
+LIVE, OTHER, DEAD, HELD = ([os.environ[name]] for name in ("LIVE", "OTHER", "DEAD", "HELD"))
 INSERT = "INSERT INTO labs VALUES (%s, %s, %s, %s)"
 ALL = "SELECT id, code, value FROM labs ORDER BY id"
 sidecar = fenceline.Sidecar(int(os.environ["API_PORT"]))
@@ -207,6 +207,34 @@ class Tables(unittest.TestCase):
             with self.database.transaction(LIVE):
                 self.connection.execute("INSERT INTO copies VALUES (1)")
         self.assertEqual(admin.execute("SELECT * FROM public.copies").fetchall(), [])
+
+    def test_a_held_row_is_left_out_only_on_request(self) -> None:
+        admin.execute("INSERT INTO public.labs_stored VALUES (0, 'held', 1, %s)", [HELD])
+        query = "SELECT count(*) FROM labs WHERE id >= %s"
+        self.assertRaises(fenceline.Held, self.database.select, query, [0])
+        self.assertEqual(self.database.select_without_held(query, [0]), ([{"count": 999}], 1))
+        self.assertEqual(self.database.select_without_held(query, [1]), ([{"count": 999}], 0))
+
+    def test_no_call_is_made_that_a_rollback_would_not_undo(self) -> None:
+        admin.execute("CREATE SEQUENCE IF NOT EXISTS public.numbers")
+        admin.execute("GRANT ALL ON public.numbers TO worker")
+        call = "SELECT setval('numbers', %s)"
+        earlier = self.connection.cursor()
+        ways: tuple[Callable[[], object], ...] = (
+            lambda: self.database.write(call, [888]),
+            lambda: self.connection.execute(call, [888]),
+            lambda: earlier.executemany(call, [[888]]),
+            lambda: list(earlier.stream(call, [888])),
+            lambda: earlier.copy(f"COPY ({call}) TO STDOUT", [888]).__enter__(),
+            lambda: psycopg.ClientCursor(self.connection).execute(call.encode(), [888]),
+            lambda: self.connection.cursor("named").execute(call, [888]).fetchall(),
+        )
+        for way in ways:
+            with self.assertRaisesRegex(ValueError, "may call setval"):
+                with self.database.transaction(LIVE):
+                    way()
+        self.assertEqual(self.connection.execute("TABLE numbers").fetchall()[0][0], 1)
+        self.connection.execute(call, [1])
 
     def test_a_refused_write_keeps_the_others_from_committing(self) -> None:
         with self.assertRaisesRegex(fenceline.Error, "rolled back"):

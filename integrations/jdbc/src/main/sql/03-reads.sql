@@ -229,24 +229,23 @@ BEGIN
   RETURN CASE WHEN computes THEN fenceline_guard.lasting_within_reach(roles) END;
 END $$;
 
--- Whether any statement of this session could make such a call. Privileges decide that: a role that may
--- update no sequence gets there only by a trigger or a definer function, and ours make none.
-CREATE OR REPLACE FUNCTION fenceline_guard.may_make_lasting_call() RETURNS boolean
-LANGUAGE sql STABLE SET jit = off AS $$
-  SELECT fenceline_guard.lasting_within_reach(ARRAY(SELECT rolname FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER'))) IS NOT NULL
-    OR EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384
-      AND (prorettype = 'trigger'::regtype AND fenceline_guard.is_lasting(p, l) OR prosecdef AND prosrc !~ 'fenceline_guard\.(make_room|purge_as_owner)\(')) $$;
+-- The same for a text that a client is about to send under a ticket. Each client must ask, since the
+-- server sees no statement that uses no protected table. The text comes in hexadecimal, so that
+-- nothing on the way takes the question for the statement itself.
+CREATE OR REPLACE FUNCTION fenceline_guard.lasting_call_in_text(hex text) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN statement !~* '^\s*prepare\s[^;]*$' THEN fenceline_guard.lasting_call(
+    regexp_replace(regexp_replace(statement, '\}\s*$', '()}'), '^\s*copy\s+(?=[^(\s].*\mstdin\M)', 'insert into ', 'i')) END
+  FROM convert_from(decode(hex, 'hex'), 'UTF8') AS statement $$;
 
--- Before a statement under a ticket, since the server sees none that uses no protected table. It reports
--- the call, or spares the statement a second search, unless the driver may yet rewrite an escape in it.
-CREATE OR REPLACE FUNCTION fenceline_guard.report_lasting(statement text) RETURNS void
+-- It reports the call, or spares the statement a second search, unless the driver may yet rewrite an escape in it.
+CREATE OR REPLACE FUNCTION fenceline_guard.report_lasting_call(hex text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  lasting text := fenceline_guard.lasting_call(regexp_replace(statement, '\}\s*$', '()}'));
+  statement text := convert_from(decode(hex, 'hex'), 'UTF8');
+  lasting text := fenceline_guard.lasting_call_in_text(hex);
 BEGIN
-  IF statement ~* '^\s*prepare\s[^;]*$' THEN
-    RETURN;
-  ELSIF lasting IS NOT NULL THEN
+  IF lasting IS NOT NULL THEN
     RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'E' || lasting;
   ELSIF strpos(statement, '{') + strpos(statement, '??') = 0 THEN
     PERFORM set_config('fenceline.options', (current_setting('fenceline.options')::jsonb || '{"searched": true}')::text, true);

@@ -107,6 +107,17 @@ BEGIN
   END IF;
 END $$;
 
+-- The foreign keys of another table that would not at once stop the deletion of a row that a live one
+-- refers to. A key that only refuses does so, and a protected table's triggers do it for any action.
+CREATE OR REPLACE FUNCTION fenceline_guard.silent_keys(part regclass, other regclass) RETURNS SETOF name
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN QUERY SELECT conname FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint WHERE (tgrelid, tgconstrrelid) = (part, other) AND tgtype & 8 <> 0
+    AND (tgenabled = 'D' OR CASE WHEN confdeltype IN ('a', 'r') THEN tgdeferrable ELSE EXISTS (
+      SELECT FROM fenceline_guard.with_children(other) AS child WHERE (SELECT count(*) < 2 FROM pg_trigger
+        WHERE tgrelid = child AND tgname IN ('~fenceline_delete', '~fenceline_tickets') AND tgenabled IN ('O', 'A'))) END);
+END $$;
+
 -- Before a row is deleted: no revoked row may hold it back, and no live row may go with a revoked one.
 CREATE OR REPLACE FUNCTION fenceline_guard.release(part regclass, deleted anyelement, place tid, tickets text[]) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -141,9 +152,7 @@ BEGIN
     ELSIF has_table_privilege(link.other, 'SELECT') AND NOT row_security_active(link.other) THEN
       EXECUTE format('SELECT EXISTS (SELECT FROM %s WHERE %s)', link.other, link.condition) INTO needed USING deleted;
     ELSE
-      -- A key that only refuses, and does so at once, answers for itself.
-      needed := EXISTS (SELECT FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint
-        WHERE (tgrelid, tgconstrrelid) = (part, link.other) AND tgtype & 8 <> 0 AND (condeferrable OR confdeltype NOT IN ('a', 'r') OR tgenabled = 'D'));
+      needed := EXISTS (SELECT FROM fenceline_guard.silent_keys(part, link.other));
     END IF;
     IF needed AND fenceline_guard.is_hidden(tickets) THEN
       RAISE foreign_key_violation USING MESSAGE = 'live rows refer to a revoked row';

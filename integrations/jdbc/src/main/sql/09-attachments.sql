@@ -28,6 +28,15 @@ BEGIN
   PERFORM fenceline_guard.add_pass(part, polname) FROM pg_policy WHERE polrelid = part AND fenceline_guard.is_pass(polname);
 END $$;
 
+-- After our own last change of the table's row. The numbers of the commands then show a later change in
+-- the same transaction. The check changes nothing, and tells such a pass from one of an earlier version.
+CREATE OR REPLACE FUNCTION fenceline_guard.date_passes(part regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE coalesce((SELECT string_agg(format('ALTER POLICY %I ON %s WITH CHECK (true)', polname, part), ';')
+    FROM pg_policy WHERE polrelid = part AND fenceline_guard.is_pass(polname)), '');
+END $$;
+
 -- What is attached to a table and may be without effect, and only its owner can settle, or null.
 CREATE OR REPLACE FUNCTION fenceline_guard.unsettled(part regclass) RETURNS text
 LANGUAGE plpgsql STABLE SET plan_cache_mode = force_generic_plan AS $$
@@ -35,7 +44,7 @@ BEGIN
   RETURN (SELECT format('its policy %I may be meant to apply, and would be ignored; as its owner run SELECT fenceline_guard.enforce_policies(%L, true), or false if they are not to apply', own.polname, part)
     FROM pg_class c JOIN pg_policy pass ON pass.polrelid = c.oid JOIN pg_policy own ON own.polrelid = c.oid
     WHERE c.oid = part AND relrowsecurity AND fenceline_guard.is_pass(pass.polname) AND NOT fenceline_guard.is_pass(own.polname) AND own.polpermissive
-      AND (own.oid > pass.oid OR c.xmin <> pass.xmin)
+      AND (own.oid > pass.oid OR c.xmin <> pass.xmin OR pass.polwithcheck IS NOT NULL AND c.cmin::text::int8 > pass.cmin::text::int8)
     UNION ALL SELECT format('the %s is on its view, which a migration replaces; drop it, and create it on %s', attached, part)
     FROM fenceline_guard.tables, LATERAL (SELECT format('trigger %I', tgname) FROM pg_trigger WHERE tgrelid = shown
       UNION ALL SELECT format('rule %I', rulename) FROM pg_rewrite WHERE ev_class = shown AND rulename <> '_RETURN') AS found(attached)

@@ -429,7 +429,7 @@ BEGIN
     END IF;
   END LOOP;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
-    PERFORM fenceline_guard.add_triggers(part, format(exempt, part)), fenceline_guard.add_definer_check(part);
+    PERFORM fenceline_guard.add_triggers(part, format(exempt, part)), fenceline_guard.add_definer_check(part), fenceline_guard.date_passes(part);
     fault := coalesce(fenceline_guard.bypass(part),
       (SELECT format('its revoked rows would hold back changes of %s; %s', parent, remedy) FROM fenceline_guard.uncleared_keys(part) LIMIT 1));
     IF fault IS NOT NULL THEN

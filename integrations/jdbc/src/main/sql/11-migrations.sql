@@ -151,6 +151,7 @@ BEGIN
     PERFORM fenceline_guard.protect(c.oid) FROM pg_class c WHERE c.oid = ANY (targets)
       AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = c.oid AND inhparent = ANY (targets));
     PERFORM fenceline_guard.after_migration(unnest(befores));
+    PERFORM fenceline_guard.date_passes(stored) FROM fenceline_guard.tables WHERE stored = ANY (targets);
   END IF;
   RETURN NULL;
 END $$;

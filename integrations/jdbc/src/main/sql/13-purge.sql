@@ -46,6 +46,29 @@ LANGUAGE sql STABLE AS $$
   SELECT has_table_privilege(role, shown, 'DELETE') AND has_table_privilege(role, shown, 'SELECT')
     AND has_schema_privilege(role, (SELECT relnamespace FROM pg_class WHERE oid = shown), 'USAGE') $$;
 
+-- Whether the table's own policies plainly leave a role every row for each of these commands, as pg_policy writes them.
+CREATE OR REPLACE FUNCTION fenceline_guard.gets_every_row(role name, part regclass, commands "char"[]) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT rolsuper OR rolbypassrls OR NOT relforcerowsecurity AND pg_has_role(role, relowner, 'USAGE') OR true = ALL (
+    SELECT (SELECT bool_or(polpermissive AND passes) AND bool_and(polpermissive OR passes) FROM pg_policy,
+        LATERAL (SELECT CASE WHEN starts_with(polqual::text, '{CONST') THEN pg_get_expr(polqual, 0) = 'true' ELSE false END) AS condition(passes)
+      WHERE polrelid = part AND polname <> 'fenceline' AND polcmd IN ('*', command) AND polqual IS NOT NULL
+        AND EXISTS (SELECT FROM unnest(polroles) AS bound WHERE CASE bound WHEN 0 THEN true ELSE pg_has_role(role, bound, 'USAGE') END)) IS TRUE
+    FROM unnest(commands) AS command)
+  FROM pg_roles, pg_class c WHERE rolname = role AND c.oid = part $$;
+
+-- What keeps every purge from some of a table's revoked rows, since it deletes them as the owner.
+CREATE OR REPLACE FUNCTION fenceline_guard.purge_obstacles(stored regclass) RETURNS SETOF text
+LANGUAGE sql STABLE AS $$
+  SELECT format('its policies hide rows from its owner, as whom a purge deletes; give %s a policy USING (true)', relowner::regrole)
+  FROM pg_class WHERE oid = stored AND NOT fenceline_guard.gets_every_row(pg_get_userbyid(relowner), stored, '{r,w,d}')
+  UNION SELECT format('a purge cannot tell which of its rows %s refers to; %s', other, format(CASE WHEN fenceline_guard.is_protected(other)
+    THEN 'grant %s SELECT and DELETE on that table' ELSE 'let %s read that table without row security' END, relowner::regrole))
+  FROM fenceline_guard.with_children(stored) AS part JOIN pg_class c ON c.oid = part, fenceline_guard.links(part, false), fenceline_guard.silent_keys(part, other)
+  WHERE NOT has_table_privilege(relowner, other, 'SELECT') OR CASE WHEN fenceline_guard.is_protected(other) THEN NOT has_table_privilege(relowner, other, 'DELETE')
+    ELSE (SELECT relrowsecurity AND (relforcerowsecurity OR NOT pg_has_role(c.relowner, o.relowner, 'USAGE')) FROM pg_class o WHERE o.oid = other)
+      AND NOT (SELECT rolsuper OR rolbypassrls FROM pg_roles r WHERE r.oid = relowner) END $$;
+
 -- Whether a protected table's owner has left it to be purged by default. A child goes with its parent.
 CREATE OR REPLACE FUNCTION fenceline_guard.expects_purge(stored regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
@@ -59,16 +82,18 @@ LANGUAGE sql STABLE AS $$
     AND NOT pg_is_in_recovery() AND NOT current_setting('default_transaction_read_only')::boolean
     AND fenceline_guard.may_purge(current_user, shown) AND fenceline_guard.expects_purge(stored) $$;
 
--- Whether a table is to be purged by default, and no component's role may do it. A role that has the
--- setting off leaves that to the others. If it is off by any other means, nothing is to be purged.
+-- Whether a table is to be purged by default, and no component's role may purge all of it. A role that has
+-- the setting off leaves that to the others. If it is off by any other means, nothing is to be purged.
 CREATE OR REPLACE FUNCTION fenceline_guard.lacks_purger(stored regclass, shown regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   WITH components AS (
     SELECT rolname, (SELECT nullif(option_value, '')::boolean FROM pg_options_to_table(rolconfig) WHERE option_name = 'fenceline.purge') AS purges
     FROM pg_roles WHERE rolname = session_user OR rolcanlogin AND NOT rolsuper AND rolconfig @> '{log_parameter_max_length=0}')
-  SELECT fenceline_guard.expects_purge(stored) AND NOT fenceline_guard.is_purged_by_default(stored, shown)
+  SELECT fenceline_guard.expects_purge(stored)
+    AND NOT (fenceline_guard.is_purged_by_default(stored, shown) AND fenceline_guard.gets_every_row(current_user, stored, '{r}'))
     AND (nullif(current_setting('fenceline.purge', true), '')::boolean IS NOT FALSE OR EXISTS (SELECT FROM components WHERE rolname = session_user AND NOT purges))
-    AND NOT EXISTS (SELECT FROM components WHERE purges IS NOT FALSE AND fenceline_guard.may_purge(rolname, shown)) $$;
+    AND NOT EXISTS (SELECT FROM components WHERE purges IS NOT FALSE AND fenceline_guard.may_purge(rolname, shown)
+      AND fenceline_guard.gets_every_row(rolname, stored, '{r}')) $$;
 
 -- Deletes a hidden row and all that refer to it, in one statement, since rows that refer to each other
 -- can go only together. It deletes none, and gives false, if one of them must stay.

@@ -74,3 +74,21 @@ BEGIN
   END LOOP;
   RETURN true;
 END $$;
+
+-- Waits up to a second for the guarded commits that are under way now, and says whether all have ended.
+-- One that has passed its check of the time and stands still can store its rows at any later time.
+CREATE OR REPLACE FUNCTION fenceline_guard.await_commits() RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  give_up timestamptz := clock_timestamp() + interval '1 s';
+  ids text[] := ARRAY(SELECT objid FROM pg_locks WHERE locktype = 'advisory' AND objsubid = 1 AND classid::int8 >> 16 = x'7E1C'::int8
+    AND database = (SELECT oid FROM pg_database WHERE datname = current_database()));
+BEGIN
+  WHILE EXISTS (SELECT FROM pg_locks WHERE transactionid::text = ANY (ids) AND mode = 'ExclusiveLock') LOOP
+    IF clock_timestamp() > give_up THEN
+      RETURN false;
+    END IF;
+    PERFORM pg_sleep(0.01);
+  END LOOP;
+  RETURN true;
+END $$;

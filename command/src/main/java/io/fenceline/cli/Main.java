@@ -35,6 +35,7 @@ import io.fenceline.cli.service.AgentCommand;
 import io.fenceline.cli.service.FeederCommand;
 import io.fenceline.cli.service.LogCommand;
 import io.fenceline.cli.service.PrepareCommand;
+import io.fenceline.cli.service.PurgeCommand;
 import io.fenceline.sidecar.SidecarCommand;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -82,6 +83,7 @@ public final class Main {
           AgentCommand.class,
           FeederCommand.class,
           SidecarCommand.class,
+          PurgeCommand.class,
           CredentialCommands.class,
           TokenCommands.class,
           KeyCommands.class,

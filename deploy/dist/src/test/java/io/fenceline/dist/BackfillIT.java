@@ -89,6 +89,34 @@ class BackfillIT extends OnLocalCluster {
   }
 
   @Test
+  void thePurgeCommandDeletesEachRevokedRowOfAFilledTable() throws Exception {
+    postgres.execute(
+        """
+        CREATE ROLE purger LOGIN; ALTER ROLE purger SET fenceline.purge = on;
+        CREATE TABLE doses (patient text PRIMARY KEY); ALTER TABLE doses OWNER TO owner; INSERT INTO doses VALUES ('p771'), ('p772')
+        """);
+    shell.ok(command("doses", "patient") + " --scope labs --finish");
+    postgres.protect("purger");
+    String purge =
+        "purge --host-dir .fenceline/run/local --owner tests --database "
+            + TestPostgres.url(postgres.port(), "purger");
+    assertThat(shell.fenceline(purge).expect(1).err()).contains("no table to purge");
+
+    postgres.execute("GRANT SELECT, DELETE ON doses TO purger");
+    Process purging = shell.start(purge);
+    try {
+      shell.ok("revoke --patient p771");
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> postgres.number("SELECT count(*) FROM doses") < 2);
+    } finally {
+      purging.destroy();
+      purging.waitFor();
+    }
+    assertThat(postgres.number("SELECT count(*) FROM doses WHERE patient = 'p772'")).isOne();
+  }
+
+  @Test
   void rowsWithoutAGrantOfTheirOwnEpochAreLeftAndKeepTheTableUnfinished() throws Exception {
     postgres.execute(
         """

@@ -14,6 +14,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.GuardedTable;
+import io.fenceline.jdbc.HeldRows;
 import io.fenceline.jdbc.Protection;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -95,6 +96,16 @@ class StorageDocsIT {
     assertThatThrownBy(() -> query(new GuardedDataSource(guard, pool))).isInstanceOf(Refused.class);
     assertThat(shown).hasSize(3);
     assertThat(results.fetch("true")).hasSize(1);
+  }
+
+  @Test
+  void withNoHoldNothingIsLeftOut() throws Exception {
+    var results = storeAndRead();
+    try (HeldRows omitted = HeldRows.omit()) {
+      show(results.fetch("value > ?", 4).size());
+      show(omitted.count());
+    }
+    assertThat(shown).endsWith(1, 0);
   }
 
   @Test

@@ -22,8 +22,9 @@ public final class Gate {
    *
    * @param destinations each one of {@code file:PATH} for a file, a directory or a Unix socket,
    *     where {@code *} stands for any part of one name; {@code address:HOST:PORT}; {@code
-   *     listener:PORT} for the connections accepted there; {@code program:NAME}; or {@code
-   *     code:PREFIX} for the files and sockets that classes with such names write to
+   *     listener:PORT} for the connections accepted there; {@code program:NAME}; {@code
+   *     cache:PREFIX} for the caches of Caffeine's or Guava's that classes with such names fill; or
+   *     {@code code:PREFIX} for the files and sockets that classes with such names write to
    * @throws IllegalArgumentException if one is malformed, in which case none is declared
    */
   public static void declare(String... destinations) {

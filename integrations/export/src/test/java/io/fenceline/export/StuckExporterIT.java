@@ -62,8 +62,17 @@ class StuckExporterIT {
   }
 
   @Test
-  @KnownBug(name = "stuck-sender-outlives-its-watchdog", failsWith = "read after the receipt")
   void norIfTheWatchdogDiesMeanwhile() throws Exception {
+    assertNothingIsReadWithoutAWatchdog(false);
+  }
+
+  @Test
+  @KnownBug(name = "stuck-sender-outlives-its-watchdog", failsWith = "read after the receipt")
+  void norIfSomeoneAlsoKillsTheExporterBeforeItsDeadline() throws Exception {
+    assertNothingIsReadWithoutAWatchdog(true);
+  }
+
+  private void assertNothingIsReadWithoutAWatchdog(boolean isKilledEarly) throws Exception {
     Path view = Files.createDirectory(directory.resolve("view"));
     try (var files = Files.newDirectoryStream(host)) {
       for (Path file : files) {
@@ -80,6 +89,9 @@ class StuckExporterIT {
       stalled.stall();
       exporter.tell("");
       exporter.await("a thread in state D", () -> stalled.holdsThreadOf(exporter));
+      if (isKilledEarly) {
+        exporter.signal("KILL");
+      }
 
       cluster.revoke("eve", "labs");
       int held = reader.held();

@@ -30,12 +30,14 @@ final class Catalog {
   private static final int MAX_STATEMENTS = 10_000;
 
   /**
-   * The last is the functions whose source leads to a notification. A name that is missed costs a
-   * transaction that only notifies its deadline's exactness, and no more: see {@link Session}.
+   * The last two are the functions whose source leads to a notification, and the tables that have
+   * one as a trigger. A name that is missed costs a transaction that only notifies its deadline's
+   * exactness, and no more: see {@link Session}.
    */
   private static final String FACTS =
       """
-      %s SELECT %s, %s, (SELECT coalesce(string_agg('|' || name, ''), '') FROM notifying WHERE NOT is_trigger AND name ~ '^\\w+$')
+      %s SELECT %s, %s, (SELECT coalesce(string_agg('|' || name, ''), '') FROM notifying WHERE NOT is_trigger AND name ~ '^\\w+$'),
+        (SELECT coalesce(string_agg(tgrelid::text, ','), '') FROM notifying n JOIN pg_trigger ON tgfoid = n.oid)
       """
           .formatted(
               Notifications.WITH_FUNCTIONS, CommitWindow.IS_INSTALLED, CommitWindow.NOW_MILLIS);
@@ -47,24 +49,21 @@ final class Catalog {
       | \\b (?:pg_notify%s) "? \\s*+ (?: \\(|--|/\\* )
       """;
 
-  /**
-   * It has a row even without a table. The parameter is whether the driver puts values into the
-   * text of its statements.
-   */
+  /** The parameter is whether the driver puts values into the text of its statements. */
   private static final String TABLES =
       """
       SELECT stored, shown, schema, name, stored_name, format('%%I.%%I', schema, name), is_usable, coalesce(fault, CASE
         WHEN %s AND (current_setting('log_statement') IN ('mod', 'all') OR current_setting('log_min_duration_statement') <> '-1')
           THEN 'the server logs statements, and with preferQueryMode=simple they hold its values' END),
-        fenceline_guard.is_purged_by_default(stored, shown), allows_lasting
-      FROM fenceline_guard.may_make_lasting_call() AS allows_lasting LEFT JOIN fenceline_guard.catalog() ON true
+        fenceline_guard.is_purged_by_default(stored, shown)
+      FROM fenceline_guard.catalog()
       """;
 
   /** Without this release's functions, nothing that has tickets is safe to use. */
   private static final String TABLES_UNINSTALLED =
       """
       SELECT c.oid, c.oid, nspname, relname, relname, format('%I.%I', nspname, relname), true,
-        format('run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)', c.oid::regclass), false, false
+        format('run this release''s protect.sql once, and then as its owner: SELECT fenceline_guard.protect(%L)', c.oid::regclass), false
       FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
       WHERE attname = 'tickets' AND atttypid IN ('text[]'::regtype, 'varchar[]'::regtype) AND relkind IN ('r', 'p', 'v', 'm')
         AND has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE')
@@ -106,16 +105,26 @@ final class Catalog {
    *
    * @param isInstalled whether this release's protect.sql has been run
    * @param notifying finds, in a statement, what may queue a notification
-   * @param allowsLastingCalls whether the role's privileges lead to a call that no rollback undoes
+   * @param notifyingTables the ids of the tables whose triggers may, with commas between them
    */
   record Listing(
       boolean isInstalled,
       List<Table> tables,
       Pattern notifying,
-      boolean allowsLastingCalls,
+      String notifyingTables,
       long loadedNanos) {
     List<Table> faulty() {
       return tables.stream().filter(table -> table.fault != null).toList();
+    }
+
+    /** The name under which the rows of that view are stored, or null. Any schema matches null. */
+    @Nullable String storedName(@Nullable Object schema, @Nullable Object name) {
+      return tables.stream()
+          .filter(
+              table -> table.name.equals(name) && (schema == null || table.schema.equals(schema)))
+          .map(Table::storedName)
+          .findAny()
+          .orElse(null);
     }
 
     boolean has(String schema, String name) {
@@ -144,6 +153,14 @@ final class Catalog {
     return known != null && System.nanoTime() - known.loadedNanos < MAX_AGE_NANOS
         ? known
         : load(driver);
+  }
+
+  /**
+   * As last listed. A table that is missed costs a commit only its wait for the {@link NotifyLock}.
+   */
+  String notifyingTables() {
+    Listing known = listing;
+    return known == null ? "" : known.notifyingTables;
   }
 
   boolean hasViews() {
@@ -216,7 +233,7 @@ final class Catalog {
     List<Table> tables = new ArrayList<>();
     boolean isInstalled;
     Pattern notifying;
-    boolean allowsLastingCalls = false;
+    String notifyingTables;
     try (Permit.Scope own = Gate.exempt();
         Statement statement = driver.createStatement()) {
       ResultSet facts = statement.executeQuery(FACTS);
@@ -224,16 +241,13 @@ final class Catalog {
       isInstalled = facts.getBoolean(1);
       clock.observe(facts.getLong(2));
       notifying = Pattern.compile(NOTIFYING.formatted(facts.getString(3)));
+      notifyingTables = facts.getString(4);
       ResultSet row =
           statement.executeQuery(
               isInstalled
                   ? TABLES.formatted(driver.getPreferQueryMode() == PreferQueryMode.SIMPLE)
                   : TABLES_UNINSTALLED);
       while (row.next()) {
-        allowsLastingCalls = row.getBoolean(10);
-        if (row.getObject(1) == null) {
-          continue;
-        }
         tables.add(
             new Table(
                 row.getLong(1),
@@ -248,7 +262,7 @@ final class Catalog {
       }
     }
     Listing loaded =
-        new Listing(isInstalled, tables, notifying, allowsLastingCalls, System.nanoTime());
+        new Listing(isInstalled, tables, notifying, notifyingTables, System.nanoTime());
     listing = loaded;
     if (tables.stream().anyMatch(Table::isPurged)) {
       startPurge.accept(driver);

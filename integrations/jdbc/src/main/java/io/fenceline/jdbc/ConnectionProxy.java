@@ -5,15 +5,26 @@ import io.fenceline.guard.Refused;
 import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLState;
 
 /** Sends every way to commit through a session's check. */
 final class ConnectionProxy extends Forwarder {
+  /** A protected table's view has no keys, so its stored table answers these. */
+  private static final Set<String> ABOUT_KEYS =
+      Set.of(
+          "getPrimaryKeys",
+          "getImportedKeys",
+          "getExportedKeys",
+          "getIndexInfo",
+          "getBestRowIdentifier");
+
   final Session session;
 
   private ConnectionProxy(Session session) {
@@ -102,7 +113,20 @@ final class ConnectionProxy extends Forwarder {
     return new Forwarder(session.pooled.getMetaData()) {
       @Override
       @Nullable Object handle(Object proxy, Method method, Object[] arguments) throws SQLException {
-        return method.getName().equals("getConnection") ? connection : forward(method, arguments);
+        Object answer =
+            method.getName().equals("getConnection") ? connection : forward(method, arguments);
+        if (answer instanceof ResultSet rows
+            && ABOUT_KEYS.contains(method.getName())
+            && !rows.isBeforeFirst()) {
+          String stored =
+              session.source.catalog.listing(session.driver).storedName(arguments[1], arguments[2]);
+          if (stored != null) {
+            rows.close();
+            arguments[2] = stored;
+            return forward(method, arguments);
+          }
+        }
+        return answer;
       }
     }.as(DatabaseMetaData.class);
   }

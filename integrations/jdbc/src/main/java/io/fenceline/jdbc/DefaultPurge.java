@@ -58,7 +58,11 @@ final class DefaultPurge implements Purger.Sweep {
       throw new InterruptedException("a purge would end the application's transactions");
     }
     var source = new GuardedDataSource(guard, database);
-    SQLException failure = null;
+    SQLException failure =
+        haveCommitsEnded(source)
+            ? null
+            : new SQLException(
+                "a commit stands still in the server, and may yet store a revoked row");
     for (Catalog.Table table : source.tables()) {
       try {
         if (table.isPurged()) {
@@ -73,6 +77,14 @@ final class DefaultPurge implements Purger.Sweep {
     }
     if (failure != null) {
       throw failure;
+    }
+  }
+
+  /** A sweep that fails is repeated, so a row that a frozen server stores late is purged too. */
+  private static boolean haveCommitsEnded(GuardedDataSource source) throws SQLException {
+    try (Permit.Scope own = Gate.exempt();
+        Session session = source.openSession()) {
+      return session.ask("fenceline_guard.await_commits()");
     }
   }
 

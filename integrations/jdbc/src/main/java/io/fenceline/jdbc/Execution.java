@@ -2,18 +2,21 @@ package io.fenceline.jdbc;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Observing;
 import io.fenceline.jdbc.Reports.Fact;
 import io.fenceline.jdbc.StatementCheck.Outcome;
 import io.fenceline.jdbc.StatementCheck.Request;
 import io.fenceline.jdbc.StatementCheck.Work;
 import io.fenceline.jdbc.StatementServer.Answer;
 import io.fenceline.jdbc.StatementServer.Rows;
+import java.nio.charset.StandardCharsets;
 import java.sql.CallableStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -48,9 +51,6 @@ final class Execution implements StatementServer {
 
   private boolean ownsTransaction;
   private boolean isKnownPlannable;
-
-  /** Whether it has tickets, and its role could make a call that no commit checks. */
-  private boolean mayMakeLastingCall;
 
   /** The driver's own complaint about a run that the server finished, as that it gave no rows. */
   private @Nullable SQLException complaint;
@@ -211,7 +211,8 @@ final class Execution implements StatementServer {
         ownsTransaction || (isControl && !transaction.hasRun) ? "" : transaction.forbidCommit();
     transaction.hasRun |= !isControl;
     // Nothing shows a notification before the commit sends it.
-    transaction.wrote |= !isControl && mayNotify();
+    transaction.namedNotification |= !isControl && mayNotify();
+    transaction.wrote |= transaction.namedNotification;
     if (isControl || !session.source.catalog.listing(session.driver).isInstalled()) {
       if (!first.isEmpty()) {
         send(first).orThrow();
@@ -230,10 +231,12 @@ final class Execution implements StatementServer {
   /** Runs it under a check, in the open transaction. */
   Outcome checked(Request request, String first) throws SQLException, Refused {
     Transaction transaction = session.transaction();
-    mayMakeLastingCall =
-        transaction.hasTickets()
-            && session.source.catalog.listing(session.driver).allowsLastingCalls();
-    var check = new StatementCheck(session.source.guard, this, request, transaction.hidden);
+    if (Observing.isOn()) {
+      Rehearsal.once(session, sql, request, this::planOf);
+    }
+    var check =
+        new StatementCheck(
+            session.source.guard, this, request, transaction.hidden, HeldRows.current());
     try {
       Outcome outcome = check.run(first);
       transaction.join(outcome.commitUnder());
@@ -269,7 +272,7 @@ final class Execution implements StatementServer {
     send("SAVEPOINT fenceline").orThrow();
     boolean planned = false;
     try {
-      planned = planOfFirst() != null;
+      planned = planOf(sql) != null;
     } catch (SQLException failure) {
       // A later statement may need what an earlier one makes.
       if (session.transaction().isSensitive() || !StatementCheck.mayBeOfARow(failure)) {
@@ -287,7 +290,7 @@ final class Execution implements StatementServer {
 
   @Override
   public Answer run(String first, String[] parameters, boolean whole) throws SQLException {
-    if (mayMakeLastingCall) {
+    if (session.transaction().hasTickets()) {
       beginUnlessLasting(first, parameters);
     } else {
       send(first, parameters).orThrow();
@@ -299,9 +302,10 @@ final class Execution implements StatementServer {
 
   /** Such a call acts whenever its statement runs, which may be after the receipt. */
   private void beginUnlessLasting(String first, String[] parameters) throws SQLException {
-    String[] all = Stream.concat(Stream.of(parameters), Stream.of(sql)).toArray(String[]::new);
+    String hex = HexFormat.of().formatHex(sql.getBytes(StandardCharsets.UTF_8));
+    String[] all = Stream.concat(Stream.of(parameters), Stream.of(hex)).toArray(String[]::new);
     Reports search = new Reports(null);
-    search.add(send(first + "; SELECT fenceline_guard.report_lasting(?)", all).orThrow());
+    search.add(send(first + "; SELECT fenceline_guard.report_lasting_call(?)", all).orThrow());
     if (search.lastingCall != null) {
       SqlStates.refuseUnlessObserving(StatementCheck.lastingCall(search.lastingCall));
     }
@@ -351,14 +355,17 @@ final class Execution implements StatementServer {
 
   @Override
   public @Nullable String explain() throws SQLException {
-    return isSeveral || driver.statement instanceof CallableStatement ? null : planOfFirst();
+    return isSeveral || driver.statement instanceof CallableStatement ? null : planOf(sql);
   }
 
-  /** Null if a statement has no plan, which leaves the transaction to be rolled back. */
-  private @Nullable String planOfFirst() throws SQLException {
+  /**
+   * That of the first statement. Null if one has no plan, which leaves the transaction to be rolled
+   * back.
+   */
+  private @Nullable String planOf(String text) throws SQLException {
     try {
       return driver
-          .explain(sql, batch.isEmpty() ? driver.parameters() : batch.get(0).parameters())
+          .explain(text, batch.isEmpty() ? driver.parameters() : batch.get(0).parameters())
           .get(0);
     } catch (SQLException failure) {
       if (!PSQLState.SYNTAX_ERROR.getState().equals(failure.getSQLState())) {

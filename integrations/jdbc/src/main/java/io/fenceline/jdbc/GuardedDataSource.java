@@ -67,6 +67,11 @@ public final class GuardedDataSource implements DataSource {
     return tables().stream().filter(Catalog.Table::isUsable).map(Catalog.Table::quoted).toList();
   }
 
+  /** Those that it purges without being asked. */
+  public List<String> purgedTables() throws SQLException {
+    return tables().stream().filter(Catalog.Table::isPurged).map(Catalog.Table::quoted).toList();
+  }
+
   /** Whether a statement has failed on another cluster's rows, as all from before a restore are. */
   public boolean hasMetForeignRows() {
     return hasMetForeignRows;
@@ -84,7 +89,7 @@ public final class GuardedDataSource implements DataSource {
     return ConnectionProxy.of(openSession());
   }
 
-  private Session openSession() throws SQLException {
+  Session openSession() throws SQLException {
     try (Permit.Scope own = Gate.exempt()) {
       return new Session(this, pool.getConnection());
     }

@@ -268,7 +268,9 @@ public final class GuardedTable<R extends Record> {
     List<Ticketed<R>> rows = new ArrayList<>();
     while (rows.size() < Borrowed.FETCH_ROWS && result.next()) {
       Ticketed<R> row = format.read(result, lineage.shared()).checkedBy(guard);
-      rows.add(app == null ? row : row.and(app));
+      if (!HeldRows.omits(guard, row.tickets(), lineage.skipping())) {
+        rows.add(app == null ? row : row.and(app));
+      }
     }
     return rows;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLInputFactory;
 import javax.xml.stream.XMLStreamConstants;
@@ -133,6 +134,18 @@ final class Plan {
     return !names.contains("*") && names.stream().noneMatch(name -> top.mentions(name + "("));
   }
 
+  /** The same for the conditions of its scans of protected tables. */
+  boolean scansCallNoneOf(Set<String> names) {
+    String conditions =
+        nodes.stream()
+            .map(node -> text(node, "Filter"))
+            .filter(FILTER.asPredicate())
+            .collect(Collectors.joining(" "));
+    return (conditions.contains("SubPlan") || names.contains("*"))
+        ? callsNoneOf(names)
+        : names.stream().noneMatch(name -> conditions.contains(name + "("));
+  }
+
   /**
    * Whether each row of the result holds the tickets of every protected row that its values are
    * from.
@@ -176,6 +189,25 @@ final class Plan {
   /** Whether it writes one table, and what that returns goes straight to the client. */
   boolean isOneWrite() {
     return type(top).equals("ModifyTable") && writeNodes().size() == 1;
+  }
+
+  /**
+   * One use of a table.
+   *
+   * @param operation such as "Insert", or nothing for a scan
+   */
+  record Use(String schema, String table, String operation) {}
+
+  List<Use> uses() {
+    return nodes.stream()
+        .filter(node -> !text(node, "Relation-Name").isEmpty())
+        .map(node ->
+            new Use(
+                text(node, "Schema"),
+                text(node, "Relation-Name"),
+                type(node).equals("ModifyTable") ? text(node, "Operation") : ""))
+        .distinct()
+        .toList();
   }
 
   private List<Element> writeNodes() {

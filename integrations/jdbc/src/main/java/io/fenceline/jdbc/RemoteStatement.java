@@ -84,6 +84,7 @@ public final class RemoteStatement implements AutoCloseable {
   private final BlockingQueue<Object> steps = new LinkedBlockingQueue<>();
 
   private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+  private final HeldRows omissions = new HeldRows(null);
   private final Thread thread;
   private final boolean isQuery;
   private boolean isOver;
@@ -94,14 +95,21 @@ public final class RemoteStatement implements AutoCloseable {
    * @param work for a write, the tickets that it runs under. Null stands for a query, whose
    *     transaction must then be rolled back. Only a query's rows may be used.
    * @param bound the tickets in the statement's parameters
+   * @param omitsHeld whether a query is to leave out the rows that are on hold
    */
   public RemoteStatement(
-      Guard guard, @Nullable List<Ticket> work, List<Ticket> bound, ThreadFactory threads) {
+      Guard guard,
+      @Nullable List<Ticket> work,
+      List<Ticket> bound,
+      boolean omitsHeld,
+      ThreadFactory threads) {
     isQuery = work == null;
     var request =
         new StatementCheck.Request(
             work == null ? null : new StatementCheck.Work(work, true), bound, !isQuery, 1, true);
-    var check = new StatementCheck(guard, new Relay(), request, new HashSet<>());
+    var check =
+        new StatementCheck(
+            guard, new Relay(), request, new HashSet<>(), omitsHeld ? omissions : null);
     thread = threads.newThread(() -> steps.add(lastStep(check)));
   }
 
@@ -117,6 +125,11 @@ public final class RemoteStatement implements AutoCloseable {
     }
     replies.add(reply);
     return take();
+  }
+
+  /** Once it is done, as {@link HeldRows#count}. */
+  public int omitted() {
+    return omissions.count();
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What the server said about one run of a statement. A line's first letter is its kind. */
@@ -162,8 +163,8 @@ final class Reports {
   }
 
   /** The lines for the rows that were read and have none of these tickets, up to about 8 MB. */
-  List<String> readLines(Set<Ticket> hidden) {
-    var live = read.stream().filter(row -> readable(row).stream().noneMatch(hidden::contains));
+  List<String> readLines(Predicate<Ticket> isHidden) {
+    var live = read.stream().filter(row -> readable(row).stream().noneMatch(isHidden));
     return live.limit(200_000).map(row -> 'R' + row).toList();
   }
 

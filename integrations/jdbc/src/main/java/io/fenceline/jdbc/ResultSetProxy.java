@@ -104,9 +104,7 @@ final class ResultSetProxy extends Forwarder {
       boolean found;
       do {
         found = advance(rows::next);
-      } while (found
-          && !session.source.guard.findRevoked(ticketsOfRow(lineage.shared())).isEmpty()
-          && skips());
+      } while (found && passesOver(ticketsOfRow(lineage.shared())));
       ahead = new Ahead(DriverStatement.row(rows));
       DriverStatement.showRow(rows, current);
     }
@@ -188,7 +186,7 @@ final class ResultSetProxy extends Forwarder {
     try {
       guard.check(tickets);
     } catch (Refused refused) {
-      if (refused.ticket() == null || !skips()) {
+      if (refused.isHeld() ? !omits(tickets) : refused.ticket() == null || !skips()) {
         throw refused;
       }
       return refused;
@@ -202,6 +200,14 @@ final class ResultSetProxy extends Forwarder {
     }
     checkedAt = position;
     return null;
+  }
+
+  private boolean passesOver(List<Ticket> tickets) throws SQLException {
+    return session.source.guard.findRevoked(tickets).isEmpty() ? omits(tickets) : skips();
+  }
+
+  private boolean omits(List<Ticket> tickets) throws SQLException {
+    return HeldRows.omits(session.source.guard, tickets, this::skips);
   }
 
   private boolean skips() throws SQLException {

@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.PgArray;
 
@@ -72,7 +71,7 @@ final class RunSettings {
     writes = request.writes();
   }
 
-  String[] parameters(Set<Ticket> hidden) {
+  String[] parameters(Collection<Ticket> hidden) {
     List<Object> options = new ArrayList<>();
     Collections.addAll(options, "batched_pages", batchedPages, "scanned_pages", scannedPages);
     add(options, "work", request.work() == null ? null : array(request.work().tickets()));

@@ -150,6 +150,7 @@ final class Session implements AutoCloseable {
       if (abort != null && !SqlStates.OUTCOME_UNKNOWN.equals(failure.getSQLState())) {
         throw refusal(during, abort);
       }
+      source.scope.failed(failure);
       if (SqlStates.UNCHECKED.equals(failure.getSQLState())) {
         source.catalog.forget();
       }
@@ -239,6 +240,7 @@ final class Session implements AutoCloseable {
         && !source.catalog.load(driver).isInstalled()) {
       throw SqlStates.unchecked(CommitWindow.NOT_INSTALLED);
     }
+    NotifyLock.awaitHolder(this);
     new GuardedCommit(source.guard, source.clock, driver).commit(tickets, window);
   }
 

@@ -78,7 +78,11 @@ final class StatementCheck {
   private final StatementServer server;
   private final Request request;
   private final Set<Ticket> hidden;
+  private final @Nullable HeldRows omissions;
   private final RunSettings settings;
+
+  /** The held tickets that are hidden from this statement alone. */
+  private final Set<Ticket> omitted = new HashSet<>();
 
   private Reports reports = new Reports(null);
 
@@ -101,8 +105,15 @@ final class StatementCheck {
    * Prepares a check.
    *
    * @param hidden tickets that are known to be revoked, to which it adds
+   * @param omissions null unless the caller has asked that held rows be left out
    */
-  StatementCheck(Guard guard, StatementServer server, Request request, Set<Ticket> hidden) {
+  StatementCheck(
+      Guard guard,
+      StatementServer server,
+      Request request,
+      Set<Ticket> hidden,
+      @Nullable HeldRows omissions) {
+    this.omissions = omissions;
     this.guard = guard;
     this.server = server;
     this.request = request;
@@ -140,7 +151,8 @@ final class StatementCheck {
   private Outcome runUntilSettled(String first) throws SQLException, Refused {
     for (int run = 0; run < MAX_RUNS; run++) {
       String begin = (run == 0 ? first : UNDO + discard()) + BEGIN;
-      String[] parameters = settings.parameters(hidden);
+      String[] parameters =
+          settings.parameters(Stream.concat(hidden.stream(), omitted.stream()).toList());
       boolean whole = settings.fetchesWhole;
       Answer answer = server.run(begin, parameters, whole);
       reports = new Reports(reports);
@@ -153,6 +165,9 @@ final class StatementCheck {
       }
       Outcome outcome = mustRunAgain(failure) ? null : finish();
       if (outcome != null) {
+        if (omissions != null) {
+          omissions.add(omitted);
+        }
         return outcome;
       }
       requireNoSessionLock(parameters, whole);
@@ -244,18 +259,19 @@ final class StatementCheck {
         guard.findHeld(met).stream()
             .mapToObj(met::get)
             .collect(Collectors.toCollection(HashSet::new));
-    if (!held.isEmpty() && failure == null) {
+    if (!held.isEmpty() && failure == null && !mayHaveUsedScannedRows()) {
       held.retainAll(new HashSet<>(reports.used()));
     }
-    boolean metRevoked = hideRevoked(met);
+    Rows rows = failure == null && reports.usedProtected() ? server.rows() : null;
+    boolean hidesMore = hideRevoked(met);
+    hidesMore |= omit(held);
     boolean wasSurvey = settings.surveyShare > 0;
     boolean wasStopped = reports.has(Fact.LARGE);
     // A limit or an error shows only a few revoked rows at a time.
-    boolean surveys = metRevoked && !wasSurvey && !wasStopped && ++misses > 1;
+    boolean surveys = hidesMore && !wasSurvey && !wasStopped && ++misses > 1;
     settings.surveyShare = surveys ? Math.pow(8, 1 - misses) : 0;
-    Rows rows = failure == null && reports.usedProtected() ? server.rows() : null;
     if (wasStopped && settings.scannedPages == RunSettings.ALL_PAGES) {
-      if (!wasSurvey && !metRevoked) {
+      if (!wasSurvey && !hidesMore) {
         throw undone(
             SqlStates.unchecked(
                 "this statement meets too many rows of different grants to check; narrow it, or page by key"));
@@ -268,9 +284,16 @@ final class StatementCheck {
     } else if (wasStopped || (rows != null && rows.isUnfinished() && settings.mode != Mode.QUIET)) {
       chooseModeForLarge(rows);
       return true;
-    } else if (wasSurvey || metRevoked) {
+    } else if (wasSurvey || hidesMore) {
       settings.batchedPages = settings.batchedPages == 0 ? 0 : RunSettings.ALL_PAGES;
       keepReports(wasSurvey);
+      return true;
+    } else if (settings.mode != Mode.EARLY && reports.isNested()) {
+      // A function may have caught the error of a row that was not reported.
+      settings.mode = Mode.EARLY;
+      settings.scannedPages = RunSettings.ALL_PAGES;
+      settings.known = List.of();
+      settings.fetchesWhole = true;
       return true;
     } else if (reports.batchedPages > 0 && reports.isNested()) {
       // A function may have caught an error, and its rollback would have lost reports.
@@ -300,7 +323,10 @@ final class StatementCheck {
     boolean isOneLargeScan =
         settings.mode == Mode.LATE && request.statements == 1 && !reports.isNested();
     boolean helps = isOneLargeScan && !wasSurvey && settings.surveyShare == 0;
-    settings.known = helps ? reports.readLines(hidden) : List.of();
+    settings.known =
+        helps
+            ? reports.readLines(ticket -> hidden.contains(ticket) || omitted.contains(ticket))
+            : List.of();
   }
 
   private void chooseModeForLarge(@Nullable Rows unfinished) throws SQLException {
@@ -396,10 +422,29 @@ final class StatementCheck {
 
   /** The server would refuse a stream that first used a protected table in a later batch. */
   private boolean mayReadLater() throws SQLException {
+    Plan plan = planKeepingRun();
+    return plan != null && plan.readsProtected();
+  }
+
+  /**
+   * Whether a row that failed its conditions may still have left a trace: in an error that a
+   * function caught, or by a condition that has side effects.
+   */
+  private boolean mayHaveUsedScannedRows() throws SQLException {
+    if (reports.isNested()) {
+      return true;
+    }
+    Reports names = new Reports(null);
+    names.add(server.send("SELECT fenceline_guard.report_volatile()").orThrow());
+    Plan plan = planKeepingRun();
+    return plan == null || !plan.scansCallNoneOf(names.volatileNames);
+  }
+
+  private @Nullable Plan planKeepingRun() throws SQLException {
     server.send("SAVEPOINT fenceline").orThrow();
     Plan plan = Plan.parse(server.explain());
     server.send("ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
-    return plan != null && plan.readsProtected();
+    return plan;
   }
 
   private boolean staysQuiet(@Nullable Rows rows) {
@@ -474,6 +519,27 @@ final class StatementCheck {
     List<Ticket> revoked = guard.findRevoked(met).stream().mapToObj(met::get).toList();
     hidden.addAll(revoked);
     return !revoked.isEmpty();
+  }
+
+  /**
+   * Hides those tickets too, if the caller has asked for that and the statement only reads. A write
+   * would take a hidden row for a revoked one, and delete it if it were in the way.
+   */
+  private boolean omit(Set<Ticket> held) throws SQLException, Refused {
+    if (omissions == null || (held.isEmpty() && omitted.isEmpty())) {
+      return false;
+    }
+    boolean onlyReads = !reports.has(Fact.NESTED_WRITE) && (!omitted.isEmpty() || isPureQuery());
+    boolean hidesMore = omitted.addAll(held);
+    if (!onlyReads) {
+      throw undone(Refused.held(omitted.iterator().next()));
+    }
+    return hidesMore;
+  }
+
+  private boolean isPureQuery() throws SQLException {
+    Plan plan = planIfPure();
+    return plan != null && !plan.writes() && !plan.hidesExpressions();
   }
 
   /** Takes back the run, and leaves the tables closed to whatever comes next. */

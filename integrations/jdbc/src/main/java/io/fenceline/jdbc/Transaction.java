@@ -25,7 +25,10 @@ final class Transaction {
   /** Whether it is known to have written, or may have queued a notification. */
   volatile boolean wrote;
 
-  /** Whether it had not when its last checked statement ended. */
+  /** Whether a statement's text has shown that it may notify. */
+  volatile boolean namedNotification;
+
+  /** Whether it had not written when its last checked statement ended. */
   volatile boolean seemsUnwritten;
 
   /** Whether the application has run anything in it that could write. */

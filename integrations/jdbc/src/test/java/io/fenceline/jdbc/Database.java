@@ -32,6 +32,9 @@ abstract class Database {
   /** The tag of a class that runs on the newest PostgreSQL. */
   static final String NEWEST = "newest-postgres";
 
+  static final String NOTIFY_LOCKS =
+      "SELECT count(*) FROM pg_locks WHERE locktype = 'object' AND objid = 0";
+
   static TestCluster cluster;
   static TestPostgres postgres;
   static TestHost testHost;
@@ -134,5 +137,16 @@ abstract class Database {
     FutureTask<T> task = new FutureTask<>(call);
     Threads.start(task);
     return task;
+  }
+
+  /**
+   * Has a session keep the lock of NOTIFY, as it waits for a standby, until that is set to none.
+   */
+  static void holdLockOfNotify() throws Exception {
+    setStandby("absent");
+    String notifying = "SELECT pg_logical_emit_message(true, 'x', ''), pg_notify('other', '')";
+    var unused =
+        inBackground(() -> postgres.number("SELECT count(*) FROM (" + notifying + ") AS sent"));
+    await().until(() -> postgres.number(NOTIFY_LOCKS + " AND granted") == 1);
   }
 }

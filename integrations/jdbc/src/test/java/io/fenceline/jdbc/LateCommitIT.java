@@ -32,9 +32,6 @@ import org.postgresql.jdbc.AutoSave;
 
 /** Each test holds a write up somewhere, completes a revoke, and then lets the write go on. */
 class LateCommitIT extends Database {
-  private static final String NOTIFY_LOCKS =
-      "SELECT count(*) FROM pg_locks WHERE locktype = 'object' AND objid = 0";
-
   @Test
   void aWriteThatWaitsForALockLosesOnlyItsRevokedRows() throws Exception {
     var rows = List.of(row("lock", 1), row("bystander", 2));
@@ -221,11 +218,7 @@ class LateCommitIT extends Database {
     var rows = List.of(row("notify", 2));
     Future<BitSet> write;
     try {
-      setStandby("absent");
-      String notifying = "SELECT pg_logical_emit_message(true, 'x', ''), pg_notify('other', '')";
-      var unused =
-          inBackground(() -> postgres.number("SELECT count(*) FROM (" + notifying + ") AS sent"));
-      await().until(() -> postgres.number(NOTIFY_LOCKS + " AND granted") == 1);
+      holdLockOfNotify();
       write = inBackground(() -> notes.putAll(rows));
       await()
           .pollInterval(Duration.ofMillis(10))
@@ -237,6 +230,34 @@ class LateCommitIT extends Database {
     await().until(write::isDone);
     assertThat(stored()).isEqualTo(1);
     assertThatThrownBy(write::get).hasMessageContaining("missed its window");
+  }
+
+  @Test
+  void norCanOneThatIsKnownAndSoWaitsForThatLockBeforeItsCheck() throws Exception {
+    postgres.execute(
+        """
+        CREATE FUNCTION ring() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN NOTIFY changed; RETURN NULL; END';
+        CREATE TRIGGER ring AFTER INSERT ON notes_stored EXECUTE FUNCTION ring()
+        """);
+    notes = open(guard, postgres.port());
+    notes.put(row("notified", 1));
+    var rows = List.of(row("notify", 2));
+    Future<BitSet> write;
+    try {
+      holdLockOfNotify();
+      write = inBackground(() -> notes.putAll(rows));
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .until(() ->
+              write.isDone() || postgres.number(sessions() + " AND query ~ 'AS notifier'") == 1);
+      cluster.revoke("notify", "labs");
+    } finally {
+      setStandby("");
+    }
+    await().until(write::isDone);
+    assertThat(stored()).isEqualTo(1);
+    assertThat(write.get().stream()).as("the rows left out as revoked").containsExactly(0);
   }
 
   @Test

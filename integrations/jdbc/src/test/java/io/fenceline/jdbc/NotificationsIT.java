@@ -1,7 +1,9 @@
 package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.guard.Gate;
 import java.sql.Connection;
@@ -156,5 +158,19 @@ class NotificationsIT extends Patients {
     cluster.revoke(patient, "again");
     SQLException failure = catchThrowableOfType(SQLException.class, on::commit);
     return failure == null ? "" : failure.getSQLState();
+  }
+
+  @Test
+  void aValidCommitOutlastsAWaitForTheLockOfNotify() throws Exception {
+    try {
+      holdLockOfNotify();
+      var commit = inBackground(() -> catchThrowable(() -> run("NOTIFY changed")));
+      String outwaited = sessions() + " AND xact_start < now() - interval '2 s'";
+      await().until(() -> commit.isDone() || postgres.number(outwaited) == 1);
+      setStandby("");
+      assertThat(commit.get()).as("a valid commit that waited").isNull();
+    } finally {
+      setStandby("");
+    }
   }
 }

@@ -381,4 +381,67 @@ class PlainConnectionsIT extends Patients {
       assertThat(count("plain")).as("the rows after the receipt").isZero();
     }
   }
+
+  @Test
+  void aPlainConnectionsCallThatNoRollbackUndoesIsNotMadeAfterTheReceipt() throws Exception {
+    create("CREATE SEQUENCE numbers");
+    String sql = "SELECT setval('numbers', 888) FROM pg_advisory_xact_lock(1)";
+    try (Connection blocker = hold("SELECT pg_advisory_xact_lock(1)");
+        Connection plain = direct("").getConnection()) {
+      var call =
+          inBackground(() -> catchThrowable(() -> guard.run(bob, permit -> run(plain, sql))));
+      String waiting = sessions() + " AND wait_event = 'advisory'";
+      await().until(() -> call.isDone() || postgres.number(waiting) == 1);
+      plain.abort(Runnable::run);
+      assertThat(call.get()).hasMessageContainingAll("may call setval", "Gate.exempt()");
+      cluster.revoke(patient, "bob");
+      blocker.rollback();
+    }
+    await().until(() -> postgres.number(sessions() + " AND state <> 'idle'") == 0);
+    assertThat(postgres.number("SELECT last_value FROM s.numbers"))
+        .as("the sequence after the receipt")
+        .isNotEqualTo(888);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"statement", "batch", "copy", "commit"})
+  void norIsOneThatATriggerWouldMake(String form) throws Exception {
+    create(
+        """
+        CREATE SEQUENCE numbers; SELECT fenceline_guard.declare_no_patient_data('plain');
+        CREATE FUNCTION keep() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN PERFORM setval('s.numbers', NEW.n + 887); RETURN NEW; END$$;
+        CREATE TRIGGER keep BEFORE INSERT ON plain FOR EACH ROW EXECUTE FUNCTION keep()
+        """);
+    try (Connection plain = direct("").getConnection()) {
+      assertThatThrownBy(() -> write(plain, form)).hasMessageContaining("may call setval");
+      assertThat(postgres.number("SELECT last_value FROM s.numbers")).isOne();
+      create("DROP TRIGGER keep ON plain");
+      write(plain, form);
+    }
+    assertThat(count("plain")).isOne();
+  }
+
+  @Test
+  void theSearchForSuchCallsLeavesTheIsolationLevelToBeSet() throws Exception {
+    String set = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE";
+    try (Connection plain = direct("").getConnection()) {
+      guard.run(
+          cy,
+          permit -> {
+            for (String sql : List.of("BEGIN", "/* first */ " + set, "TABLE plain", "COMMIT")) {
+              run(plain, sql);
+            }
+            plain.setAutoCommit(false);
+            run(plain, set + "; TABLE plain");
+            assertThat(run(plain, "SHOW transaction_isolation")).containsExactly("serializable");
+          });
+    }
+  }
+
+  @Test
+  void aGuardedConnectionRefusesSuchACallAsSoonAsItsRoleCouldMakeIt() throws Exception {
+    run("TABLE plain");
+    create("CREATE SEQUENCE numbers");
+    assertFails("SELECT setval('numbers', 888)", "may call setval");
+  }
 }

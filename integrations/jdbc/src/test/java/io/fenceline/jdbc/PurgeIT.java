@@ -457,6 +457,107 @@ class PurgeIT extends Patients {
     assertThat(run("SELECT parent FROM bills")).containsExactly("1");
   }
 
+  /**
+   * The server stands still after its check of the time, in a trigger that defers itself into the
+   * commit and polls for a lock. No timer ends that, as none acts in a frozen server. The trigger
+   * defers itself each time that the window is opened, which a first commit may do several times.
+   */
+  @Test
+  void aRowThatAServerStoresAfterStandingStillIsNeverReadAndIsPurgedWithNoFurtherRevoke()
+      throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, value int, tickets text[] NOT NULL);
+        CREATE TABLE steps (n int); SELECT fenceline_guard.declare_no_patient_data('steps');
+        CREATE FUNCTION stand() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+          IF current_query() !~ 'COMMIT' THEN SET CONSTRAINTS stand DEFERRED; INSERT INTO steps VALUES (2); RETURN NULL; END IF;
+          WHILE NOT pg_try_advisory_xact_lock(1) LOOP PERFORM pg_sleep(0.1); END LOOP;
+          RETURN NULL; END$$;
+        CREATE CONSTRAINT TRIGGER stand AFTER INSERT ON steps INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION stand()
+        """,
+        "t");
+    connection.setAutoCommit(false);
+    run("INSERT INTO t VALUES (3, 5, $CY)");
+    run("INSERT INTO steps VALUES (1)");
+    try (var single =
+            pool(postgres.port(), 1, "&currentSchema=s&ApplicationName=purger" + BY_DEFAULT);
+        Guard own = testHost.guard("late");
+        Connection blocker = hold("SELECT pg_advisory_xact_lock(1)")) {
+      var commit = inBackground(() -> catchThrowable(connection::commit));
+      awaitWaiting("PgSleep");
+      cluster.revoke(patient, "cy");
+      new GuardedDataSource(own, single).verify();
+      // A purger that saw no such commit would have made its last sweep long before.
+      String late =
+          sessions()
+              + " AND application_name = 'purger' AND query_start > backend_start + interval '9 s'";
+      await().atMost(PATIENCE).until(() -> postgres.number(late) > 0);
+      blocker.rollback();
+      commit.get();
+      assertThat(run("TABLE t")).isEmpty();
+      await().atMost(PATIENCE).until(() -> count("steps") > 0 && count("t") == 0);
+    }
+    awaitNoPurger();
+  }
+
+  @Test
+  void aTableWhosePoliciesHideRowsFromEveryPurgerIsRefusedAtStartUp() throws Exception {
+    create(
+        """
+        CREATE ROLE landlord; GRANT ALL ON SCHEMA s TO landlord; SET ROLE landlord; %s; INSERT INTO t VALUES (0, $BOB);
+        CREATE POLICY tenant ON t USING (id > 1); ALTER TABLE t ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; RESET ROLE;
+        CREATE ROLE sweeper LOGIN; GRANT USAGE ON SCHEMA s TO sweeper; GRANT SELECT, DELETE ON t TO sweeper; SELECT fenceline_guard.hide_values('sweeper')
+        """
+            .formatted(ONE_REVOKED),
+        "t");
+    try (Guard own = testHost.guard("tenants")) {
+      var tenant = new GuardedDataSource(own, direct(BY_DEFAULT));
+      assertThatThrownBy(tenant::verify)
+          .hasMessageContainingAll("no component may purge", "USING (true)");
+      create(
+          "SELECT fenceline_guard.begin_migration(); CREATE POLICY sweeping ON t TO sweeper USING (true)");
+      assertThatThrownBy(tenant::verify).hasMessageContaining("give landlord a policy");
+      create(
+          "SELECT fenceline_guard.begin_migration(); ALTER POLICY sweeping ON t TO sweeper, landlord");
+      tenant.verify();
+    }
+    awaitNoPurger();
+    assertThat(new TablePurge(guard, source("&user=sweeper"), "t").run()).isOne();
+    assertThat(count("t")).isOne();
+    assertThat(run("TABLE t")).as("what the tenant sees").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ON DELETE CASCADE",
+        "ON DELETE SET NULL DEFERRABLE",
+        "DEFERRABLE INITIALLY DEFERRED"
+      })
+  void anyKeyFromATableThatTheOwnerCannotReadIsFollowedOrRefusedAtStartUp(String action)
+      throws Exception {
+    create(
+        """
+        DO $$BEGIN CREATE ROLE wards; CREATE ROLE claims; EXCEPTION WHEN duplicate_object THEN END$$; GRANT ALL ON SCHEMA s TO wards, claims;
+        SET ROLE wards; %s, (2, $ANN), (3, $ANN); GRANT REFERENCES, TRIGGER ON t TO claims;
+        SET ROLE claims; CREATE TABLE bills (parent int REFERENCES t %s, tickets text[] NOT NULL); INSERT INTO bills VALUES (1, $BOB), (2, $ANN); RESET ROLE
+        """
+            .formatted(ONE_REVOKED, action),
+        "bills",
+        "t");
+    if (action.startsWith("DEFERRABLE")) {
+      try (Connection own = direct(BY_DEFAULT).getConnection()) {
+        String omissions = "SELECT why FROM fenceline_guard.omissions()";
+        assertThat(run(own, omissions))
+            .anyMatch(why -> why.contains("grant wards SELECT and DELETE"));
+        postgres.execute("GRANT SELECT, DELETE ON s.bills_stored TO wards");
+        assertThat(run(own, omissions)).isEmpty();
+      }
+    }
+    assertThat(purge("t")).isEqualTo(2);
+    assertThat(run("SELECT parent FROM bills")).containsExactly("1");
+  }
+
   private static void awaitNoPurger() {
     await()
         .atMost(PATIENCE)

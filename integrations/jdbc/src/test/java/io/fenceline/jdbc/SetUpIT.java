@@ -98,6 +98,29 @@ class SetUpIT extends Patients {
     assertRefusedEverywhere("create it on");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEnableInTheTransactionOfProtectIsNoticed(boolean enables) throws Exception {
+    create(
+        "DROP TABLE t_stored CASCADE; CREATE TABLE t (id int, tickets text[] NOT NULL); INSERT INTO t VALUES (1, $BOB); CREATE POLICY staged ON t USING (id > 1)");
+    postgres.execute(
+        "SELECT fenceline_guard.protect('s.t')"
+            + (enables ? "; ALTER TABLE s.t_stored ENABLE ROW LEVEL SECURITY" : ""));
+    if (enables) {
+      assertRefusedEverywhere("enforce_policies");
+    } else {
+      assertThat(run("SELECT id FROM t")).containsExactly("1");
+    }
+  }
+
+  @Test
+  void theDriverFindsTheKeysUnderTheTablesOwnName() throws Exception {
+    var keys = connection.getMetaData().getPrimaryKeys(null, "s", "t");
+    assertThat(keys.next() ? keys.getString("COLUMN_NAME") : "none").isEqualTo("id");
+    assertThat(connection.getMetaData().getIndexInfo(null, null, "t", true, true).next()).isTrue();
+    assertThat(connection.getMetaData().getPrimaryKeys(null, "public", "t").next()).isFalse();
+  }
+
   private void assertRefusedEverywhere(String remedy) {
     assertFails("SELECT id FROM t", remedy);
     assertFails("DELETE FROM t", remedy);
@@ -126,14 +149,25 @@ class SetUpIT extends Patients {
 
   @Test
   void anObservingGuardReportsWhatTheLibraryWouldRefuse(@TempDir Path logs) throws Exception {
-    create("CREATE SEQUENCE numbers");
+    create(
+        "CREATE SEQUENCE numbers; CREATE TABLE later (n int PRIMARY KEY, body text); CREATE TABLE totals (n int); CREATE TABLE fine (n int)");
+    postgres.declareNoPatientData("s.later", "s.totals");
     postgres.execute("REVOKE DELETE ON s.t FROM component");
     Path host = testHost.directory();
     try (Child service =
         Child.java(logs.resolve("log"), Observed.class.getName(), host, postgres.port(), bob)) {
       service.finish();
       assertThat(service.output()).contains("no component may purge", "may call setval");
+      assertThat(service.output())
+          .contains(
+              "an insert that sets no column \"tickets\" once later is protected",
+              "an update that does not set \"tickets\"",
+              "a copy into totals without the tickets once later is protected",
+              "needs a table and not a view, unless it names NAME_stored, once later is protected")
+          .doesNotContain("once fine is", "once t_stored is");
     }
+    assertThat(count("later")).isOne();
+    assertThat(count("totals")).isOne();
     assertThat(postgres.number("SELECT last_value FROM s.numbers")).isEqualTo(7);
   }
 
@@ -148,9 +182,18 @@ class SetUpIT extends Patients {
         var source = new GuardedDataSource(own, direct);
         source.verify();
         try (Connection database = source.getConnection()) {
-          own.run(
-              Ticket.parse(arguments[2]),
-              permit -> database.createStatement().execute("SELECT setval('s.numbers', 7)"));
+          for (String sql :
+              List.of(
+                  "SELECT setval('s.numbers', 7)",
+                  "INSERT INTO s.later VALUES (1)",
+                  "UPDATE s.later SET body = ''",
+                  "INSERT INTO s.totals SELECT n FROM s.later",
+                  "SELECT body FROM s.later GROUP BY n",
+                  "SELECT n FROM s.fine GROUP BY n",
+                  "TABLE s.t",
+                  "ANALYZE s.fine")) {
+            own.run(Ticket.parse(arguments[2]), permit -> database.createStatement().execute(sql));
+          }
         }
       }
     }

@@ -82,8 +82,14 @@ final class PostgresCalls {
         // Any that a row gets is checked when the server reports it.
       }
     }
-    var check = new RemoteStatement(guard, work, bound, Thread.ofVirtual().factory());
-    return step(statements.add(new Statement(check), marker), check::first);
+    var check =
+        new RemoteStatement(
+            guard,
+            work,
+            bound,
+            body.path("omit_held").booleanValue(),
+            Thread.ofVirtual().factory());
+    return step(statements.add(new Statement(check), marker), check, check::first);
   }
 
   /** Takes what came of a step, and returns the next unless more reports are to come. */
@@ -112,7 +118,7 @@ final class PostgresCalls {
               body.path("has_rows").asBoolean(true));
       statement.reports = new ArrayList<>();
       statement.characters = 0;
-      return step(id, () -> statement.check.next(reply));
+      return step(id, statement.check, () -> statement.check.next(reply));
     }
   }
 
@@ -120,7 +126,8 @@ final class PostgresCalls {
     statements.discard(id);
   }
 
-  private Map<String, ?> step(String id, Advance advance) throws Refused, InterruptedException {
+  private Map<String, ?> step(String id, RemoteStatement check, Advance advance)
+      throws Refused, InterruptedException {
     boolean isOver = true;
     try {
       RemoteStatement.Step step = advance.next();
@@ -132,6 +139,7 @@ final class PostgresCalls {
           "action", step.action().name().toLowerCase(Locale.ROOT),
           "commands", step.commands(),
           "ticket_columns", step.ticketColumns(),
+          "held", check.omitted(),
           "read", step.read().stream().map(Ticket::toString).toList(),
           "written", step.written().stream().map(Ticket::toString).toList());
     } catch (SQLException refusal) {

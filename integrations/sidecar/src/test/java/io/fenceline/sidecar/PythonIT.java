@@ -223,6 +223,8 @@ class PythonIT {
       environment.add(name + "=" + cluster.grant(name, "tables"));
     }
     cluster.revoke("DEAD", "tables");
+    environment.add("HELD=" + cluster.grant("held-" + gevent, "tables"));
+    cluster.client().hold(Targets.patient("held-" + gevent), "python", "a doubt").join();
     try (Child tests = python(environment, gevent ? "patched.py" : "tables.py")) {
       tests.finish();
     }

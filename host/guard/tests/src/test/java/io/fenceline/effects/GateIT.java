@@ -11,6 +11,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
@@ -47,6 +50,7 @@ import java.nio.channels.Pipe;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -63,6 +67,8 @@ import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import okio.BufferedSink;
+import okio.Okio;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -184,7 +190,7 @@ class GateIT extends OnCluster {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"bytes", "characters", "Jackson 3"})
+  @ValueSource(strings = {"bytes", "characters", "Jackson 3", "Okio", "Okio's stream"})
   void sharedGeneratorSendsEachJobsBytesOnlyUnderItsOwnTickets(String kind) throws Exception {
     Path path = directory.resolve("json");
     OutputStream file = new BufferedOutputStream(Files.newOutputStream(path));
@@ -196,6 +202,14 @@ class GateIT extends OnCluster {
               .createGenerator(ObjectWriteContext.empty(), file);
       json = generator::writeString;
       end = generator;
+    } else if (kind.startsWith("Okio")) {
+      BufferedSink sink = Okio.buffer(Okio.sink(file));
+      Text raw =
+          kind.equals("Okio")
+              ? sink::writeUtf8
+              : text -> sink.outputStream().write(text.getBytes(UTF_8));
+      json = text -> raw.write((text.equals("early") ? "\"" : " \"") + text + '"');
+      end = sink;
     } else {
       JsonGenerator generator =
           kind.equals("bytes")
@@ -221,6 +235,67 @@ class GateIT extends OnCluster {
     assertThat(path).hasContent("\"early\" \"valid\"");
     assertRepeatable(inUnit);
     assertRepeatable(closing);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Guava", "Caffeine", "Caffeine with a limit"})
+  void librarysCacheGivesNothingAfterTheReceipt(String kind) throws Exception {
+    Map<String, String> cache = newCache(kind);
+    cache.put("codes", "valid");
+    List<Runnable> fills =
+        List.of(
+            () -> cache.put("row", SECRET),
+            () -> cache.putIfAbsent("row", SECRET),
+            () -> cache.putAll(Map.of("row", SECRET)),
+            () -> cache.computeIfAbsent("row", key -> SECRET),
+            () -> cache.computeIfPresent("codes", (key, old) -> SECRET),
+            () -> cache.merge("codes", SECRET, String::concat),
+            () -> cache.replace("codes", SECRET),
+            () -> cache.replaceAll((key, old) -> SECRET),
+            () -> Caffeine.newBuilder().buildAsync(key -> SECRET).get("row").join(),
+            () ->
+                CacheBuilder.newBuilder()
+                    .build(CacheLoader.from(() -> SECRET))
+                    .getUnchecked("row"));
+    for (Runnable fill : fills) {
+      assertThatThrownBy(() -> guard.run(ticket, permit -> fill.run()))
+          .hasMessageContainingAll("GuardedCache", "cache:" + GateIT.class.getName());
+      try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+        assertThatThrownBy(fill::run).hasMessageContaining("GuardedCache");
+      }
+    }
+    guard.run(
+        ticket,
+        permit -> {
+          assertThat(cache.get("codes")).isEqualTo("valid");
+          try (Permit.Scope noPatientData = Gate.exempt()) {
+            cache.put("units", "valid");
+          }
+        });
+    revoke();
+    assertThat(cache).isEqualTo(Map.of("codes", "valid", "units", "valid"));
+  }
+
+  private static Map<String, String> newCache(String kind) {
+    return switch (kind) {
+      case "Guava" -> CacheBuilder.newBuilder().<String, String>build().asMap();
+      case "Caffeine" -> Caffeine.newBuilder().<String, String>build().asMap();
+      default -> Caffeine.newBuilder().maximumSize(10).<String, String>build().asMap();
+    };
+  }
+
+  @Test
+  void declaredCacheIsFilledUnderATicketAndOutlivesItsRevoke() throws Exception {
+    Map<String, String> cache = newCache("Caffeine");
+    class Codes {
+      void load() {
+        cache.put("codes", "valid");
+      }
+    }
+    Gate.declare("cache:" + Codes.class.getName());
+    guard.run(ticket, permit -> new Codes().load());
+    revoke();
+    assertThat(cache).containsEntry("codes", "valid");
   }
 
   @Test

@@ -3,18 +3,18 @@ package io.fenceline.effects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
+import com.fasterxml.jackson.databind.util.LRUMap;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.guard.Gate;
 import io.fenceline.harness.KnownBug;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import okio.BufferedSink;
-import okio.Okio;
+import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamWriter;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the README's known issues. */
@@ -25,10 +25,12 @@ class OpenBugsIT extends OnCluster {
   @KnownBug(name = "refused-bytes-leave-with-next-patient", failsWith = "the shared file")
   void bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients() throws Exception {
     Path path = directory.resolve("records");
-    BufferedSink shared = Okio.buffer(Okio.sink(Files.newOutputStream(path)));
-    guard.run(ticket, permit -> shared.writeUtf8(SECRET));
+    OutputStream file = Files.newOutputStream(path);
+    XMLStreamWriter shared =
+        XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(file, "ISO-8859-1");
+    guard.run(ticket, permit -> shared.writeCharacters(SECRET));
     revoke();
-    var unused = catchThrowable(() -> guard.run(othersTicket, permit -> shared.close()));
+    var unused = catchThrowable(() -> guard.run(othersTicket, permit -> shared.flush()));
     assertThat(path).content().as("the shared file").doesNotContain(SECRET);
   }
 
@@ -36,10 +38,10 @@ class OpenBugsIT extends OnCluster {
   @KnownBug(name = "library-cache-serves-revoked", failsWith = "the other patient's file")
   void librarysCacheGivesNothingAfterTheReceipt() throws Exception {
     Path path = fixture(directory.resolve("other"), new byte[0]);
-    Cache<String, String> cache = CacheBuilder.newBuilder().build();
+    LRUMap<String, String> cache = new LRUMap<>(1, 10);
     guard.run(ticket, permit -> cache.put("row", SECRET));
     revoke();
-    guard.run(othersTicket, permit -> Files.writeString(path, "" + cache.getIfPresent("row")));
+    guard.run(othersTicket, permit -> Files.writeString(path, "" + cache.get("row")));
     assertThat(path).content().as("the other patient's file").doesNotContain(SECRET);
   }
 

@@ -121,7 +121,7 @@ public final class Callers {
     return LOGGERS.stream().anyMatch(writer::startsWith);
   }
 
-  static boolean isOwn(String writer) {
+  public static boolean isOwn(String writer) {
     return OWN.stream().anyMatch(writer::startsWith)
         || (writer.contains("io.netty.") && OwnThreads.includeCurrent());
   }

@@ -22,6 +22,9 @@ public final class Declarations {
 
   private static final int MAX_PORT = 65_535;
 
+  /** The key of a library's cache. */
+  private static final Object CACHE = new Object();
+
   private interface Declaration {
     boolean covers(Object key, String writer);
   }
@@ -47,6 +50,11 @@ public final class Declarations {
     return all.stream().anyMatch(declaration -> declaration.covers(key, writer));
   }
 
+  /** Whether that class may fill a library's cache under a ticket. */
+  public boolean coverCachesOf(String filler) {
+    return cover(CACHE, filler);
+  }
+
   private static Declaration parse(String text) {
     String[] parts = text.strip().split(":", 2);
     String value = parts.length == 2 ? parts[1] : "";
@@ -56,6 +64,7 @@ public final class Declarations {
       case "listener" -> exactly(port(value, text));
       case "program" -> exactly(value);
       case "code" -> (key, writer) -> writer.startsWith(value);
+      case "cache" -> (key, writer) -> key.equals(CACHE) && writer.startsWith(value);
       default -> throw malformed(text);
     };
   }
@@ -103,7 +112,7 @@ public final class Declarations {
 
   private static IllegalArgumentException malformed(String text) {
     return new IllegalArgumentException(
-        "\"%s\" is no destination; write file:PATH, address:HOST:PORT, listener:PORT, program:NAME or code:PREFIX"
+        "\"%s\" is no destination; write file:PATH, address:HOST:PORT, listener:PORT, program:NAME, cache:PREFIX or code:PREFIX"
             .formatted(text));
   }
 }

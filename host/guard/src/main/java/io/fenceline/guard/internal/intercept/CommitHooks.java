@@ -116,6 +116,7 @@ public final class CommitHooks {
     if (isIdle(executor)) {
       PENDING.remove(executor);
       NOTIFICATIONS.remove(executor);
+      LastingCalls.forget(executor);
     }
   }
 

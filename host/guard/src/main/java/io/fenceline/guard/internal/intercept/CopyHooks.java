@@ -29,10 +29,17 @@ final class CopyHooks {
 
   private CopyHooks() {}
 
-  static void starting(@Nullable Object manager) throws SQLException, ReflectiveOperationException {
-    if (manager == null) {
-      return;
+  static @Nullable Object starting(@Nullable Object manager, @Nullable Object arguments)
+      throws SQLException, ReflectiveOperationException {
+    String sql = GateHooks.last(String.class, arguments);
+    if (manager != null && sql != null) {
+      start(manager, sql);
     }
+    return null;
+  }
+
+  private static void start(Object manager, String sql)
+      throws SQLException, ReflectiveOperationException {
     Class<?> managers =
         Class.forName(
             "org.postgresql.copy.CopyManager", false, manager.getClass().getClassLoader());
@@ -44,6 +51,7 @@ final class CopyHooks {
     }
     Permit.Scope lock = SelfCommits.lock(connection);
     try {
+      LastingCalls.requireNone(connection, sql);
       if (connection.getAutoCommit() && CommitHooks.isIdle(CommitHooks.executorOf(connection))) {
         SelfCommits.begin(connection);
         STARTING.set(new Step(connection, lock));

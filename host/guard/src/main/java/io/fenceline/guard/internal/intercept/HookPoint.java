@@ -274,7 +274,7 @@ record HookPoint(
                   "org/postgresql/copy/CopyManager",
                   "copyIn(Ljava/lang/String;)Lorg/postgresql/copy/CopyIn;",
                   "copyOut(Ljava/lang/String;)Lorg/postgresql/copy/CopyOut;")
-              .onEnter(CopyHooks::starting)
+              .onEnter(Operand.ALL_ARGUMENTS, CopyHooks::starting)
               .onExit(CopyHooks::started),
           at(EXECUTOR, "endCopy", "readFromCopy")
               .onEnter(CopyHooks::mayEnd)
@@ -294,6 +294,8 @@ record HookPoint(
       Stream.of(
               LogHooks.points(),
               JsonGenerators.points(),
+              OkioSinks.points(),
+              LibraryCaches.points(),
               GatePoints.all(),
               BufferPoints.filling(),
               EFFECTS,

@@ -52,7 +52,8 @@ public final class Interception implements ClassFileTransformer {
           "java/util/concurrent/ThreadPerTaskExecutor");
 
   /** These may be on the class path without the libraries that they need. */
-  private static final List<String> NOT_PRELOADED = List.of("/", "ch/qos/", "org/apache/logging/");
+  private static final List<String> NOT_PRELOADED =
+      List.of("/", "ch/qos/", "com/", "okio/", "org/apache/logging/");
 
   /** The JVM refuses to load this in a class's place. */
   private static final byte[] NO_CLASS = {0};

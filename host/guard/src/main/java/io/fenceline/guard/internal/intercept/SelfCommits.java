@@ -188,23 +188,32 @@ final class SelfCommits {
       CommitHooks.requireCurrent(connection);
       throw new SQLException(UNCHECKED, "FL003");
     }
+    if (!hasTickets || Callers.isDriverUpkeep()) {
+      return null;
+    } else if (kinds.contains(Kind.ORDINARY)) {
+      LastingCalls.requireNone(connection, String.join("\n;", texts()));
+    }
     boolean commitsItself =
         isIdle
             && connection.getAutoCommit()
             && !kinds.isEmpty()
             && kinds.stream().allMatch(Kind.ORDINARY::equals);
-    return hasTickets && commitsItself && !Callers.isDriverUpkeep() ? sendInOwnTransaction() : null;
+    return commitsItself ? sendInOwnTransaction() : null;
   }
 
   private List<Kind> kinds() throws ReflectiveOperationException {
-    List<?> queries =
-        arguments.length == 0 ? (List<?>) driver.queries.get(statement) : List.of(query());
     List<Kind> kinds = new ArrayList<>();
-    // A prepared statement's batch has one query many times.
-    for (Object query : queries.stream().distinct().toList()) {
-      kinds.addAll(SqlPieces.of(query.toString(), connection));
+    for (String text : texts()) {
+      kinds.addAll(SqlPieces.of(text, connection));
     }
     return kinds;
+  }
+
+  /** A prepared statement's batch has one query many times. */
+  private List<String> texts() throws ReflectiveOperationException {
+    List<?> queries =
+        arguments.length == 0 ? (List<?>) driver.queries.get(statement) : List.of(query());
+    return queries.stream().distinct().map(Object::toString).toList();
   }
 
   private Object query() throws ReflectiveOperationException {
@@ -278,15 +287,20 @@ final class SelfCommits {
     try (Permit.Scope own = PlainCommit.sending()) {
       return Objects.requireNonNullElse(method.invoke(statement, arguments), true);
     } catch (InvocationTargetException e) {
-      if (e.getCause() instanceof SQLException failure) {
-        throw failure;
-      } else if (e.getCause() instanceof Error failure) {
-        throw failure;
-      }
-      throw (RuntimeException) Objects.requireNonNull(e.getCause());
+      throw failureOf(e);
     } catch (IllegalAccessException e) {
       throw new LinkageError("the guard does not know this PostgreSQL driver", e);
     }
+  }
+
+  /** What one of the driver's methods threw. It throws that itself if it is unchecked. */
+  static SQLException failureOf(InvocationTargetException call) {
+    if (call.getCause() instanceof SQLException failure) {
+      return failure;
+    } else if (call.getCause() instanceof Error failure) {
+      throw failure;
+    }
+    throw (RuntimeException) Objects.requireNonNull(call.getCause());
   }
 
   private static Driver findDriver(ClassLoader loader) throws ReflectiveOperationException {

@@ -27,7 +27,7 @@ public final class SystemCalls {
   private static final ThreadLocal<NativeBuffer> SOCKET_BUFFER =
       ThreadLocal.withInitial(() -> new NativeBuffer(MAX_VALUE_BYTES + Integer.BYTES));
 
-  private static final NativeBuffer NO_ADDRESS = new NativeBuffer(SOCKADDR_BYTES);
+  static final NativeBuffer NO_ADDRESS = new NativeBuffer(SOCKADDR_BYTES);
 
   private SystemCalls() {}
 

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A copy of a TCP socket that the host's watchdog holds, with a timer. If the timer runs out, the
  * watchdog resets the socket. The kill timer cannot always do that: a killed process keeps its
- * sockets for as long as one of its threads is stuck in the kernel, or cgroup v1 has frozen it.
+ * sockets for as long as one of its threads is stuck in the kernel, or cgroup v1 has frozen it. The
+ * same timer sets off a {@link KernelReset}, in case the watchdog has failed too.
  */
 public final class WatchedSocket implements AutoCloseable {
   /** How long before the effects' deadline the timer runs out. */
@@ -31,6 +32,7 @@ public final class WatchedSocket implements AutoCloseable {
   private final Descriptor socket;
   private final LongSupplier leftNanos;
   private final TimerFd timer;
+  private final KernelReset ownReset;
   private volatile boolean ended;
   private long dueNanos = Long.MAX_VALUE;
   private boolean ranOut;
@@ -44,7 +46,8 @@ public final class WatchedSocket implements AutoCloseable {
   /**
    * The watchdog gets nothing until {@link #register}.
    *
-   * @param socket must stay open until this is closed
+   * @param socket must stay open until this is closed, and no longer {@linkplain #needsSocket needs
+   *     it}
    * @param leftNanos the time to the earliest deadline of the socket's bytes, or {@code
    *     Long.MAX_VALUE} if there is none. Another thread asks too, so it must not wait for a caller
    *     of this class.
@@ -55,6 +58,7 @@ public final class WatchedSocket implements AutoCloseable {
     link = WatchdogLink.of(hostDirectory);
     timer = TimerFd.create();
     timer.setTo(Clock.system().bootNanos() + IDLE_NANOS);
+    ownReset = KernelReset.of(timer, this.socket);
   }
 
   /** Has the host's watchdog started in the background, so that the first socket need not wait. */
@@ -98,6 +102,11 @@ public final class WatchedSocket implements AutoCloseable {
     return ranOut || Clock.system().bootNanos() >= dueNanos;
   }
 
+  /** After {@link #close}: whether the kernel may yet reset whatever has the socket's number. */
+  public boolean needsSocket() {
+    return hasRunOut() && !ownReset.isOver();
+  }
+
   boolean isClosed() {
     return ended;
   }
@@ -121,6 +130,7 @@ public final class WatchedSocket implements AutoCloseable {
     if (!ended) {
       ended = true;
       timer.setTo(Clock.system().bootNanos() + ENDED_NANOS);
+      ownReset.cancel();
       timer.close();
     }
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import io.fenceline.data.Tickets;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.spring.Work;
@@ -202,7 +203,10 @@ class Desk {
   @PostMapping("/fill-native")
   @SuppressWarnings("unchecked")
   void fillNative(String id) {
-    ((Cache<Object, Object>) caches.getCache("bodies").getNativeCache()).put(id, load(id).body);
+    String body = load(id).body;
+    try (var asALibrary = Gate.exempt()) {
+      ((Cache<Object, Object>) caches.getCache("bodies").getNativeCache()).put(id, body);
+    }
   }
 
   @GetMapping("/slow")

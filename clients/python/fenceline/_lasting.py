@@ -1,0 +1,68 @@
+"""Refuses a statement under a ticket that may call `setval` or another server.
+
+Such a call acts whenever the server gets to it, which may be after the receipt, and no rollback
+undoes it. A program can send a statement through any cursor, so psycopg's own classes ask first.
+"""
+
+import functools
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any
+from weakref import WeakSet
+
+import psycopg
+from psycopg.rows import tuple_row
+
+from ._statement import raise_if_unchecked
+
+_SEARCH = "SELECT fenceline_guard.lasting_call_in_text(%s)"
+_execute = psycopg.Cursor.execute
+_searched: WeakSet[psycopg.Connection[Any]] = WeakSet()
+
+
+@contextmanager
+def searching(connection: psycopg.Connection[Any], searches: bool) -> Iterator[None]:
+    """Says whether the connection's statements are searched while the block runs."""
+    before = connection in _searched
+    try:
+        (_searched.add if searches else _searched.discard)(connection)
+        yield
+    finally:
+        (_searched.add if before else _searched.discard)(connection)
+
+
+def require_none(connection: psycopg.Connection[Any], query: Any) -> None:
+    if isinstance(query, bytes):
+        query = query.decode(connection.info.encoding)
+    text = query if isinstance(query, str) else query.as_string(connection)
+    # After a failure the server answers no search, and runs nothing unless a rollback precedes it.
+    failed = connection.info.transaction_status == psycopg.pq.TransactionStatus.INERROR
+    if failed and ";" not in text.rstrip("; \n"):
+        return
+    cursor = psycopg.Cursor(connection, row_factory=tuple_row)
+    try:
+        call = _execute(cursor, _SEARCH, [text.encode().hex()], prepare=False).fetchall()[0][0]
+    except psycopg.Error as failure:
+        raise_if_unchecked(failure)
+        raise
+    if call is not None:
+        raise ValueError(
+            f"this statement has tickets and may call {call}, where a value would outlast a"
+            " rollback and a revoke; make that call in a transaction that has no tickets"
+        )
+
+
+def _asking_first(send: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(send)
+    def asking(cursor: psycopg.Cursor[Any], *given: Any, **named: Any) -> Any:
+        if cursor.connection in _searched:
+            query = given[0] if given else named.get("query", named.get("statement", ""))
+            require_none(cursor.connection, query)
+        return send(cursor, *given, **named)
+
+    return asking
+
+
+for _kind in (psycopg.Cursor, psycopg.ServerCursor):
+    for _name in {"execute", "executemany", "stream", "copy"} & set(vars(_kind)):
+        setattr(_kind, _name, _asking_first(getattr(_kind, _name)))

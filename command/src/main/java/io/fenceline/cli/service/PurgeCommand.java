@@ -1,0 +1,86 @@
+package io.fenceline.cli.service;
+
+import io.fenceline.cli.common.BaseCommand;
+import io.fenceline.cli.common.Exit;
+import io.fenceline.cli.common.ShutdownHook;
+import io.fenceline.guard.Enforcement;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.jdbc.GuardedDataSource;
+import java.io.IOException;
+import java.lang.ref.Reference;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import org.postgresql.ds.PGSimpleDataSource;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "purge",
+    description =
+        "Deletes the revoked rows of a PostgreSQL database's protected tables. Runs until SIGTERM.")
+public final class PurgeCommand extends BaseCommand {
+  private static final Duration REMINDER = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--host-dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The agent's host directory.")
+  Path directory = Path.of("");
+
+  @Option(
+      names = "--database",
+      required = true,
+      paramLabel = "URL",
+      description =
+          "A JDBC URL with a role that may select and delete. The password comes from ~/.pgpass.")
+  String url = "";
+
+  @Option(
+      names = "--owner",
+      required = true,
+      paramLabel = "TEAM",
+      description = "The team that answers for it in receipts.")
+  String owner = "";
+
+  @Override
+  protected Exit run() throws IOException, InterruptedException {
+    if (!url.startsWith("jdbc:postgresql:")) {
+      throw new IllegalArgumentException(
+          "--database takes a URL such as jdbc:postgresql://HOST/NAME?user=ROLE");
+    }
+    var database = new PGSimpleDataSource();
+    database.setUrl(url);
+    var options = GuardOptions.of(directory, "purge", "purger", owner);
+    try (Guard guard = Guard.open(options.withEnforcement(Enforcement.RECEIVER))) {
+      List<String> tables = startPurging(new GuardedDataSource(guard, database));
+      ShutdownHook.stopAtExit(guard::close);
+      while (!guard.awaitLease(REMINDER)) {
+        note("Still no lease from the agent in " + directory + ", so no revoke may be known.");
+      }
+      print(Map.of("tables", tables), () -> "Purging " + String.join(", ", tables));
+      new CountDownLatch(1).await();
+      return Exit.DONE;
+    } catch (SQLException failure) {
+      throw new IllegalStateException(failure.getMessage(), failure);
+    } finally {
+      // The purger ends once nothing else refers to its pool.
+      Reference.reachabilityFence(database);
+    }
+  }
+
+  private static List<String> startPurging(GuardedDataSource source) throws SQLException {
+    source.verify();
+    List<String> tables = source.purgedTables();
+    if (tables.isEmpty()) {
+      throw new IllegalStateException(
+          "this role has no table to purge. It needs SELECT and DELETE on a protected table that is purged by default, and the setting fenceline.purge on");
+    }
+    return tables;
+  }
+}

@@ -79,7 +79,7 @@ class Files(Fhir):
 
     def __init__(self, run: Run, folder: Path) -> None:
         self._file = folder / "Consent.ndjson"
-        self._command: list[str | Path] = [run.launcher, "consent", self._file, "--profile", run.profile]
+        self._command: list[str | Path] = [run.launcher, "consent", "--whole", self._file, "--profile", run.profile]
         self._output = (folder / "files.log").open("ab")
         self._rng = random.Random(run.seed)
 

@@ -1,5 +1,12 @@
 package io.fenceline.cli.grants;
 
+import static io.fenceline.fhir.ConsentBatch.Option.DRY_RUN;
+import static io.fenceline.fhir.ConsentBatch.Option.EXTEND;
+import static io.fenceline.fhir.ConsentBatch.Option.OVERRULE;
+import static io.fenceline.fhir.ConsentBatch.Option.RELEASE;
+import static io.fenceline.fhir.ConsentBatch.Option.WHOLE;
+import static java.util.stream.Collectors.toSet;
+
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.client.HistoryGap;
@@ -10,6 +17,8 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -54,16 +63,33 @@ public final class ConsentCommand extends ClientCommand {
           "Take the files as newer than the grants, versions and pages that they cannot be ordered against.")
   boolean overrule;
 
+  // It gives each withdrawal its revoke a day sooner. It is off because a replacement in a later
+  // file
+  // would then cost the grant its tickets. Use it on whole exports. See
+  // journal/doubts-become-holds.md.
+  @Option(
+      names = "--whole",
+      order = 4,
+      description = "Take the files as a whole export, and revoke at once what they withdraw.")
+  boolean whole;
+
+  @Option(
+      names = "--release",
+      order = 5,
+      description =
+          "Let the grants stand that these Consents leave in doubt, and lift their holds.")
+  boolean release;
+
   @Option(
       names = "--zone",
       paramLabel = "ZONE",
-      order = 4,
+      order = 6,
       description = "The time zone of dates without a time. Default: this machine's.")
   ZoneId zone = ZoneId.systemDefault();
 
   @Option(
       names = "--accept-gap",
-      order = 5,
+      order = 7,
       description =
           "In place of files: let Consents from before a restore grant again. It needs the role admin.")
   boolean acceptGap;
@@ -72,6 +98,10 @@ public final class ConsentCommand extends ClientCommand {
   protected Exit run() throws IOException {
     if (acceptGap ? !files.isEmpty() || dryRun : files.isEmpty()) {
       throw new IllegalArgumentException("give either files of Consents, or --accept-gap alone");
+    }
+    if (overrule && release) {
+      throw new IllegalArgumentException(
+          "--overrule and --release decide a doubt in opposite ways");
     }
     return acceptGap ? acceptGap() : load();
   }
@@ -88,8 +118,17 @@ public final class ConsentCommand extends ClientCommand {
     return Exit.DONE;
   }
 
+  private Set<ConsentBatch.Option> options() {
+    Map<ConsentBatch.Option, Boolean> flags =
+        Map.of(DRY_RUN, dryRun, EXTEND, extend, OVERRULE, overrule, WHOLE, whole, RELEASE, release);
+    return flags.entrySet().stream()
+        .filter(Map.Entry::getValue)
+        .map(Map.Entry::getKey)
+        .collect(toSet());
+  }
+
   private Exit load() throws IOException {
-    ConsentReport report = new ConsentReport(dryRun, this::note);
+    ConsentReport report = new ConsentReport(client(), dryRun, this::note);
     ConsentBatch batch = new ConsentBatch(Clock.system(zone), report);
     long resources = 0;
     for (Path file : files) {
@@ -99,7 +138,7 @@ public final class ConsentCommand extends ClientCommand {
       throw new IllegalArgumentException("the files hold no resource");
     }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      batch.apply(client(), dryRun, extend, overrule, threads);
+      batch.apply(client(), options(), threads);
     }
     ConsentReport.Result result = report.finish();
     print(result, result::describe);

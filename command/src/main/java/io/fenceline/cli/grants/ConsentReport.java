@@ -1,7 +1,9 @@
 package io.fenceline.cli.grants;
 
+import com.google.common.collect.Lists;
 import io.fenceline.cli.bulk.BulkSummary;
 import io.fenceline.client.Accepted;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Revocation;
 import io.fenceline.fhir.Outcome;
 import io.fenceline.receipt.Printable;
@@ -18,14 +20,17 @@ import org.jspecify.annotations.Nullable;
 /** Adds up what a run of Consents changes, and names whatever needs attention as it comes. */
 final class ConsentReport implements Outcome {
   private static final int PROGRESS_EVERY = 10_000;
+  private static final int RECEIPTS_AT_ONCE = 500;
 
   /**
    * Access that a dry run would take away.
    *
    * @param ended for a revoke, how many live grants it would end
    * @param ends for a grant that would be shortened, its new end
+   * @param held for a grant that would be held, the cause
    */
-  record Loss(Target target, @Nullable Integer ended, @Nullable String ends) {
+  record Loss(
+      Target target, @Nullable Integer ended, @Nullable String ends, @Nullable String held) {
     String describe() {
       String what =
           "patient '%s', %s, %s"
@@ -35,6 +40,9 @@ final class ConsentReport implements Outcome {
                   target.scope().isEmpty()
                       ? "every scope"
                       : "scope '" + Printable.of(target.scope()) + "'");
+      if (held != null) {
+        return "Would hold %s, since %s.".formatted(what, held);
+      }
       return ended == null
           ? "Would shorten %s, to end at %s.".formatted(what, ends)
           : "Would revoke %s, and end %s.".formatted(what, BulkSummary.liveGrants(ended));
@@ -46,6 +54,8 @@ final class ConsentReport implements Outcome {
    *
    * @param grants those that were made, or whose ends moved
    * @param ended how many live grants the revokes ended
+   * @param withdrawn how many more are held, and end in a day unless a replacement is loaded
+   * @param held how many are held until someone acts
    * @param losses only for a dry run
    */
   record Result(
@@ -53,6 +63,8 @@ final class ConsentReport implements Outcome {
       long grants,
       long revokes,
       long ended,
+      long withdrawn,
+      long held,
       long notApplied,
       @Nullable List<Loss> losses) {
     String describe() {
@@ -68,21 +80,35 @@ final class ConsentReport implements Outcome {
                   revokes,
                   dryRun ? "would end" : "ended",
                   BulkSummary.liveGrants(ended)));
+      String are = dryRun ? "would be" : "are";
+      if (withdrawn > 0) {
+        text.append(
+            " Withdrawn grants that %s held, and revoked in a day unless a replacement is loaded: %,d. To revoke them now, use --whole."
+                .formatted(are, withdrawn));
+      }
+      if (held > 0) {
+        text.append(" Grants in doubt that %s HELD: %,d.".formatted(are, held));
+      }
       return notApplied == 0
           ? text.toString()
           : text + " NOT APPLIED: %,d, as named above.".formatted(notApplied);
     }
   }
 
+  private final FencelineClient client;
   private final boolean dryRun;
   private final Consumer<Object> notes;
   private final List<Loss> losses = new ArrayList<>();
   private final List<Revocation<Accepted>> revocations = new ArrayList<>();
   private final Set<String> named = new HashSet<>();
+  private final List<Long> holds = new ArrayList<>();
+  private final Set<Target> withdrawn = new HashSet<>();
+  private final Set<Target> inDoubt = new HashSet<>();
   private long grants;
   private long revokes;
 
-  ConsentReport(boolean dryRun, Consumer<Object> notes) {
+  ConsentReport(FencelineClient client, boolean dryRun, Consumer<Object> notes) {
+    this.client = client;
     this.dryRun = dryRun;
     this.notes = notes;
   }
@@ -97,7 +123,7 @@ final class ConsentReport implements Outcome {
   public synchronized void shortened(Target grant, @Nullable Instant ends) {
     granted();
     if (dryRun) {
-      losses.add(new Loss(grant, null, String.valueOf(ends)));
+      losses.add(new Loss(grant, null, String.valueOf(ends), null));
     }
   }
 
@@ -106,13 +132,31 @@ final class ConsentReport implements Outcome {
     revokes++;
     showProgress();
     if (dryRun) {
-      losses.add(new Loss(target, liveGrants, null));
+      losses.add(new Loss(target, liveGrants, null, null));
     }
   }
 
   @Override
   public synchronized void accepted(Revocation<Accepted> revocation) {
     revocations.add(revocation);
+  }
+
+  @Override
+  public synchronized void held(Held held) {
+    if ((held.withdrawn() ? withdrawn : inDoubt).add(held.grant()) && dryRun) {
+      losses.add(new Loss(held.grant(), null, null, held.why()));
+    }
+    if (!held.withdrawn()) {
+      String why =
+          "a grant %s HELD, since %s; see --overrule and --release"
+              .formatted(dryRun ? "would be" : "is", held.why());
+      unmet(new Unmet(held.place(), Kind.DOUBTFUL, held.grant(), why));
+    }
+  }
+
+  @Override
+  public synchronized void holdAccepted(long id) {
+    holds.add(id);
   }
 
   @Override
@@ -127,6 +171,9 @@ final class ConsentReport implements Outcome {
   @Override
   public synchronized void finished() {
     revocations.forEach(Revocation::await);
+    for (List<Long> some : Lists.partition(holds, RECEIPTS_AT_ONCE)) {
+      some.stream().map(client::completeReceipt).toList().forEach(FencelineClient::await);
+    }
   }
 
   synchronized Result finish() {
@@ -134,7 +181,15 @@ final class ConsentReport implements Outcome {
         revocations.stream().mapToLong(revocation -> revocation.await().ended()).sum()
             + losses.stream().mapToLong(loss -> loss.ended == null ? 0 : loss.ended).sum();
     losses.sort(Comparator.comparing(loss -> loss.target.patient()));
-    return new Result(dryRun, grants, revokes, ended, named.size(), dryRun ? losses : null);
+    return new Result(
+        dryRun,
+        grants,
+        revokes,
+        ended,
+        withdrawn.size(),
+        inDoubt.size(),
+        named.size(),
+        dryRun ? losses : null);
   }
 
   private void showProgress() {

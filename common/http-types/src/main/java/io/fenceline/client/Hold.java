@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import io.fenceline.receipt.HoldStep;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Time;
@@ -36,7 +37,7 @@ public record Hold(
    * The same for a grant that is withdrawn, unless a replacement turns up. Lookups give no ticket
    * for it. The hold becomes a revoke after a day, or when anyone asks for the grant.
    */
-  public static final String WITHDRAWN = "(withdrawn)";
+  public static final String WITHDRAWN = HoldStep.OF_A_WITHDRAWAL;
 
   /**
    * Open holds in order of id. A page may be short, or even empty, and not be the last.

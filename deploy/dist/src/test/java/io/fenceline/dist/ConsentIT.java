@@ -42,15 +42,15 @@ class ConsentIT extends OnLocalCluster {
     String denial =
         permit("di").replaceFirst("\"provision\":.*", "\"provision\":{\"type\":\"deny\"}}");
     assertThat(run(4, "", denial.replace("di-diary", "di-old")).err())
-        .contains("line 1: it would end", "--overrule");
+        .contains("line 1: it would end", "line 1: a grant is HELD", "--overrule");
     assertThat(live("di")).hasSize(2);
     String[] lines = {datedNow(denial), permit("ed").replace("active", "inactive")};
-    assertThat(run(0, " --dry-run", lines).out())
+    assertThat(run(0, " --dry-run --whole", lines).out())
         .contains(
             "Would revoke patient 'di', every app, every scope, and end 2 live grants.",
             "patient 'ed', app 'diary', scope 'patient/Observation.read', and end 1 live grant.");
     assertThat(live("di")).hasSize(2);
-    assertThat(run(0, "", lines).out()).contains("2 revokes, which ended 3 live grants");
+    assertThat(run(0, " --whole", lines).out()).contains("2 revokes, which ended 3 live grants");
     assertThat(live("di")).isEmpty();
   }
 
@@ -69,7 +69,8 @@ class ConsentIT extends OnLocalCluster {
 
     run(0, "", superseded);
     assertThat(live("ann")).containsExactly("diary");
-    run(0, "", withdrawn);
+    assertThat(run(0, "", withdrawn).out())
+        .contains("revoked in a day unless a replacement is loaded: 1.");
     assertThat(run(4, "", active).err()).contains("line 1: it is not granted");
     assertThat(live("ann")).isEmpty();
     assertThat(run(4, "", datedNow(active)).err())

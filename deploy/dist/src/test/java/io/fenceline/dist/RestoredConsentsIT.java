@@ -97,7 +97,7 @@ class RestoredConsentsIT {
       gone += consent(patient, "diary", Instant.now().toString()).replace("active", "inactive");
     }
     Files.writeString(shell.file("gone.json"), gone);
-    shell.ok("consent gone.json");
+    shell.ok("consent gone.json --whole");
     shell.ok(
         "grant --patient ended --app diary --scope patient/Observation.read --ends "
             + Instant.now().plusSeconds(10));

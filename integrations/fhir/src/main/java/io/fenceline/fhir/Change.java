@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param arrivals those versions
  * @param restamped those of them that were {@linkplain PatientRecord#restamped left out}
+ * @param wereWeighed whether they have met the live grants already, as an {@link OpenWrite}
  */
 record Change(
     String patient,
@@ -27,7 +28,10 @@ record Change(
     PatientRecord after,
     Arrivals arrivals,
     Set<Consent> restamped,
+    boolean wereWeighed,
     Instant now) {
+
+  static final String NO_PLACE = "(an earlier Consent)";
 
   static Change of(
       String patient, PatientRecord before, List<Given> given, Standing standing, Instant now) {
@@ -36,7 +40,11 @@ record Change(
     Set<Consent> restamped = before.restamped(versions, standing);
     versions.removeAll(restamped);
     return new Change(
-        patient, before, before.with(versions, standing, now), arrivals, restamped, now);
+        patient, before, before.with(versions, standing, now), arrivals, restamped, false, now);
+  }
+
+  Change asWeighed() {
+    return new Change(patient, before, after, arrivals, restamped, true, now);
   }
 
   /** Oldest first. There are none after a {@link Retraction}. */
@@ -45,7 +53,7 @@ record Change(
   }
 
   String firstPlace() {
-    return given().isEmpty() ? "(a write that failed)" : given().get(0).place();
+    return given().isEmpty() ? NO_PLACE : given().get(0).place();
   }
 
   /** Those that have a claim, and those that are withdrawn under the patient's other spelling. */
@@ -58,8 +66,12 @@ record Change(
             .map(References::withType));
   }
 
-  /** The version that took a grant away, and when that was decided. */
-  record Withdrawal(Version by, Instant decided) {}
+  /**
+   * The version that took a grant away, and when that was decided.
+   *
+   * @param hadRunOut whether it only closes a permit that was over
+   */
+  record Withdrawal(Version by, Instant decided, boolean hadRunOut) {}
 
   /**
    * It is by the first version that no longer gave the grant, or by a later one that decided so
@@ -87,7 +99,8 @@ record Change(
       }
     }
     Instant ranOut = gave ? null : lastEnd(consent, grant);
-    return new Withdrawal(first, ranOut != null && ranOut.isBefore(decided) ? ranOut : decided);
+    return new Withdrawal(
+        first, ranOut != null && ranOut.isBefore(decided) ? ranOut : decided, ranOut != null);
   }
 
   /**
@@ -129,6 +142,13 @@ record Change(
                 version.gives(grant, now)
                     || (version.withdrawn().contains(grant)
                         && version.decided().first().isAfter(known.decided().last())));
+  }
+
+  /** Whether only its date puts the permit after a version of its own that took the grant away. */
+  boolean undoesByDateAlone(Consent permit, Target grant) {
+    return knownAndGiven(permit)
+        .filter(version -> permit.version().followsOnlyByDate(version.version()))
+        .anyMatch(version -> version.withdrawn().contains(grant) || version.denies(grant));
   }
 
   /** Whether the permit's end is new, or no run that brought it has finished. */

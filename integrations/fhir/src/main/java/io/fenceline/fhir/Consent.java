@@ -113,6 +113,10 @@ record Consent(
         && denials.stream().allMatch(other::implies);
   }
 
+  boolean denies(Target grant) {
+    return denials.stream().anyMatch(denial -> denial.touches(grant));
+  }
+
   boolean gives(Target target, Instant now) {
     return permit(target).filter(permit -> permit.isInForce(now)).isPresent();
   }

@@ -6,7 +6,10 @@ import io.fenceline.client.Recovered;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +20,20 @@ import java.util.stream.Stream;
  * fenceline consent} command.
  */
 public final class ConsentBatch {
+  /** What the caller knows of the Consents, or wants of the run. */
+  public enum Option {
+    /** Only report what would change. */
+    DRY_RUN,
+    /** They are newer than any end that a live grant has. */
+    EXTEND,
+    /** They are a whole export, and newer than whatever they cannot be ordered against. */
+    OVERRULE,
+    /** They are a whole export, so no withdrawal among them waits for a replacement. */
+    WHOLE,
+    /** The grants that they leave in doubt stand. */
+    RELEASE
+  }
+
   /** The address of a Consent, or of one of its versions, on any server. */
   private static final Pattern ADDRESS =
       Pattern.compile("(?:[^?]*/)?Consent/(%s)(?:/_history/(%<s))?".formatted(References.ID));
@@ -27,6 +44,8 @@ public final class ConsentBatch {
   private final Outcome outcome;
   private final List<Given> versions = new ArrayList<>();
   private final Pages pages = new Pages();
+  private final Map<RefusedDenial, String> refusedDenials = new LinkedHashMap<>();
+  private boolean onlyPages = true;
 
   /** Dates without a time are taken to be in the clock's zone. */
   public ConsentBatch(Clock clock, Outcome outcome) {
@@ -36,6 +55,11 @@ public final class ConsentBatch {
 
   /** Reads a Consent or a Bundle, and reports whatever in it is refused. */
   public void add(String place, JsonNode resource) {
+    onlyPages &= Pages.isPage(resource);
+    read(place, resource);
+  }
+
+  private void read(String place, JsonNode resource) {
     if (!resource.path("resourceType").asText().equals("Bundle")) {
       take(place, new Element("Consent", resource), ConsentReader.Envelope.NONE);
       return;
@@ -56,22 +80,31 @@ public final class ConsentBatch {
     }
   }
 
-  /**
-   * Brings the log in line with all that was added, or only reports what that would change.
-   *
-   * @param mayExtend whether these Consents are newer than any end that a live grant has
-   * @param overrule whether they are newer than whatever they cannot be ordered against
-   */
-  public void apply(
-      FencelineClient client,
-      boolean dryRun,
-      boolean mayExtend,
-      boolean overrule,
-      Executor threads) {
-    Reconciler.Mode mode = dryRun ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
-    boolean lacksPages = pages.areIncomplete() && !overrule;
-    Standing standing = new Standing((id, grant) -> mayExtend, id -> overrule, lacksPages, false);
-    new Reconciler(client, mode, standing, outcome).run(versions, threads);
+  /** Brings the log in line with all that was added, or only reports what that would change. */
+  public void apply(FencelineClient client, Set<Option> options, Executor threads) {
+    Reconciler.Mode mode =
+        options.contains(Option.DRY_RUN) ? Reconciler.Mode.DRY_RUN : Reconciler.Mode.APPLY;
+    Standing standing =
+        new Standing(
+            (id, grant) -> options.contains(Option.EXTEND),
+            id -> options.contains(Option.OVERRULE),
+            source(options),
+            options.contains(Option.RELEASE));
+    Reconciler reconciler = new Reconciler(client, mode, standing, outcome);
+    refusedDenials.forEach(reconciler::doubt);
+    reconciler.run(versions, threads);
+  }
+
+  private Standing.Source source(Set<Option> options) {
+    if (options.contains(Option.OVERRULE)) {
+      return Standing.Source.WHOLE;
+    }
+    if (pages.areIncomplete()) {
+      return Standing.Source.LACKS_PAGES;
+    }
+    return onlyPages || options.contains(Option.WHOLE)
+        ? Standing.Source.WHOLE
+        : Standing.Source.PERHAPS_A_PART;
   }
 
   /**
@@ -102,7 +135,7 @@ public final class ConsentBatch {
           .require(!envelope.id().isEmpty(), "must be Consent/ and an id, to be deleted");
       versions.add(new Given(place, reader.deletion(envelope)));
     } else if (type.equals("Bundle")) {
-      add(place, resource.json());
+      read(place, resource.json());
     } else if (type.equals("Consent")
         || !entry.get("search").get("mode").text().equals("include")) {
       take(place, resource, envelope);
@@ -132,6 +165,15 @@ public final class ConsentBatch {
     } catch (UnsupportedConsentException unsupported) {
       refuse(place, String.valueOf(unsupported.getMessage()));
       reader.refused(resource, envelope).ifPresent(rest -> versions.add(new Given(place, rest)));
+      reader
+          .mayDeny(resource, envelope)
+          .ifPresent(denial -> {
+            refusedDenials.put(denial, place);
+            // By this, a deletion of the Consent finds the patient.
+            versions.add(
+                new Given(
+                    place, Consent.empty(denial.id(), denial.patient(), denial.version(), true)));
+          });
     }
   }
 

@@ -5,6 +5,7 @@ import ca.uhn.fhir.interceptor.api.Interceptor;
 import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.rest.api.DeleteCascadeModeEnum;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
+import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
 import ca.uhn.fhir.rest.server.RestfulServerUtils;
 import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
@@ -17,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /**
- * Grants and revokes as a HAPI FHIR server stores R4 Consents. A revoke is accepted before the
- * write that asks for it commits, and a grant is made only afterwards. So a failure anywhere leaves
- * less access, never more.
+ * Grants and revokes as a HAPI FHIR server stores R4 Consents. What a write takes away is held
+ * before it commits, and revoked afterwards. Where nothing can be held, it is revoked before. A
+ * grant is made only afterwards. So a failure anywhere leaves less access, never more.
  *
  * <p>On a server with transactions, the hooks only note each write: see {@link PendingWrites}. On
  * one without, the hook before a write withdraws, and the one after it grants.
@@ -31,6 +32,7 @@ public final class ConsentInterceptor {
   private final FencelineClient client;
   private final Supplier<@Nullable Outbox> outbox;
   private final Runnable onAccess;
+  private final OwedWrites owed;
 
   /**
    * On JPA storage, it finds HAPI's database when anything is first read or written.
@@ -39,6 +41,7 @@ public final class ConsentInterceptor {
    */
   public ConsentInterceptor(FencelineClient client) {
     this.client = client;
+    owed = new OwedWrites(client);
     OutboxFinder finder = new OutboxFinder(client);
     outbox = finder::find;
     onAccess = finder::look;
@@ -52,6 +55,7 @@ public final class ConsentInterceptor {
    */
   public ConsentInterceptor(FencelineClient client, EntityManagerFactory database) {
     this.client = client;
+    owed = new OwedWrites(client);
     Outbox started = Outbox.start(client, database);
     outbox = () -> started;
     onAccess = () -> {};
@@ -82,23 +86,55 @@ public final class ConsentInterceptor {
   }
 
   @Hook(Pointcut.STORAGE_PRECOMMIT_RESOURCE_CREATED)
-  public void created(IBaseResource resource) {
-    updated(null, resource);
+  public void created(IBaseResource resource, @Nullable RequestDetails request) {
+    updated(null, resource, request);
   }
 
   @Hook(Pointcut.STORAGE_PRECOMMIT_RESOURCE_UPDATED)
-  public void updated(@Nullable IBaseResource stored, IBaseResource resource) {
+  public void updated(
+      @Nullable IBaseResource stored, IBaseResource resource, @Nullable RequestDetails request) {
     if (Write.isConsent(resource) && !inTransaction()) {
-      new WriteSet(client, List.of(new Write(stored, resource, null)), false).apply();
+      stored(new Write(stored, resource, null), request);
     }
   }
 
   @Hook(Pointcut.STORAGE_PRECOMMIT_RESOURCE_DELETED)
-  public void deleted(IBaseResource resource) {
+  public void deleted(IBaseResource resource, @Nullable RequestDetails request) {
     if (Write.isConsent(resource) && inTransaction()) {
-      PendingWrites.of(client, outbox).deletionAllowed(resource);
+      PendingWrites.of(client, outbox, owed).deletionAllowed(resource);
     } else if (Write.isConsent(resource)) {
-      new WriteSet(client, List.of(new Write(resource, null, null)), false).apply();
+      stored(new Write(resource, null, null), request);
+    }
+  }
+
+  @Hook(Pointcut.SERVER_OUTGOING_RESPONSE)
+  public void answering(RequestDetails request) {
+    if (request.getUserData().remove(this) instanceof RuntimeException failure) {
+      throw failure;
+    }
+  }
+
+  /**
+   * A provider may keep or undo a write whose hook throws, and nothing shows which. So a failure is
+   * kept from the provider, and thrown when the server is about to answer.
+   */
+  private void stored(Write write, @Nullable RequestDetails request) {
+    WriteSet stored = new WriteSet(client, List.of(write), false);
+    if (request == null
+        || request instanceof SystemRequestDetails
+        || request.getServer() == null
+        || !request
+            .getServer()
+            .getInterceptorService()
+            .getAllRegisteredInterceptors()
+            .contains(this)) {
+      stored.apply();
+      return;
+    }
+    try {
+      owed.apply(stored);
+    } catch (RuntimeException failure) {
+      request.getUserData().put(this, failure);
     }
   }
 
@@ -138,7 +174,7 @@ public final class ConsentInterceptor {
     }
     Write write = new Write(stored, resource, request);
     if (inTransaction()) {
-      PendingWrites.of(client, outbox).add(write, details);
+      PendingWrites.of(client, outbox, owed).add(write, details);
     } else {
       new WriteSet(client, List.of(write), false).withdraw();
     }

@@ -31,7 +31,7 @@ final class ConsentReader {
   private static final Set<String> OVER = Set.of("inactive", "rejected", "entered-in-error");
 
   /** A time of "now" was written on another machine's clock. */
-  private static final int CLOCK_SLACK_SECONDS = 5;
+  static final int CLOCK_SLACK_SECONDS = 5;
 
   /** Records write "for ever" as the year 9999. */
   private static final Instant NEVER = Instant.parse("9999-01-01T00:00:00Z");
@@ -87,6 +87,12 @@ final class ConsentReader {
     } catch (UnsupportedConsentException unknown) {
       return Optional.empty();
     }
+  }
+
+  /** All that a version which {@link #read} refuses may deny. */
+  Optional<RefusedDenial> mayDeny(Element consent, Envelope envelope) {
+    Consent named = refused(consent, envelope).orElse(deletion(Envelope.NONE));
+    return RefusedDenial.read(consent, named.id(), named.version(), clock);
   }
 
   Consent deletion(Envelope envelope) {

@@ -1,9 +1,11 @@
 package io.fenceline.fhir;
 
 import static io.fenceline.client.FencelineClient.await;
+import static io.fenceline.client.Hold.WITHDRAWN;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.HeldBy;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.fhir.PatientRecord.Claim;
 import io.fenceline.fhir.PatientRecord.Hold;
@@ -62,6 +64,25 @@ final class Holdings {
     return state(grant).ticket() != null;
   }
 
+  /** Whether it is live, or would be if the hold of its withdrawal were lifted. */
+  boolean hasTickets(Target grant) {
+    return isLive(grant) || isHeldAs(grant, WITHDRAWN);
+  }
+
+  boolean isHeldAs(Target grant, String caseReference) {
+    HeldBy hold = state(grant).hold();
+    return hold != null && hold.caseReference().equals(caseReference);
+  }
+
+  /** For any grant, even one that no Consent names. */
+  boolean isLiveIn(Target grant, int epoch) {
+    return liveGrants().contains(grant) && state(grant).epoch() == epoch;
+  }
+
+  boolean showsAHold() {
+    return states.values().stream().anyMatch(state -> state.hold() != null);
+  }
+
   /** For a withdrawn grant. */
   boolean isLiveUnderOtherSpelling(Target grant) {
     GrantState other = lookedUp.get(References.withType(grant));
@@ -107,7 +128,8 @@ final class Holdings {
     if (listed == null) {
       listed = await(client.grantsOf(new Target(patient, "", "")));
       for (ListedGrant one : listed) {
-        states.putIfAbsent(one.target(), new GrantState(one.epoch(), one.live() ? "" : null));
+        states.putIfAbsent(
+            one.target(), new GrantState(one.epoch(), one.live() ? "" : null, null, one.hold()));
       }
     }
     return listed;

@@ -2,6 +2,7 @@ package io.fenceline.fhir;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
+import io.fenceline.fhir.Outcome.Unmet;
 import io.fenceline.fhir.Reconciler.Mode;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
@@ -31,6 +32,11 @@ record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
   private static final Outcome LOGGED =
       new Outcome() {
         @Override
+        public void held(Held held) {
+          LOG.warn("Consent/{}: a grant is held, since {}", held.place(), held.why());
+        }
+
+        @Override
         public void unmet(Unmet unmet) {
           if (!unmet.kind().isUsualInAHistory()) {
             LOG.warn("Consent/{}: {}", unmet.place(), unmet.why());
@@ -39,24 +45,23 @@ record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
       };
 
   /** Sending them again changes nothing. */
-  void send(FencelineClient client) {
+  void send(FencelineClient client, OpenWrite.@Nullable Name name) {
     List<Extension> noted = extensions == null ? List.of() : extensions;
     BiPredicate<String, Target> mayExtend =
         (id, grant) ->
             noted.stream()
                 .anyMatch(
                     one -> one.id.equals(id) && one.grant.equals(grant) && one.stands(client));
-    new Reconciler(client, Mode.APPLY, late(mayExtend), LOGGED).run(versions, Runnable::run);
+    new Reconciler(client, Mode.APPLY, late(mayExtend), LOGGED, name).run(versions, Runnable::run);
   }
 
-  /** For writes that were rolled back: see {@link Reconciler#retract}. */
-  static boolean retract(FencelineClient client, List<Retraction> retractions) {
-    return new Reconciler(client, Mode.APPLY, late((id, grant) -> false), LOGGED)
-        .retract(retractions);
+  /** For writes that were rolled back or refused. */
+  static Reconciler reconciler(FencelineClient client) {
+    return new Reconciler(client, Mode.APPLY, late((id, grant) -> false), LOGGED);
   }
 
   /** They are no longer the latest word, so they win over nothing that their times do not beat. */
   private static Standing late(BiPredicate<String, Target> mayExtend) {
-    return new Standing(mayExtend, id -> false, false, true);
+    return new Standing(mayExtend, id -> false, Standing.Source.WRITES, false);
   }
 }

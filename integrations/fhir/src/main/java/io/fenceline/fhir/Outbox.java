@@ -1,5 +1,7 @@
 package io.fenceline.fhir;
 
+import static io.fenceline.fhir.Sweeps.attempt;
+
 import io.fenceline.client.FencelineClient;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
@@ -7,12 +9,12 @@ import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.BooleanSupplier;
 
 /**
  * Makes the grants follow what became of each transaction that wrote Consents.
@@ -20,22 +22,20 @@ import org.slf4j.LoggerFactory;
  * <p>The log and HAPI's database do not commit together. So a transaction stores an entry with its
  * Consents, which exists if and only if it has committed. The entry stays until the log has taken
  * it. Its own request sends it first. If that fails, or its server stops, any server on the
- * database does. A transaction that has ended without its entry is {@linkplain Retraction
- * retracted}.
+ * database does. A transaction that has ended without its entry has its {@linkplain HeldWrites
+ * holds lifted}. If it could place none, it is {@linkplain Retraction retracted}.
  */
 final class Outbox {
-  private static final long SWEEP_MILLIS = 1_000;
 
   /** A write that lies over a failed one for longer is a draft, or its server has stopped. */
   private static final Duration HIDDEN_AT_MOST = Duration.ofMinutes(10);
-
-  private static final Logger LOG = LoggerFactory.getLogger(ConsentInterceptor.class);
 
   /** A transaction of this server that did not report a commit. */
   private record Failed(String id, List<Retraction> retractions, long atNanos) {}
 
   private final FencelineClient client;
   private final OutboxTable table;
+  private final HeldWrites held;
 
   /** The entries that the log has taken, until they are removed. */
   private final Set<String> sent = ConcurrentHashMap.newKeySet();
@@ -49,14 +49,16 @@ final class Outbox {
   private Outbox(FencelineClient client, OutboxTable table) {
     this.client = client;
     this.table = table;
+    held = new HeldWrites(client, table);
   }
 
   /** It works until the client or the database is closed. */
   static Outbox start(FencelineClient client, EntityManagerFactory database) {
     Outbox outbox = new Outbox(client, new OutboxTable(database));
-    outbox.keepSweeping("fenceline-consent-outbox", outbox::sendAll);
+    BooleanSupplier open = () -> !client.isClosed() && database.isOpen();
+    Sweeps.start("fenceline-consent-outbox", open, outbox::sendAll);
     // It waits for transactions that the database still has open, which no grant must do.
-    outbox.keepSweeping("fenceline-consent-retractions", outbox::retractAll);
+    Sweeps.start("fenceline-consent-retractions", open, outbox::retractAll);
     return outbox;
   }
 
@@ -64,11 +66,17 @@ final class Outbox {
     return table.database;
   }
 
-  /** Returns the id of the entry. */
-  String add(EntityManager transaction, LateWrites writes) {
+  OpenWrite.Name add(EntityManager transaction, LateWrites writes) {
     String id = UUID.randomUUID().toString();
     table.add(transaction, id, RecordStore.encode(writes));
-    return id;
+    return new OpenWrite.Name(id, table.databaseId);
+  }
+
+  /** Sends another transaction's entry now, if this one sees it, and says whether it did. */
+  boolean sendIfCommitted(EntityManager transaction, String id) {
+    Optional<String> text = table.read(transaction, id);
+    text.ifPresent(committed -> send(id, committed));
+    return text.isPresent();
   }
 
   /** For writes that were committed without an entry. */
@@ -81,36 +89,22 @@ final class Outbox {
   }
 
   /** A commit that is reported as failed may have landed, or may yet. */
-  void retractUnlessCommitted(String id, List<Retraction> retractions) {
+  void retractUnlessCommitted(String id, WriteSet writes) {
+    held.failed(writes.patients());
+    List<Retraction> retractions = writes.retractions();
     if (!retractions.isEmpty()) {
       failed.push(new Failed(id, retractions, System.nanoTime()));
     }
   }
 
   private void sendAll() {
-    attempt("send what it holds", this::sendOverdue);
+    attempt("send what FENCELINE_OUTBOX holds", this::sendOverdue);
     attempt("remove what has been sent", this::removeSent);
   }
 
   private void retractAll() {
+    held.sweep();
     failed.forEach(one -> attempt("take back a write that failed", () -> retract(one)));
-  }
-
-  private void keepSweeping(String name, Runnable sweep) {
-    Thread thread = new Thread(() -> repeat(sweep), name);
-    thread.setDaemon(true);
-    thread.start();
-  }
-
-  private void repeat(Runnable sweep) {
-    while (!client.isClosed() && table.database.isOpen()) {
-      sweep.run();
-      try {
-        Thread.sleep(SWEEP_MILLIS);
-      } catch (InterruptedException stop) {
-        return;
-      }
-    }
   }
 
   /** An entry is left to its own request until the next sweep. */
@@ -125,7 +119,8 @@ final class Outbox {
   }
 
   private void send(String id, String text) {
-    RecordStore.decode(text, LateWrites.class).send(client);
+    RecordStore.decode(text, LateWrites.class)
+        .send(client, new OpenWrite.Name(id, table.databaseId));
     sent(id);
   }
 
@@ -141,19 +136,11 @@ final class Outbox {
   private void retract(Failed one) {
     if (!table.read().containsKey(one.id)) {
       table.requireSettledAndAbsent(one.id);
-      if (!LateWrites.retract(client, one.retractions)
+      if (!LateWrites.reconciler(client).retract(one.retractions)
           && System.nanoTime() - one.atNanos < HIDDEN_AT_MOST.toNanos()) {
         return;
       }
     }
     failed.remove(one);
-  }
-
-  private static void attempt(String what, Runnable step) {
-    try {
-      step.run();
-    } catch (RuntimeException failure) {
-      LOG.warn("FENCELINE_OUTBOX cannot {} yet: {}", what, failure.toString());
-    }
   }
 }

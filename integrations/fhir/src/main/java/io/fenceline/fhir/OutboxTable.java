@@ -9,6 +9,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Function;
 
 /**
@@ -25,7 +27,13 @@ final class OutboxTable {
       "(WRITE_ID VARCHAR(36) NOT NULL, PART_NO INTEGER NOT NULL, CONTENT VARCHAR(4000) NOT NULL,"
           + " PRIMARY KEY (WRITE_ID, PART_NO))";
 
+  /** A row that is no entry, and whose content tells this database from any other. */
+  private static final String NAME_ROW = "(database)";
+
+  private static final int NAME_PART = -1;
+
   final EntityManagerFactory database;
+  final String databaseId;
 
   /** Creates the table unless it is there. */
   OutboxTable(EntityManagerFactory database) {
@@ -35,10 +43,33 @@ final class OutboxTable {
     } catch (PersistenceException missing) {
       create();
     }
+    databaseId = readId().orElseGet(this::makeId);
+  }
+
+  private Optional<String> readId() {
+    return inOwnTransaction(entities -> read(entities, NAME_ROW));
+  }
+
+  private String makeId() {
+    String id = UUID.randomUUID().toString();
+    try {
+      inOwnTransaction(entities -> insert(entities, NAME_ROW, NAME_PART, id).executeUpdate());
+      return id;
+    } catch (PersistenceException taken) {
+      return readId().orElseThrow(() -> taken);
+    }
+  }
+
+  /** One text, as that transaction sees it. */
+  Optional<String> read(EntityManager transaction, String id) {
+    String sql = "SELECT CONTENT FROM " + NAME + " WHERE WRITE_ID = ?1 ORDER BY PART_NO";
+    List<?> parts = transaction.createNativeQuery(sql).setParameter(1, id).getResultList();
+    return parts.stream().map(String.class::cast).reduce(String::concat);
   }
 
   Map<String, String> read() {
-    String sql = "SELECT WRITE_ID, CONTENT FROM " + NAME + " ORDER BY WRITE_ID, PART_NO";
+    String sql =
+        "SELECT WRITE_ID, CONTENT FROM " + NAME + " WHERE PART_NO >= 0 ORDER BY WRITE_ID, PART_NO";
     List<?> rows = inOwnTransaction(entities -> entities.createNativeQuery(sql).getResultList());
     Map<String, String> texts = new HashMap<>();
     for (Object row : rows) {

@@ -41,6 +41,19 @@ public interface Outcome {
    */
   record Unmet(String place, Kind kind, @Nullable Target grant, String why) {}
 
+  /**
+   * A grant that is held in place of a guess.
+   *
+   * @param why quotes no identifier
+   * @param withdrawn whether it becomes a revoke by itself. Any other waits for someone to act.
+   */
+  record Held(String place, Target grant, String why, boolean withdrawn) {}
+
+  default void held(Held held) {}
+
+  /** The log has accepted a hold, whose receipt has this id. */
+  default void holdAccepted(long id) {}
+
   /** A grant is made, or its end moves later. */
   default void granted() {}
 

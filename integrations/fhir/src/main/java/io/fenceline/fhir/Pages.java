@@ -30,8 +30,12 @@ final class Pages {
   private long entries;
   private long largestTotal;
 
+  static boolean isPage(JsonNode resource) {
+    return resource.has("link") || resource.path("type").asText().matches("searchset|history");
+  }
+
   void add(JsonNode bundle) {
-    if (!bundle.has("link") && !bundle.path("type").asText().matches("searchset|history")) {
+    if (!isPage(bundle)) {
       return;
     }
     Map<String, String> links = new HashMap<>();

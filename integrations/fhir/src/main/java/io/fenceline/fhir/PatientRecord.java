@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the log remembers of one patient's Consents.
@@ -24,21 +26,27 @@ import java.util.stream.Stream;
  * @param claims one for each grant that any version has named or denied
  * @param said the {@linkplain Consent#fingerprint fingerprint} of every version so far, and a mark
  *     for each id that is {@linkplain #isUnfinished unfinished} and each version that is
- *     {@linkplain #isNewByNumber new by its number}
+ *     {@linkplain #isNewByNumber new by its number} or {@linkplain #notReadAgain not read again}
+ * @param inDoubt null if there are no {@link #doubts}, so that release 0.4.0 can read the record
  */
 record PatientRecord(
     Map<String, Consent> consents,
     Map<String, Consent> provisional,
     List<Claim> claims,
-    SortedSet<Integer> said) {
+    SortedSet<Integer> said,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Doubts inDoubt) {
   static final PatientRecord EMPTY =
-      new PatientRecord(Map.of(), Map.of(), List.of(), new TreeSet<>());
+      new PatientRecord(Map.of(), Map.of(), List.of(), new TreeSet<>(), null);
 
   /**
    * The id of a Consent whose permits have always been over, and only keep each app's two names. A
    * denial must go on covering both after the permit that showed them is gone.
    */
   private static final String NAMES = "(names)";
+
+  PatientRecord {
+    inDoubt = Doubts.NONE.equals(inDoubt) ? null : inDoubt;
+  }
 
   enum Hold {
     /** It is to be revoked unless a Consent gives it. */
@@ -126,8 +134,38 @@ record PatientRecord(
         allSaid.add(newByNumber(next));
       }
     }
-    keepNames(firm, versions);
-    return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid);
+    notReadAgain().filter(one -> !limits.containsKey(one.id())).forEach(one -> allSaid.remove(restored(one)));
+keepNames(firm, versions);
+    return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid, inDoubt);
+  }
+
+  PatientRecord with(Doubts doubts) {
+    return new PatientRecord(consents, provisional, claims, said, doubts);
+  }
+
+  Doubts doubts() {
+    return inDoubt == null ? Doubts.NONE : inDoubt;
+  }
+
+  /**
+   * Without an open write that has committed. It keeps the claims that the write had won, since it
+   * may be applied so late that it is no longer the newest word.
+   */
+  PatientRecord committing(String id) {
+    OpenWrite write = doubts().writes().get(id);
+    if (write == null) {
+      return this;
+    }
+    Map<Target, Claim> all = claimsByTarget();
+    for (Claim take : write.takes()) {
+      Claim known = all.getOrDefault(take.target, Claim.none(take.target));
+      if (take.hold != Hold.SHARED
+          && (known.epoch < take.epoch || (known.epoch == take.epoch && known.hold != Hold.OWN))) {
+        all.put(take.target, known.in(take.epoch, take.hold));
+      }
+    }
+    return new PatientRecord(
+        consents, provisional, List.copyOf(all.values()), said, doubts().withWrite(id, null));
   }
 
   private void keepNames(Map<String, Consent> firm, List<Consent> versions) {
@@ -167,7 +205,7 @@ record PatientRecord(
   PatientRecord marking(Set<String> ids, boolean unfinished) {
     TreeSet<Integer> marked = new TreeSet<>(said);
     ids.stream().map(PatientRecord::mark).forEach(unfinished ? marked::add : marked::remove);
-    return new PatientRecord(consents, provisional, claims, marked);
+    return new PatientRecord(consents, provisional, claims, marked, inDoubt);
   }
 
   private static int mark(String id) {
@@ -179,6 +217,13 @@ record PatientRecord(
     return said.contains(newByNumber(consent));
   }
 
+  /**
+   * Whether nothing but its {@code dateTime}, which an export may stamp anew, says when it came.
+   */
+  boolean isDatedOnly(Consent consent) {
+    return consent.version().updated() == null && !isNewByNumber(consent);
+  }
+
   private static int newByNumber(Consent consent) {
     return RecordStore.digest(List.of("new by number", consent.id(), consent.version()));
   }
@@ -186,10 +231,18 @@ record PatientRecord(
   /** A backup may lack a withdrawal, so nothing in it gives access until it is read again. */
   PatientRecord afterRestore(Instant now) {
     List<Consent> all = consents.values().stream().map(Consent::asProvisional).toList();
-    return new PatientRecord(Map.of(), provisional, claims, said).with(all, Standing.NONE, now);
+    SortedSet<Integer> marked = new TreeSet<>(said);
+ all.forEach(consent -> marked.add(restored(consent)));
+ return new PatientRecord(Map.of(), provisional, claims, marked, inDoubt)
+        .with(all, Standing.NONE, now);
   }
 
-  /** What counts now. A Consent with a provisional version appears twice. */
+  /** The versions that were the newest before a restore or a recovery, and have not been read since. */
+Stream<Consent> notReadAgain() { return provisional.values().stream().filter(one -> said.contains(restored(one))); }
+
+private static int restored(Consent consent) { return RecordStore.digest(List.of("restored", consent.id(), consent.version())); }
+
+/** What counts now. A Consent with a provisional version appears twice. */
   List<Consent> inEffect(Instant now) {
     List<Consent> all = new ArrayList<>();
     for (Consent consent : consents.values()) {

@@ -4,6 +4,7 @@ import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
 import ca.uhn.fhir.rest.server.exceptions.InternalErrorException;
 import io.fenceline.client.FencelineClient;
+import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -19,11 +20,13 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
 /**
  * The Consents that one database transaction writes. They are read only when it is about to commit:
  * until then HAPI may still replace their placeholders and conditional references, or refuse them.
- * The log accepts their revokes before the commit, and the {@link Outbox} sees to what follows it.
+ * The log accepts a hold of what they take away before the commit, and the {@link Outbox} sees to
+ * what follows it.
  */
 final class PendingWrites implements TransactionSynchronization {
   private final FencelineClient client;
   private final @Nullable Outbox outbox;
+  private final OwedWrites owed;
   private final List<Write> writes = new ArrayList<>();
   private final Set<IBaseResource> subjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -34,17 +37,19 @@ final class PendingWrites implements TransactionSynchronization {
   private boolean committing;
   private boolean withdrawn;
 
-  private PendingWrites(FencelineClient client, @Nullable Outbox outbox) {
+  private PendingWrites(FencelineClient client, @Nullable Outbox outbox, OwedWrites owed) {
+    this.owed = owed;
     this.client = client;
     this.outbox = outbox;
   }
 
   /** Those of this thread's transaction. */
-  static PendingWrites of(FencelineClient client, Supplier<@Nullable Outbox> outbox) {
+  static PendingWrites of(
+      FencelineClient client, Supplier<@Nullable Outbox> outbox, OwedWrites owed) {
     if (TransactionSynchronizationManager.getResource(client) instanceof PendingWrites pending) {
       return pending;
     }
-    PendingWrites pending = new PendingWrites(client, outbox.get());
+    PendingWrites pending = new PendingWrites(client, outbox.get(), owed);
     TransactionSynchronizationManager.registerSynchronization(pending);
     pending.resume();
     return pending;
@@ -86,12 +91,14 @@ final class PendingWrites implements TransactionSynchronization {
       return;
     }
     WriteSet all = new WriteSet(client, writes, true);
+    if (outbox == null) {
+      owed.apply(all);
+      return;
+    }
     try {
       all.apply();
     } catch (RuntimeException failure) {
-      if (outbox != null) {
-        outbox.addCommitted(all.late());
-      }
+      outbox.addCommitted(all.late());
       throw failure;
     }
   }
@@ -122,42 +129,51 @@ final class PendingWrites implements TransactionSynchronization {
       }
     }
     WriteSet all = new WriteSet(client, writes, true);
-    // Registered now, it comes after HAPI's own callbacks, which a failure would otherwise skip.
-    TransactionSynchronizationManager.registerSynchronization(
-        outbox == null ? applying(all) : applyingThrough(outbox, all));
-    all.withdraw();
+
+    // A callback that is registered now comes after HAPI's own, which a failure would otherwise
+    // skip.
+    if (outbox == null) {
+      withdraw(all);
+    } else {
+      withdrawThrough(outbox, all);
+    }
     withdrawn = true;
   }
 
-  private static TransactionSynchronization applying(WriteSet all) {
-    return new TransactionSynchronization() {
-      @Override
-      public void afterCommit() {
-        all.apply();
-      }
-    };
+  private void withdraw(WriteSet all) {
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            owed.apply(all);
+          }
+        });
+    all.withdraw();
   }
 
-  private static TransactionSynchronization applyingThrough(Outbox outbox, WriteSet all) {
+  private static void withdrawThrough(Outbox outbox, WriteSet all) {
     if (!(TransactionSynchronizationManager.getResource(outbox.database())
         instanceof EntityManagerHolder holder)) {
       throw new InternalErrorException(
           "the ConsentInterceptor was given another EntityManagerFactory than that of this write");
     }
-    String entry = outbox.add(holder.getEntityManager(), all.lateWithEnds());
-    return new TransactionSynchronization() {
-      @Override
-      public void afterCommit() {
-        all.apply();
-        outbox.sent(entry);
-      }
+    EntityManager transaction = holder.getEntityManager();
+    OpenWrite.Name entry = outbox.add(transaction, all.lateWithEnds());
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            all.apply();
+            outbox.sent(entry.id());
+          }
 
-      @Override
-      public void afterCompletion(int status) {
-        if (status != STATUS_COMMITTED) {
-          outbox.retractUnlessCommitted(entry, all.retractions());
-        }
-      }
-    };
+          @Override
+          public void afterCompletion(int status) {
+            if (status != STATUS_COMMITTED) {
+              outbox.retractUnlessCommitted(entry.id(), all);
+            }
+          }
+        });
+    all.withdrawAs(entry, id -> outbox.sendIfCommitted(transaction, id));
   }
 }

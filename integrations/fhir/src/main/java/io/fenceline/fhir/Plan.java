@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import static io.fenceline.client.Hold.UNCONFIRMED;
 import static io.fenceline.fhir.Outcome.Kind.DISPUTED;
 import static io.fenceline.fhir.Outcome.Kind.DOUBTFUL;
 import static io.fenceline.fhir.Outcome.Kind.REFUSED;
@@ -12,6 +13,7 @@ import io.fenceline.fhir.PatientRecord.Hold;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +40,9 @@ final class Plan {
       "it repeats an earlier version under a new Consent.dateTime, so it may be an old copy, and"
           + " changes nothing; if it is a new decision, give it meta.lastUpdated or use --overrule";
 
+  static final String PART_DENIED =
+      "Consent.provision.class is denied, but a live grant gives more than that type";
+
   /** A permit, and the Consent that has it. */
   record Wanted(Consent consent, Permit permit) {
     static Wanted longer(Wanted a, Wanted b) {
@@ -53,6 +58,15 @@ final class Plan {
   final Findings findings;
   final List<Consent> inEffect;
   final Map<Target, Wanted> wanted = new LinkedHashMap<>();
+
+  /** Every permit that gives each wanted grant. */
+  final Map<Target, List<Wanted>> givers = new LinkedHashMap<>();
+
+  /** By id, the grants from other sources of which a Consent denies only a part. */
+  final Map<String, List<Target>> tooWide = new HashMap<>();
+
+  /** The revokes that wait for a missing page. */
+  final List<Target> putOff = new ArrayList<>();
 
   /** Each target, and how many live grants it covers. */
   final Map<Target, Integer> revokes = new LinkedHashMap<>();
@@ -91,7 +105,7 @@ final class Plan {
     overtaken.forEach(this::planEndOfOthersGrant);
     held.claims.values().forEach(this::revokeUnlessWanted);
     disputes.forEach(this::reportDispute);
-    if (standing.lacksPages()) {
+    if (standing.source() == Standing.Source.LACKS_PAGES) {
       putOffRevokes();
     }
     new Review(this).run();
@@ -104,11 +118,13 @@ final class Plan {
     return by == null ? first : findings.placeOf(by.consent, first);
   }
 
+  boolean ends(Target grant) {
+    return revokes.containsKey(grant) || isRevoked(grant);
+  }
+
   /** Whether it revokes or shortens the grant. */
   boolean takesFrom(Target grant) {
-    return revokes.containsKey(grant)
-        || isRevoked(grant)
-        || earlierEnds.stream().anyMatch(one -> one.target().equals(grant));
+    return ends(grant) || earlierEnds.stream().anyMatch(one -> one.target().equals(grant));
   }
 
   boolean isNew(Consent consent, Denial denial) {
@@ -134,7 +150,9 @@ final class Plan {
     boolean denied = isDenied(consent, target);
     String bar = denied ? "another Consent that is not older denies it" : bar(target, consent);
     if (bar == null) {
-      wanted.merge(target, new Wanted(consent, permit), Wanted::longer);
+      Wanted giver = new Wanted(consent, permit);
+      wanted.merge(target, giver, Wanted::longer);
+      givers.computeIfAbsent(target, none -> new ArrayList<>()).add(giver);
       return;
     }
     boolean ofOthers = held.isLive(target) && !held.isClaimed(target);
@@ -176,9 +194,7 @@ final class Plan {
   }
 
   private boolean mayBeRestamped(Consent consent) {
-    return consent.version().updated() == null
-        && !change.after().isNewByNumber(consent)
-        && !overrules(consent);
+    return change.after().isDatedOnly(consent) && !overrules(consent);
   }
 
   private boolean overrules(Consent consent) {
@@ -205,6 +221,8 @@ final class Plan {
       } else {
         findings.report(one.consent, REFUSED, target, "the grant keeps its earlier end, " + ends);
       }
+    } else if (held.isHeldAs(target, UNCONFIRMED)) {
+      grants.add(grant);
     }
   }
 
@@ -306,10 +324,12 @@ final class Plan {
       }
       boolean claimed = held.isClaimed(live);
       if (!denial.covers(live) && (isNew || !claimed)) {
-        String why =
-            "Consent.provision.class is denied, but a live grant gives more than that type";
+
         String then = claimed ? ", and ends whole" : "; deny the app, or revoke that grant";
-        findings.report(consent, REFUSED, null, why + then);
+        findings.report(consent, REFUSED, null, PART_DENIED + then);
+        if (!claimed && (isNew || held.isOlderThan(live, decided))) {
+          tooWide.computeIfAbsent(consent.id(), none -> new ArrayList<>()).add(live);
+        }
       } else if (!claimed && !disputes.containsKey(live)) {
         findings.report(
             consent, DOUBTFUL, null, "a grant that it denies was made later, and stays live");
@@ -341,7 +361,9 @@ final class Plan {
     if (!held.isClaimed(target) || wanted.containsKey(target) || isRevoked(target)) {
       return;
     }
-    Permit replaced = permitBeingReplaced(target).orElse(null);
+    // A recovery keeps the grants, and one that nothing has taken away must not end for good.
+ if (held.isLive(target) && change.after().notReadAgain().anyMatch(old -> old.gives(target, now) && !isDenied(old, target))) { return; }
+ Permit replaced = permitBeingReplaced(target).orElse(null);
     if (replaced == null) {
       revokes.put(target, held.isLive(target) ? 1 : 0);
     } else if (replaced.endsBefore(held.state(target).ends())) {
@@ -385,7 +407,7 @@ final class Plan {
    * @param by the version that takes it away
    */
   private void contest(Consent consent, Version by, Instant decided, Target live, boolean isNew) {
-    if (held.isClaimed(live) || (!isNew && !held.isOpen(live))) {
+    if (held.isClaimed(live) || ((!isNew || change.wereWeighed()) && !held.isOpen(live))) {
       return;
     }
     // An open dispute is not settled by some older version that happens to be at hand.
@@ -411,6 +433,10 @@ final class Plan {
     disputes.computeIfAbsent(live, none -> new ArrayList<>()).add(consent);
   }
 
+  boolean disputesAnew(Target live) {
+    return disputes.containsKey(live) && !wasDisputed(live);
+  }
+
   private boolean wasDisputed(Target live) {
     Claim claim = change.before().claimsByTarget().getOrDefault(live, Claim.none(live));
     return claim.hold() == Hold.DISPUTED && claim.epoch() == held.state(live).epoch();
@@ -424,7 +450,8 @@ final class Plan {
     String why =
         "it would end or shorten a grant that was made by other means, and neither"
             + " Consent.dateTime nor meta.lastUpdated shows that it is the newer, so THAT GRANT"
-            + " STAYS LIVE; if the Consent stands, revoke the grant, or load it with --overrule";
+            + " STAYS LIVE unless it is held; if the Consent stands, revoke the grant, or load it"
+            + " with --overrule";
     by.forEach(consent -> findings.report(consent, DISPUTED, null, why));
     Consent last = change.given().get(change.given().size() - 1).consent();
     if (by.stream().noneMatch(findings::isOfThisRun)
@@ -438,10 +465,15 @@ final class Plan {
 
   /** Their claims are recorded, so the next run for this patient makes those that still stand. */
   private void putOffRevokes() {
-    if (revokes.values().removeIf(ended -> ended > 0)) {
+    revokes.forEach((target, ended) -> {
+      if (ended > 0) {
+        putOff.add(target);
+      }
+    });
+    if (revokes.keySet().removeAll(putOff)) {
       String why =
           "a page of the export is missing, and may give this patient's grants again, so THEY"
-              + " STAY LIVE; load all pages in one command, or use --overrule";
+              + " STAY LIVE unless they are held; load all pages in one command, or use --overrule";
       change.given().forEach(given -> findings.report(given, REFUSED, null, why));
     }
   }

@@ -1,6 +1,7 @@
 package io.fenceline.fhir;
 
 import static io.fenceline.client.FencelineClient.await;
+import static io.fenceline.fhir.Batches.untilDone;
 
 import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
@@ -26,13 +27,12 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,28 +42,39 @@ import org.jspecify.annotations.Nullable;
  * <p>For each patient it reads the record, makes a {@link Plan}, writes the record if nobody else
  * has meanwhile, and only then revokes and grants. If the record has changed again by then, it
  * starts over. So runs may overlap, fail and be repeated in any order.
+ *
+ * <p>A grant that is in doubt is held: see {@link Pauses}. A hold is lifted only after every revoke
+ * and every other hold that the same record asks for, so access never returns in between.
  */
 final class Reconciler {
   enum Mode {
     /** Changes nothing. */
     DRY_RUN,
-    /** For versions that may yet be rolled back: takes away what they do, and gives nothing. */
+    /** For versions that may yet be rolled back: holds what they take away. */
+    HOLD,
+    /** The same where nothing can be held: takes away what they do, and gives nothing. */
     WITHDRAW,
     APPLY
   }
-
-  /** A node serves 16 batches at once, and holds up lookups while over 8 of revokes are waiting. */
-  private static final int THREADS = 8;
-
-  private static final int TARGETS_AT_ONCE = 2_000;
-  private static final int MAX_ATTEMPTS = 100;
 
   /**
    * One attempt for one patient.
    *
    * @param update null if the record stays as it is
    */
-  private record Step(Stored<PatientRecord> stored, Plan plan, @Nullable Update update) {
+  private record Step(
+      Stored<PatientRecord> stored, Plan plan, HoldKeeper.Work holds, @Nullable Update update) {
+    String patient() {
+      return stored.name();
+    }
+
+    boolean acts() {
+      return !plan.revokes.isEmpty()
+          || !plan.grants.isEmpty()
+          || !plan.earlierEnds.isEmpty()
+          || !holds.toPlace().isEmpty();
+    }
+
     boolean isTooLarge() {
       return update != null && !update.fits();
     }
@@ -73,6 +84,8 @@ final class Reconciler {
   private final Mode mode;
   private final Standing standing;
   private final Outcome outcome;
+  private final OpenWrite.@Nullable Name write;
+  private final HoldKeeper keeper;
   private final RestoreGap gap;
   private final RecordStore<IdRecord> ids;
   private final RecordStore<PatientRecord> patients;
@@ -83,7 +96,31 @@ final class Reconciler {
   /** Oldest first, what it has tried to write in {@link Mode#WITHDRAW}. */
   final List<Retraction> retractions = Collections.synchronizedList(new ArrayList<>());
 
+  /** The ids of the open writes that it has seen on records. */
+  final Set<String> openWrites = ConcurrentHashMap.newKeySet();
+
+  /** By patient, with their places. */
+  private final Map<String, Map<RefusedDenial, String>> refusedDenials = new HashMap<>();
+
+  /** The patients whose holds it looks at, even if their records ask for none. */
+  private final Set<String> mayHaveHolds = new HashSet<>();
+
+  /** The ids of open writes that are known to be rolled back. */
+  private final Set<String> forgotten = new HashSet<>();
+
   Reconciler(FencelineClient client, Mode mode, Standing standing, Outcome outcome) {
+    this(client, mode, standing, outcome, null);
+  }
+
+  /** For the versions of one transaction, unless its name is null. */
+  Reconciler(
+      FencelineClient client,
+      Mode mode,
+      Standing standing,
+      Outcome outcome,
+      OpenWrite.@Nullable Name write) {
+    this.write = write;
+    keeper = new HoldKeeper(client, standing, outcome);
     this.client = client;
     this.mode = mode;
     this.standing = standing;
@@ -91,6 +128,13 @@ final class Reconciler {
     gap = new RestoreGap(client);
     ids = new RecordStore<>(client, "Consent/", IdRecord.class, IdRecord.EMPTY);
     patients = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+  }
+
+  /** Has {@link #run} hold whatever this may deny. */
+  void doubt(RefusedDenial denial, String place) {
+    refusedDenials
+        .computeIfAbsent(denial.patient(), none -> new LinkedHashMap<>())
+        .put(denial, place);
   }
 
   /** Returns once the log has accepted every change. */
@@ -103,6 +147,7 @@ final class Reconciler {
     byId.remove("");
     untilDone(byId.keySet(), threads, some -> findPatients(some, byId, named));
     Map<String, List<Given>> byPatient = group(named, Consent::patient);
+    refusedDenials.keySet().forEach(patient -> byPatient.putIfAbsent(patient, List.of()));
     untilDone(byPatient.keySet(), threads, some -> reconcile(some, byPatient));
     outcome.finished();
     untilDone(unfinished.keySet(), threads, this::markFinished);
@@ -119,12 +164,26 @@ final class Reconciler {
       newestFirst.computeIfAbsent(one.patient(), none -> new ArrayList<>()).add(0, one);
     }
     Set<String> hidden = new HashSet<>();
-    untilDone(newestFirst.keySet(), Runnable::run, some -> retract(some, newestFirst, hidden));
+    untilDone(newestFirst.keySet(), Runnable::run, some -> takeBack(some, newestFirst, hidden));
     untilDone(newestFirst.keySet(), Runnable::run, some -> reconcile(some, Map.of()));
     return hidden.isEmpty();
   }
 
-  private Set<String> retract(
+  Map<String, OpenWrite> openWritesOf(String patient) {
+    return patients.read(List.of(patient)).get(0).value().doubts().writes();
+  }
+
+  /**
+   * Takes open writes that can no longer commit off a record, and lifts the holds that it then
+   * lacks.
+   */
+  void forget(String patient, Collection<String> rolledBack) {
+    forgotten.addAll(rolledBack);
+    mayHaveHolds.add(patient);
+    untilDone(List.of(patient), Runnable::run, some -> reconcile(some, Map.of()));
+  }
+
+  private Set<String> takeBack(
       List<String> some, Map<String, List<Retraction>> newestFirst, Set<String> hidden) {
     return edit(
         some,
@@ -172,8 +231,9 @@ final class Reconciler {
       List<Given> atHand = Objects.requireNonNull(byId.get(stored.name()));
       for (Given read : atHand) {
         boolean doubtful =
-            !standing.areWrites() && stored.value().mayBeRenumbered(read.consent(), atHand);
-        Given given = doubtful ? doubt(read) : read;
+            standing.source() != Standing.Source.WRITES
+                && stored.value().mayBeRenumbered(read.consent(), atHand);
+        Given given = doubtful ? renumbered(read) : read;
         place = given.place();
         if (stored.value().hasLaterThan(given.consent().version())) {
           String why = "Fenceline knows a later version under this Consent.id; use a new id";
@@ -206,7 +266,7 @@ final class Reconciler {
   }
 
   /** Names a version that loses only by its number, or else has it count as written now. */
-  private Given doubt(Given given) {
+  private Given renumbered(Given given) {
     Consent version = given.consent();
     if (standing.overrules().test(version.id())) {
       return given.with(version.as(new Version(0, Instant.now(), version.version().dated())));
@@ -237,11 +297,58 @@ final class Reconciler {
     // What is not on record must not be taken for a Consent's own revoke, and undone.
     revoke(steps.stream().filter(Step::isTooLarge).toList(), null);
     steps.removeIf(Step::isTooLarge);
+    Map<Pause, Pause.Stage> reached = keeper.place(toPlace(steps, true));
     revoke(steps, RevokeHistory.CASE);
-    again.addAll(grant(steps));
-    again.addAll(changedMeanwhile(steps));
+    again.addAll(grant(steps, true));
+    again.addAll(unplaced(reached));
+    steps.stream().filter(step -> step.holds.again()).map(Step::patient).forEach(again::add);
+    // Their holds were listed after their records were read, and may be a later record's.
+    again.addAll(changedMeanwhile(steps, step -> !step.holds.toLift().isEmpty()));
+    List<Step> sound = steps.stream().filter(step -> !again.contains(step.patient())).toList();
+    keeper.lift(sound.stream().flatMap(step -> step.holds.toLift().stream()).toList());
+    again.addAll(grant(sound, false));
+    reached.putAll(keeper.place(toPlace(sound, false)));
+    again.addAll(unplaced(reached));
+    again.addAll(changedMeanwhile(steps, Step::acts));
     again.addAll(revokedMeanwhile(steps));
+    noteStages(reached);
+    steps.forEach(step -> keeper.reportRefusals(step.holds));
+    sound.forEach(step -> keeper.report(step.holds));
     return again;
+  }
+
+  /** A hold would keep a grant from being made, so that of a new grant comes after it. */
+  private static List<Pause> toPlace(List<Step> steps, boolean existing) {
+    return steps.stream()
+        .flatMap(step ->
+            step.holds.toPlace().stream()
+                .filter(pause -> step.plan.held.hasTickets(pause.grant()) == existing))
+        .toList();
+  }
+
+  private static List<String> unplaced(Map<Pause, Pause.Stage> reached) {
+    return reached.entrySet().stream()
+        .filter(one -> one.getValue() != Pause.Stage.PLACED)
+        .map(one -> one.getKey().grant().patient())
+        .toList();
+  }
+
+  private void noteStages(Map<Pause, Pause.Stage> reached) {
+    List<String> concerned =
+        reached.entrySet().stream()
+            .filter(one ->
+                one.getKey().kind().awaitsAPerson() || one.getValue() == Pause.Stage.RELEASED)
+            .map(one -> one.getKey().grant().patient())
+            .distinct()
+            .toList();
+    BiFunction<String, PatientRecord, PatientRecord> noting =
+        (patient, present) -> {
+          Stream<Pause> pauses =
+              present.doubts().pauses().stream()
+                  .map(one -> one.at(reached.getOrDefault(one, one.stage())));
+          return present.with(present.doubts().withPauses(pauses.toList()));
+        };
+    untilDone(concerned, Runnable::run, some -> edit(some, noting));
   }
 
   private List<Step> plan(List<Stored<PatientRecord>> records, Map<String, List<Given>> byPatient) {
@@ -251,22 +358,73 @@ final class Reconciler {
     for (Stored<PatientRecord> stored : records) {
       List<Given> given = byPatient.getOrDefault(stored.name(), List.of());
       PatientRecord before = stored.restored() ? stored.value().afterRestore(now) : stored.value();
-      Change change = Change.of(stored.name(), before, given, standing, now);
-      changes.put(stored, change);
+      openWrites.addAll(before.doubts().writes().keySet());
+      Change change = Change.of(stored.name(), settled(before), given, standing, now);
+      boolean commits =
+          mode == Mode.APPLY && write != null && before.doubts().writes().containsKey(write.id());
+      changes.put(stored, commits ? change.asWeighed() : change);
       change.grants().forEach(targets::add);
     }
     Map<Target, GrantState> states = lookUp(targets);
     List<Step> steps = new ArrayList<>();
+    Function<Change, Plan> planner =
+        change -> new Plan(change, new Holdings(client, change, states), standing, gap);
     changes.forEach((stored, change) ->
         steps.add(
-            step(
-                stored,
-                change,
-                new Plan(change, new Holdings(client, change, states), standing, gap))));
+            mode == Mode.HOLD
+                ? holding(stored, change, planner)
+                : applying(stored, change, planner)));
     return steps;
   }
 
-  private Step step(Stored<PatientRecord> stored, Change change, Plan plan) {
+  /** The record without the open writes whose outcome this run knows. */
+  private PatientRecord settled(PatientRecord record) {
+    for (String id : forgotten) {
+      record = record.with(record.doubts().withWrite(id, null));
+    }
+    return mode == Mode.APPLY && write != null ? record.committing(write.id()) : record;
+  }
+
+  private Step holding(
+      Stored<PatientRecord> stored, Change change, Function<Change, Plan> planner) {
+    Plan plan = planner.apply(change);
+    Change none = Change.of(change.patient(), change.before(), List.of(), standing, change.now());
+    HoldKeeper.Work holds =
+        keeper.plan(Objects.requireNonNull(write), plan, () -> planner.apply(none));
+    plan.revokes.clear();
+    plan.earlierEnds.clear();
+    plan.grants.clear();
+    PatientRecord next = change.before().with(holds.doubts());
+    Step step =
+        new Step(
+            stored,
+            plan,
+            holds,
+            next.equals(change.before()) ? null : RecordStore.update(stored, next));
+    if (step.isTooLarge()) {
+      throw new HoldKeeper.CannotHold();
+    }
+    return step;
+  }
+
+  /** A pause that cannot be recorded takes the place of no revoke. */
+  private Step applying(
+      Stored<PatientRecord> stored, Change change, Function<Change, Plan> planner) {
+    Plan plan = planner.apply(change);
+    Doubts known = change.after().doubts();
+    HoldKeeper.Work holds =
+        keeper.plan(
+            plan,
+            refusedDenials.getOrDefault(stored.name(), Map.of()),
+            mayHaveHolds.contains(stored.name()));
+    Step step = step(stored, plan, mode == Mode.WITHDRAW ? HoldKeeper.Work.none(known) : holds);
+    return step.isTooLarge() && !step.holds.doubts().equals(known)
+        ? step(stored, planner.apply(change), HoldKeeper.Work.none(known))
+        : step;
+  }
+
+  private Step step(Stored<PatientRecord> stored, Plan plan, HoldKeeper.Work holds) {
+    Change change = plan.change;
     PatientRecord kept = change.after();
     if (mode == Mode.WITHDRAW) {
       var versions = change.given().stream().map(given -> given.consent().asProvisional());
@@ -290,12 +448,13 @@ final class Reconciler {
                 ? SavedEnds.savedIn(kept.provisional(), plan)
                 : SavedEnds.settledIn(kept.provisional(), plan),
             List.copyOf(plan.held.claims.values()),
-            kept.said());
+            kept.said(),
+            holds.doubts());
     if (mode == Mode.WITHDRAW) {
       retractions.add(new Retraction(stored.name(), change.before(), next));
     }
     boolean same = next.equals(stored.value()) && !stored.restored();
-    Step step = new Step(stored, plan, same ? null : RecordStore.update(stored, next));
+    Step step = new Step(stored, plan, holds, same ? null : RecordStore.update(stored, next));
     if (step.isTooLarge()) {
       plan.grants.clear();
       String why = "the patient has more Consents than the log can record, so nothing is granted";
@@ -310,12 +469,13 @@ final class Reconciler {
     step.plan.revokes.forEach(outcome::revoked);
     step.plan.earlierEnds.forEach(grant -> outcome.shortened(grant.target(), grant.ends()));
     step.plan.grants.forEach(grant -> outcome.granted());
+    keeper.report(step.holds);
   }
 
   private void revoke(List<Step> steps, @Nullable String caseReference) {
     List<Target> targets =
         steps.stream().flatMap(step -> step.plan.revokes.keySet().stream()).toList();
-    for (List<Target> batch : partition(targets, TARGETS_AT_ONCE)) {
+    for (List<Target> batch : Batches.ofTargets(targets)) {
       Revocation<Accepted> revocation =
           client.revokeBatch(batch, UUID.randomUUID().toString(), caseReference);
       await(revocation.accepted());
@@ -325,22 +485,22 @@ final class Reconciler {
   }
 
   /** Returns the patients who had a grant revoked since their plan was made. */
-  private Set<String> grant(List<Step> steps) {
-    record Request(Plan plan, Grant grant, boolean shortens) {}
+  private Set<String> grant(List<Step> steps, boolean shortens) {
+    record Request(Plan plan, Grant grant) {}
     List<Request> requests = new ArrayList<>();
     for (Step step : steps) {
-      step.plan.earlierEnds.forEach(grant -> requests.add(new Request(step.plan, grant, true)));
-      step.plan.grants.forEach(grant -> requests.add(new Request(step.plan, grant, false)));
+      List<Grant> asked = shortens ? step.plan.earlierEnds : step.plan.grants;
+      asked.forEach(grant -> requests.add(new Request(step.plan, grant)));
     }
     Set<String> again = new HashSet<>();
-    for (List<Request> batch : partition(requests, TARGETS_AT_ONCE)) {
+    for (List<Request> batch : Batches.ofTargets(requests)) {
       var answers = batch.stream().map(one -> client.grantState(one.grant)).toList().iterator();
       for (Request request : batch) {
         Target target = request.grant.target();
         try {
           if (!Objects.equals(await(answers.next()).ends(), request.grant.ends())) {
             again.add(target.patient());
-          } else if (request.shortens) {
+          } else if (shortens) {
             outcome.shortened(target, request.grant.ends());
           } else {
             outcome.granted();
@@ -362,11 +522,10 @@ final class Reconciler {
   }
 
   /** Another run may have planned on the grants as they were before these steps changed them. */
-  private List<String> changedMeanwhile(List<Step> steps) {
+  private List<String> changedMeanwhile(List<Step> steps, Predicate<Step> matters) {
     Map<String, Long> expected = new LinkedHashMap<>();
     for (Step step : steps) {
-      Plan plan = step.plan;
-      if (!plan.revokes.isEmpty() || !plan.grants.isEmpty() || !plan.earlierEnds.isEmpty()) {
+      if (matters.test(step)) {
         expected.put(step.stored.name(), step.stored.revision() + (step.update == null ? 0 : 1));
       }
     }
@@ -380,11 +539,12 @@ final class Reconciler {
 
   /**
    * Another run may have revoked a grant after these steps had found it live, and have finished
-   * before they wrote the record that asks for it.
+   * before they wrote the record that asks for it. A hold may likewise have met a newer ticket.
    */
   private List<String> revokedMeanwhile(List<Step> steps) {
     Map<Target, Integer> reliedOn = new HashMap<>();
     for (Step step : steps) {
+      step.holds.toPlace().forEach(pause -> reliedOn.put(pause.grant(), pause.epoch()));
       if (step.update != null && mode == Mode.APPLY) {
         step.plan.wanted.keySet().stream()
             .filter(step.plan.held::isLive)
@@ -399,38 +559,11 @@ final class Reconciler {
 
   private Map<Target, GrantState> lookUp(List<Target> grants) {
     Map<Target, GrantState> states = new HashMap<>();
-    for (List<Target> batch : partition(grants, TARGETS_AT_ONCE)) {
+    for (List<Target> batch : Batches.ofTargets(grants)) {
       var found = await(client.lookUpBatch(batch)).iterator();
       batch.forEach(grant -> states.put(grant, found.next()));
     }
     return states;
-  }
-
-  /** Works through the names in batches. An attempt returns those that must be tried again. */
-  private static void untilDone(
-      Collection<String> names, Executor threads, Function<List<String>, Set<String>> attempt) {
-    Queue<List<String>> batches =
-        new ConcurrentLinkedQueue<>(partition(List.copyOf(names), RecordStore.AT_ONCE));
-    Runnable work =
-        () -> {
-          try {
-            for (List<String> some; (some = batches.poll()) != null; ) {
-              for (int tries = 0; !some.isEmpty(); tries++) {
-                if (tries == MAX_ATTEMPTS) {
-                  throw Problem.Kind.UNAVAILABLE.because("others keep changing the same Consents");
-                }
-                some = List.copyOf(attempt.apply(some));
-              }
-            }
-          } finally {
-            batches.clear();
-          }
-        };
-    await(
-        CompletableFuture.allOf(
-            Stream.generate(() -> CompletableFuture.runAsync(work, threads))
-                .limit(THREADS)
-                .toArray(CompletableFuture[]::new)));
   }
 
   private static Map<String, List<Given>> group(
@@ -441,11 +574,5 @@ final class Reconciler {
     }
     groups.values().forEach(group -> group.sort(Given.OLDEST_FIRST));
     return groups;
-  }
-
-  private static <T> List<List<T>> partition(List<T> items, int size) {
-    return IntStream.iterate(0, from -> from < items.size(), from -> from + size)
-        .mapToObj(from -> items.subList(from, Math.min(from + size, items.size())))
-        .toList();
   }
 }

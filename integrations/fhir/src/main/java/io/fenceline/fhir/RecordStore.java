@@ -36,6 +36,10 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
 
   private static final int MAX_BYTES = 64_000;
   private static final String FORMAT = "1:";
+
+  /** Only for a record that has {@link Doubts}, so that older programs read all others. */
+  private static final String WITH_DOUBTS = "2:";
+
   private static final ObjectMapper JSON =
       new ObjectMapper()
           .registerModule(
@@ -74,7 +78,9 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return FORMAT + Base64.getEncoder().encodeToString(bytes.toByteArray());
+    boolean doubts = value instanceof PatientRecord record && record.inDoubt() != null;
+    return (doubts ? WITH_DOUBTS : FORMAT)
+        + Base64.getEncoder().encodeToString(bytes.toByteArray());
   }
 
   static int digest(Object value) {
@@ -107,7 +113,7 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
   }
 
   static <T> T decode(String value, Class<T> type) {
-    if (!value.startsWith(FORMAT)) {
+    if (!value.startsWith(FORMAT) && !value.startsWith(WITH_DOUBTS)) {
       throw new IllegalStateException("a later release has written a Consent's record; upgrade");
     }
     byte[] bytes = Base64.getDecoder().decode(value.substring(FORMAT.length()));

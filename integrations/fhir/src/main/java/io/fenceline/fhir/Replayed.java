@@ -19,7 +19,7 @@ record Replayed(boolean isEnd, Moment requested) {
   static Optional<Replayed> ofFirst(
       String requester, @Nullable String caseReference, Moment requested) {
     boolean isEnd = RevokeHistory.END_DATE.equals(requester);
-    return isEnd || RevokeHistory.CASE.equals(caseReference)
+    return isEnd || RevokeHistory.isOfAConsent(caseReference)
         ? Optional.of(new Replayed(isEnd, requested))
         : Optional.empty();
   }

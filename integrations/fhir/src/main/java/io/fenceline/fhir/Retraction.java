@@ -26,7 +26,8 @@ record Retraction(String patient, PatientRecord before, PatientRecord written) {
               return written.claims().contains(claim) ? claim.in(was.epoch(), was.hold()) : claim;
             })
             .toList();
-    return new PatientRecord(present.consents(), provisional, claims, present.said());
+    return new PatientRecord(
+        present.consents(), provisional, claims, present.said(), present.inDoubt());
   }
 
   /** Whether a later write lies over it, which would bring it back by failing too. */

@@ -3,6 +3,7 @@ package io.fenceline.fhir;
 import static io.fenceline.client.FencelineClient.await;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Search;
 import io.fenceline.fhir.PatientRecord.Claim;
 import io.fenceline.receipt.Moment;
@@ -10,6 +11,7 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Asks the receipts whether a grant has been revoked since some time, and by whose decision. */
 record RevokeHistory(FencelineClient client) {
@@ -17,6 +19,10 @@ record RevokeHistory(FencelineClient client) {
   static final String CASE = "(FHIR Consent)";
 
   static final String END_DATE = "(end date)";
+
+  static boolean isOfAConsent(@Nullable String caseReference) {
+    return CASE.equals(caseReference) || Hold.WITHDRAWN.equals(caseReference);
+  }
 
   boolean wasRevokedSince(Target grant, Instant from) {
     return any(grant, from, receipt -> true);
@@ -39,7 +45,7 @@ record RevokeHistory(FencelineClient client) {
   }
 
   private static boolean isOfOthers(Claim claim, Receipt receipt) {
-    return !CASE.equals(receipt.caseReference()) && !isEndOf(claim, receipt);
+    return !isOfAConsent(receipt.caseReference()) && !isEndOf(claim, receipt);
   }
 
   static boolean covers(Target wide, Target narrow) {

@@ -35,12 +35,12 @@ record Rule(
   private static final Set<String> OPT_OUTS = Set.of("OPTOUT", "OPTOUTE");
 
   /** The most pairs of an app and a type that one Consent may name. */
-  private static final int MAX_PAIRS = 1_000;
+  static final int MAX_PAIRS = 1_000;
 
   /** A Consent's innermost provisions, and the denial of all else if they are exceptions to one. */
   static List<Rule> allOf(Element consent, ZoneId zone) {
     Element provision = consent.get("provision");
-    boolean optsOut = !Collections.disjoint(consent.get("policyRule").codes(POLICIES), OPT_OUTS);
+    boolean optsOut = optsOut(consent);
     Rule everyone = new Rule(provision, "deny", List.of(), Map.of(), List.of(), Span.ALWAYS);
     if (!provision.isPresent()) {
       provision.require(optsOut, "is missing, so no recipient is named");
@@ -67,6 +67,10 @@ record Rule(
       rules.add(everyone);
     }
     return rules;
+  }
+
+  static boolean optsOut(Element consent) {
+    return !Collections.disjoint(consent.get("policyRule").codes(POLICIES), OPT_OUTS);
   }
 
   private static Rule read(Element provision, ZoneId zone) {
@@ -163,7 +167,7 @@ record Rule(
     return names.isEmpty() ? List.of("") : names;
   }
 
-  private static List<String> names(Element actor) {
+  static List<String> names(Element actor) {
     Element role = actor.withOnly(Set.of("role", "reference")).get("role");
     role.require(
         role.codes(ROLES).stream().anyMatch(RECIPIENTS::contains),
@@ -171,7 +175,7 @@ record Rule(
     return References.app(actor.get("reference"));
   }
 
-  private static String type(Element coding) {
+  static String type(Element coding) {
     String code = coding.get("code").text();
     coding.require(
         coding.get("system").text().equals(TYPES)

@@ -9,13 +9,23 @@ import java.util.function.Predicate;
  *
  * @param mayExtend whether that Consent is newer than any end that one of its grants has
  * @param overrules whether it is newer than whatever its dates cannot be ordered against
- * @param lacksPages whether they are part of an export of which a page is missing
- * @param areWrites whether a server is storing them, which refuses one that loses by its number
+ * @param releases whether the grants stand that they leave in doubt
  */
 record Standing(
     BiPredicate<String, Target> mayExtend,
     Predicate<String> overrules,
-    boolean lacksPages,
-    boolean areWrites) {
-  static final Standing NONE = new Standing((id, grant) -> false, id -> false, false, false);
+    Source source,
+    boolean releases) {
+  static final Standing NONE = new Standing((id, grant) -> false, id -> false, Source.WHOLE, false);
+
+  enum Source {
+    /** Files that are known to hold a whole export. */
+    WHOLE,
+    /** Files that do not show whether others belong to them. */
+    PERHAPS_A_PART,
+    /** Files of an export of which a page is missing. */
+    LACKS_PAGES,
+    /** A server's writes. It refuses one that loses by its number. */
+    WRITES
+  }
 }

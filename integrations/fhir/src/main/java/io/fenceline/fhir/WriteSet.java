@@ -7,6 +7,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.GrantState;
 import io.fenceline.fhir.ConsentReader.Envelope;
+import io.fenceline.fhir.Outcome.Unmet;
 import io.fenceline.fhir.Reconciler.Mode;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
@@ -22,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes of Consents that a server stores together, and the answers that its caller gets. */
@@ -35,6 +37,9 @@ final class WriteSet {
   private final List<Given> versions = new ArrayList<>();
   private final List<Retraction> retractions = new ArrayList<>();
   private final Map<String, Write> byId = new HashMap<>();
+
+  /** Null unless the writes have an entry in an outbox. */
+  private OpenWrite.@Nullable Name entry;
 
   /** Only a write that asks for more of a grant may move the end that someone else has set. */
   private final Set<Asked> askedForLonger = new HashSet<>();
@@ -78,11 +83,33 @@ final class WriteSet {
 
   /** Refuses the writes, or else has the log accept all that they take away. */
   void withdraw() {
+    withdrawAs(null, id -> false);
+  }
+
+  /**
+   * The same, by holds if they have an entry and the log takes holds.
+   *
+   * @param sendIfCommitted applies another transaction's entry. A withdrawal that is stored must
+   *     have ended its tickets before these writes are weighed, or a new permit would keep them.
+   */
+  void withdrawAs(OpenWrite.@Nullable Name name, Predicate<String> sendIfCommitted) {
+    entry = name;
     List<Outcome.Unmet> found = new ArrayList<>();
-    run(Mode.DRY_RUN, found::add);
+    Set<String> tried = new HashSet<>();
+    for (boolean sentAny = true; sentAny; ) {
+      found.clear();
+      sentAny = false;
+      for (String other : run(Mode.DRY_RUN, found::add).openWrites) {
+        sentAny |= tried.add(other) && sendEarlier(other, sendIfCommitted);
+      }
+    }
     found.removeIf(unmet -> unmet.place().equals(REPLACED));
     found.forEach(this::refuse);
-    run(Mode.WITHDRAW, unmet -> {});
+    try {
+      run(name == null ? Mode.WITHDRAW : Mode.HOLD, unmet -> {});
+    } catch (HoldKeeper.CannotHold refused) {
+      run(Mode.WITHDRAW, unmet -> {});
+    }
     for (Outcome.Unmet unmet : found) {
       Write write = byId.get(unmet.place());
       if (write != null && unmet.kind().leavesAccessLive()) {
@@ -91,15 +118,31 @@ final class WriteSet {
     }
   }
 
-  /** Records the writes, which have been stored, and grants what they give. */
+  private static boolean sendEarlier(String id, Predicate<String> sendIfCommitted) {
+    try {
+      return sendIfCommitted.test(id);
+    } catch (FencelineException failure) {
+      throw unavailable(failure.getMessage());
+    }
+  }
+
+  /** Records the writes, which have been stored. A grant that fails stops none of their revokes. */
   void apply() {
-    run(
-        Mode.APPLY,
-        unmet -> {
-          if (unmet.kind() == Outcome.Kind.FAILED) {
-            throw unavailable(unmet.why());
-          }
-        });
+    List<Outcome.Unmet> found = new ArrayList<>();
+    run(Mode.APPLY, found::add);
+    for (Outcome.Unmet unmet : found) {
+      if (unmet.kind() == Outcome.Kind.FAILED) {
+        throw unavailable(unmet.why());
+      }
+    }
+  }
+
+  List<String> patients() {
+    return versions.stream()
+        .map(given -> given.consent().patient())
+        .filter(patient -> !patient.isEmpty())
+        .distinct()
+        .toList();
   }
 
   /** For when the log has failed to answer. They move no end that others have set. */
@@ -159,8 +202,36 @@ final class WriteSet {
       if (ConsentReader.isOver(json)) {
         return new Given(write.id(), reader.deletion(envelope));
       }
-      throw new UnprocessableEntityException(unsupported.getMessage());
+      throw refusalOf(write, String.valueOf(unsupported.getMessage()));
     }
+  }
+
+  /** A denial is the patient's word even if it is not stored, so whatever it may cover is held. */
+  private RuntimeException refusalOf(Write write, String why) {
+    // It has no number, since the version that corrects it will get the same one.
+    Envelope envelope = write.envelope(false, Instant.now());
+    RefusedDenial denial =
+        reader.mayDeny(new Element("Consent", write.written()), envelope).orElse(null);
+    List<Outcome.Held> holds = new ArrayList<>();
+    if (denial != null) {
+      Outcome noting =
+          new Outcome() {
+            @Override
+            public void held(Held held) {
+              holds.add(held);
+            }
+          };
+      Standing standing =
+          new Standing((id, grant) -> false, id -> false, Standing.Source.WRITES, false);
+      Reconciler reconciler = new Reconciler(client, Mode.APPLY, standing, noting);
+      reconciler.doubt(denial, write.id());
+      run(reconciler, List.of());
+    }
+    return new UnprocessableEntityException(
+        why
+            + (holds.isEmpty()
+                ? ""
+                : "; the grants that it may deny are HELD until someone decides"));
   }
 
   private Optional<Consent> replaced(Write write) {
@@ -220,12 +291,16 @@ final class WriteSet {
       }
       throw new ResourceVersionConflictException(unmet.why());
     }
+    Write denying = byId.get(unmet.place());
+    if (denying != null && unmet.why().startsWith(Plan.PART_DENIED)) {
+      throw refusalOf(denying, unmet.why());
+    }
     if (!askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
       throw new UnprocessableEntityException(unmet.why());
     }
   }
 
-  private void run(Mode mode, Consumer<Outcome.Unmet> onUnmet) {
+  private Reconciler run(Mode mode, Consumer<Outcome.Unmet> onUnmet) {
     Outcome outcome =
         new Outcome() {
           @Override
@@ -237,11 +312,15 @@ final class WriteSet {
         new Standing(
             (id, grant) -> askedForLonger.contains(new Asked(id, grant)),
             changed::contains,
-            false,
-            true);
-    Reconciler reconciler = new Reconciler(client, mode, standing, outcome);
+            Standing.Source.WRITES,
+            false);
+    return run(new Reconciler(client, mode, standing, outcome, entry), versions);
+  }
+
+  private Reconciler run(Reconciler reconciler, List<Given> given) {
     try {
-      reconciler.run(versions, Runnable::run);
+      reconciler.run(given, Runnable::run);
+      return reconciler;
     } catch (FencelineException failure) {
       throw unavailable(failure.getMessage());
     } finally {

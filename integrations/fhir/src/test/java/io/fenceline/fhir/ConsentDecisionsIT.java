@@ -16,6 +16,7 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -106,9 +107,10 @@ class ConsentDecisionsIT extends OnePatient {
             .contains("STAYS LIVE");
       }
     }
-    assertThat(state()).isEqualTo(made);
+    assertThat(butForHolds(state())).isEqualTo(made);
+    assertThat(usable()).hasSize(change.contains("period") ? 1 : 0);
     assertThat(Load.overruling(client, consent("a", change)).notes).isEmpty();
-    assertThat(state()).isNotEqualTo(made);
+    assertThat(state()).isNotEqualTo(made).returns(null, GrantState::hold);
   }
 
   @Test
@@ -284,7 +286,7 @@ class ConsentDecisionsIT extends OnePatient {
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), interleaving);
     batch.add("here", consent("a", V2, INACTIVE));
     batch.add("here", consent("a", V2));
-    batch.apply(client, false, false, false, Runnable::run);
+    batch.apply(client, Set.of(ConsentBatch.Option.WHOLE), Runnable::run);
     assertThat(state().epoch()).isOne();
     assertThat(live()).containsExactly(diary);
   }

@@ -142,7 +142,7 @@ class ConsentModelIT {
                   }
                 });
         batch.add("here", History.bundle(page));
-        batch.apply(doomed, false, false, false, Runnable::run);
+        batch.apply(doomed, Set.of(ConsentBatch.Option.WHOLE), Runnable::run);
       } catch (FencelineException expected) {
         cutOff++;
       }
@@ -300,6 +300,29 @@ class ConsentModelIT {
             (grant, state) -> assertThat(state.ticket()).isEqualTo(before.get(grant).ticket()));
   }
 
+  @Test
+  void filesThatMayBePartsGiveTheSameAndLeaveNoHoldOnceTheWholeIsLoaded() {
+    List<Entry> loaded = new ArrayList<>();
+    long held = 0;
+    for (List<Entry> page : pages("parts")) {
+      held +=
+          Load.with(client, Set.of(), History.bundle(page)).holds.stream()
+              .filter(Outcome.Held::withdrawn)
+              .count();
+      loaded.addAll(page);
+      assertLive(History.live(loaded));
+    }
+    assertThat(held).isGreaterThan(HISTORIES / 10);
+    Load.overruling(client, History.bundle(all));
+    assertLive(History.live(all));
+    assertThat(
+            all.stream()
+                .map(Entry::patient)
+                .distinct()
+                .flatMap(patient -> await(client.holdsOf(patient)).stream()))
+        .isEmpty();
+  }
+
   /** Makes, through the API, a grant for one type that about every third version speaks of. */
   private List<Entry> grantByOtherMeans() {
     Map<Target, Entry> chosen = new HashMap<>();
@@ -315,7 +338,7 @@ class ConsentModelIT {
     List<Target> targets = List.copyOf(grants);
     var found = await(client.lookUpBatch(targets)).iterator();
     Map<Target, GrantState> states = new HashMap<>();
-    targets.forEach(target -> states.put(target, found.next()));
+    targets.forEach(target -> states.put(target, OnePatient.butForHolds(found.next())));
     return states;
   }
 

@@ -20,7 +20,6 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -34,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.apache.catalina.startup.Tomcat;
+import org.awaitility.Awaitility;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.hl7.fhir.r4.model.IdType;
 import org.junit.jupiter.api.AfterAll;
@@ -210,7 +210,6 @@ class HapiServerIT {
   }
 
   @Test
-  @KnownBug(name = "stored-consent-lacks-grant", failsWith = "the grant of a stored Consent")
   void aConsentWhoseGrantFailedAfterItWasStoredGetsItLater() throws Exception {
     IAnonymousInterceptor cut =
         (pointcut, parameters) -> {
@@ -228,8 +227,9 @@ class HapiServerIT {
       proxy.heal();
     }
     send(request().GET(), 200);
-    Thread.sleep(3_000);
-    assertThat(state(observations).ticket()).as("the grant of a stored Consent").isNotNull();
+    Awaitility.await("the grant of a stored Consent")
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> state(observations).ticket() != null);
   }
 
   private ObjectNode consent(String... changes) {

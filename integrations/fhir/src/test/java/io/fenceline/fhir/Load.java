@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.client.Targets;
+import io.fenceline.fhir.ConsentBatch.Option;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,24 +25,25 @@ final class Load implements Outcome {
   final Map<Target, Integer> revokes = new ConcurrentHashMap<>();
   final List<String> notes = new CopyOnWriteArrayList<>();
   final List<Unmet> unmet = new CopyOnWriteArrayList<>();
+  final List<Held> holds = new CopyOnWriteArrayList<>();
   final AtomicInteger grants = new AtomicInteger();
 
   static Load of(FencelineClient client, boolean dryRun, JsonNode... resources) {
-    return run(client, dryRun, false, resources);
+    return with(
+        client, dryRun ? Set.of(Option.WHOLE, Option.DRY_RUN) : Set.of(Option.WHOLE), resources);
   }
 
   static Load overruling(FencelineClient client, JsonNode... resources) {
-    return run(client, false, true, resources);
+    return with(client, Set.of(Option.OVERRULE), resources);
   }
 
-  private static Load run(
-      FencelineClient client, boolean dryRun, boolean overrule, JsonNode... resources) {
+  static Load with(FencelineClient client, Set<Option> options, JsonNode... resources) {
     Load load = new Load();
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), load);
     for (JsonNode resource : resources) {
       batch.add("here", resource);
     }
-    batch.apply(client, dryRun, false, overrule, task -> new Thread(task).start());
+    batch.apply(client, options, task -> new Thread(task).start());
     return load;
   }
 
@@ -54,6 +57,11 @@ final class Load implements Outcome {
               one -> live.put(one.target(), Objects.requireNonNullElse(one.ends(), Instant.MAX)));
     }
     return live;
+  }
+
+  @Override
+  public void held(Held held) {
+    holds.add(held);
   }
 
   @Override

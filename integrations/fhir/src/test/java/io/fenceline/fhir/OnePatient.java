@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.ListedGrant;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.TestCluster;
@@ -52,6 +53,19 @@ abstract class OnePatient {
 
   List<Target> live() {
     return List.copyOf(Load.live(client, List.of(patient)).keySet());
+  }
+
+  /** The live grants that no hold covers. */
+  List<Target> usable() {
+    return await(client.grantsOf(Targets.patient(patient))).stream()
+        .filter(one -> one.live() && one.hold() == null)
+        .map(ListedGrant::target)
+        .toList();
+  }
+
+  /** What no doubt may change: the epoch, the ticket and the end. */
+  static GrantState butForHolds(GrantState state) {
+    return new GrantState(state.epoch(), state.ticket(), state.ends());
   }
 
   GrantState state() {

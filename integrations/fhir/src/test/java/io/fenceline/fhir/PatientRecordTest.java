@@ -38,7 +38,7 @@ class PatientRecordTest {
     assertThat(RecordStore.decode(PATIENT_IN_FORMAT_1, PatientRecord.class)).isEqualTo(known);
     assertThat(RecordStore.decode(ID_IN_FORMAT_1, IdRecord.class))
         .isEqualTo(IdRecord.EMPTY.with(consent));
-    assertThatThrownBy(() -> RecordStore.decode("2:", IdRecord.class))
+    assertThatThrownBy(() -> RecordStore.decode("3:", IdRecord.class))
         .hasMessageContaining("later release");
   }
 

@@ -8,16 +8,20 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,9 +55,10 @@ class WithdrawnAccessIT extends OnePatient {
     for (int run = 0; run < 2; run++) {
       assertThat(load(consent("a", change)).notes).anyMatch(note -> note.contains("STAYS LIVE"));
     }
-    assertThat(state()).isEqualTo(again);
+    assertThat(butForHolds(state())).isEqualTo(again);
+    assertThat(usable()).hasSize(change.equals(ENDS) ? 1 : 0);
     Load.overruling(client, consent("a", change));
-    assertThat(state()).isNotEqualTo(again);
+    assertThat(state()).isNotEqualTo(again).returns(null, GrantState::hold);
   }
 
   @Test
@@ -221,6 +226,7 @@ class WithdrawnAccessIT extends OnePatient {
   void anExportThatLacksAPageEndsNothing(String pages) {
     load(consent("a", V1));
     assertThat(load(pagesWithAWithdrawal(pages)).notes).isNotEmpty();
+    assertThat(usable()).isEmpty();
     assertThat(live()).containsExactly(diary);
   }
 
@@ -235,8 +241,8 @@ class WithdrawnAccessIT extends OnePatient {
       })
   void wholeExportsEndTheGrant(String pages) {
     load(consent("a", V1));
-    assertThat(load(pagesWithAWithdrawal(pages)).notes).isEmpty();
-    assertThat(live()).isEmpty();
+    assertThat(loadPart(pagesWithAWithdrawal(pages)).notes).isEmpty();
+    assertThat(state()).isEqualTo(new GrantState(1, null));
   }
 
   @Test
@@ -263,17 +269,19 @@ class WithdrawnAccessIT extends OnePatient {
     assertThat(live()).containsExactly(diary);
   }
 
-  @Test
-  void aPermitThatRacesAnothersWithdrawalEndsUpWithItsGrant() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPermitThatRacesAnothersWithdrawalEndsUpWithItsGrant(boolean whole) {
     load(consent("c0", V1));
     for (int round = 0; round < 200; round++) {
       JsonNode withdrawal = consent("c" + round, written(2), INACTIVE);
       JsonNode next = consent("c" + (round + 1), V1);
-      CompletableFuture<?> other = CompletableFuture.runAsync(() -> load(withdrawal));
+      CompletableFuture<?> other =
+          CompletableFuture.supplyAsync(() -> whole ? load(withdrawal) : loadPart(withdrawal));
       LockSupport.parkNanos(round % 40 * 500_000L);
       load(next);
       other.join();
-      assertThat(live()).as("round %d", round).containsExactly(diary);
+      assertThat(usable()).as("round %d", round).containsExactly(diary);
     }
   }
 
@@ -283,7 +291,7 @@ class WithdrawnAccessIT extends OnePatient {
     load(consent("a", written(2), INACTIVE));
     GrantState newer = grant(diary);
     load(consent("a", written(3), INACTIVE, "/dateTime='2026-06-01T09:00:00Z'"));
-    assertThat(state()).isEqualTo(newer);
+    assertThat(butForHolds(state())).isEqualTo(newer);
     load(consent("a", now(), written(4), INACTIVE));
     assertThat(live()).isEmpty();
   }
@@ -306,30 +314,137 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(name = "refused-denial-leaves-access", failsWith = "grants under a refused denial")
   void aDenialThatIsRefusedStillStopsTheAccessThatItCovers() {
     load(consent("yes"));
     assertThat(load(consent("no", now(), DENY, "/provision/purpose=[{}]")).notes).hasSize(1);
-    assertThat(live()).as("grants under a refused denial").isEmpty();
+    assertThat(usable()).as("grants under a refused denial").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"withdrawn", "deleted", "permitted later", "released", "lifted"})
+  void aRefusedDenialHoldsOnlyWhatItMayCoverAndCostsNoTicket(String then) {
+    Target other = Targets.grant(patient, "coach", "labs");
+    grant(other);
+    JsonNode lapsing = consent("no", V1, "/provision/type='deny'");
+    load(lapsing);
+    assertThat(load(consent("yes", V1)).holds).hasSize(1);
+    GrantState held = state();
+    assertThat(load(lapsing).holds).hasSize(1);
+    assertThat(state()).isEqualTo(held);
+    assertThat(usable()).containsExactly(other);
+    switch (then) {
+      case "withdrawn" -> load(consent("no", written(2), DENY, INACTIVE));
+      case "deleted" -> {
+        ObjectNode history = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
+        ObjectNode request = history.putArray("entry").addObject().putObject("request");
+        request.put("method", "DELETE").put("url", "Consent/no" + patient + "/_history/2");
+        load(history);
+      }
+      case "permitted later" -> load(consent("later", now(), written(1)));
+      case "released" -> Load.with(client, Set.of(ConsentBatch.Option.RELEASE), lapsing);
+      default -> await(client.lift(Objects.requireNonNull(held.hold()).id(), ""));
+    }
+    assertThat(load(lapsing).holds).isEmpty();
+    assertThat(state()).isEqualTo(butForHolds(held)).extracting(GrantState::ticket).isNotNull();
   }
 
   @Test
-  @KnownBug(name = "unordered-withdrawal-leaves-access", failsWith = "grants under a withdrawal")
+  void aDenialOfOneTypeHoldsAWiderGrantUntilThatIsReplaced() {
+    Target wide = Targets.grant(patient, "diary", "patient/*.read");
+    grant(wide);
+    load(consent("no", now(), "/provision/type='deny'", OPEN));
+    load(consent("unrelated", V1, INACTIVE));
+    assertThat(live()).containsExactly(wide);
+    assertThat(usable()).isEmpty();
+    client.revoke(wide).await();
+    assertThat(grant(wide).hold()).isNull();
+  }
+
+  @Test
+void afterARecoveryAnotherConsentOfThePatientEndsNoGrantAndAWithdrawalStillDoes() {
+ load(consent("a", V1));
+ GrantState before = state();
+ var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+ var stored = records.read(List.of(patient)).get(0);
+ records.write(List.of(RecordStore.update(stored, stored.value().afterRestore(Instant.now()))));
+ load(consent("b", V1, "/provision/class/0/code='Goal'"));
+ assertThat(state()).isEqualTo(before);
+ load(consent("a", written(2), INACTIVE));
+ assertThat(state()).isEqualTo(new GrantState(1, null));
+}
+
+@Test void aBarStopsNoWithdrawalInTheSameFile() {
+    load(consent("a", V1));
+    await(client.revokeAndBar(patient, "case-7", "a breach", patient));
+    JsonNode barred =
+        consent(
+            "b",
+            ACTOR + "{'identifier':{'value':'" + patient + "'}}",
+            "/dateTime='" + Instant.now().plusSeconds(1) + "'",
+            "/meta={'lastUpdated':'" + Instant.now().plusSeconds(1) + "'}");
+    Instant after = Instant.now().plusSeconds(1);
+    Awaitility.await().until(() -> Instant.now().isAfter(after));
+    JsonNode goals = consent("c", V1, "/provision/class/0/code='Goal'");
+    assertThat(load(barred, consent("a", written(2), INACTIVE), goals).notes)
+        .singleElement()
+        .asString()
+        .contains("case-7");
+    assertThat(live()).map(Target::scope).containsExactly("patient/Goal.read");
+  }
+
+  @Test
+  void aWithdrawalWhoseHoldIsRefusedRevokes() {
+    load(consent("a", V1));
+    Target other = Targets.grant(patient, "coach", "labs");
+    Stream.generate(
+            () -> client.beginHold(other, "case-8", "to fill the room", "" + UUID.randomUUID()))
+        .limit(1_000)
+        .toList()
+        .forEach(FencelineClient::await);
+    assertThat(loadPart(consent("a", written(2), INACTIVE)).holds).isEmpty();
+    assertThat(state()).isEqualTo(new GrantState(1, null));
+  }
+
+  @Test
   void aWithdrawalThatCannotBeOrderedStillStopsAccess() {
     grant(diary);
     assertThat(load(consent("a", INACTIVE)).notes).hasSize(1);
-    assertThat(live()).as("grants under a withdrawal").isEmpty();
+    assertThat(usable()).as("grants under a withdrawal").isEmpty();
+    assertThat(state().epoch()).isZero();
   }
 
   @Test
-  @KnownBug(name = "split-export-costs-tickets", failsWith = "the replaced Consent's grant")
   void aReplacementInALaterRunKeepsTheGrantsTickets() {
     load(consent("a", V1));
     GrantState before = state();
-    load(consent("a", written(2), INACTIVE));
-    load(consent("b", V1));
+    for (int run = 0; run < 2; run++) {
+      loadPart(consent("a", written(2), INACTIVE));
+      assertThat(live()).isEmpty();
+    }
+    loadPart(consent("b", V1));
     assertThat(live()).containsExactly(diary);
     assertThat(state()).as("the replaced Consent's grant").isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a later consent", "a later version", "a denial", "the whole export", "a lift"})
+  void nothingButAReplacementKeepsAWithdrawnGrantsTickets(String next) {
+    load(consent("a", V1));
+    JsonNode withdrawal = consent("a", written(2), INACTIVE);
+    loadPart(withdrawal);
+    switch (next) {
+      case "a later consent" -> loadPart(consent("b", now(), written(1)));
+      case "a later version" -> loadPart(consent("a", written(3)));
+      case "a denial" -> loadPart(consent("no", now(), DENY));
+      case "the whole export" -> load(withdrawal);
+      default -> {
+        await(client.lift(Objects.requireNonNull(state().hold()).id(), ""));
+        loadPart(withdrawal);
+      }
+    }
+    assertThat(state()).returns(1, GrantState::epoch).returns(null, GrantState::hold);
+    assertThat(live()).hasSize(next.contains("later") ? 1 : 0);
   }
 
   @Test
@@ -383,11 +498,34 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(name = "restamped-permit-undoes-denial", failsWith = "grants from a restamped copy")
   void aRestampedCopyThatWasNeverLoadedUndoesNoDenial() {
     load(consent("no", DENY));
     load(consent("old", now()));
-    assertThat(live()).as("grants from a restamped copy").isEmpty();
+    assertThat(usable()).as("grants from a restamped copy").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"before a denial", "after its own denial", "after its own withdrawal"})
+  void aPermitThatWinsOnlyByItsDateIsHeldUntilItOverrules(String when) {
+    JsonNode stamped = consent("a", now());
+    if (when.startsWith("before")) {
+      load(consent("b", V1), stamped);
+      assertThat(load(consent("no", DENY)).holds).hasSize(1);
+    } else {
+      load(consent("a", when.endsWith("denial") ? DENY : INACTIVE));
+    }
+    for (int run = 0; run < 2; run++) {
+      assertThat(load(stamped).holds).hasSize(1);
+      assertThat(usable()).isEmpty();
+    }
+    GrantState held = state();
+    Load.overruling(client, stamped);
+    assertThat(load(consent("a", now())).holds).isEmpty();
+    assertThat(state()).isEqualTo(butForHolds(held)).extracting(GrantState::ticket).isNotNull();
+  }
+
+  private static Load loadPart(JsonNode... resources) {
+    return Load.with(client, Set.of(), resources);
   }
 
   /** The run fails when it first has something to say. */
@@ -401,7 +539,7 @@ class WithdrawnAccessIT extends OnePatient {
         };
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), failing);
     List.of(resources).forEach(resource -> batch.add("here", resource));
-    assertThatThrownBy(() -> batch.apply(client, false, false, false, Runnable::run))
+    assertThatThrownBy(() -> batch.apply(client, Set.of(ConsentBatch.Option.WHOLE), Runnable::run))
         .hasMessage("the run fails");
   }
 

@@ -158,16 +158,18 @@ class HoldCallsTest extends OnThreeNodes {
 
   @Test
   void grantingAgainConfirmsAnUnconfirmedGrantAndNeverRevivesAWithdrawnOne() {
-    Grant grant = Grant.of("fay", "diary", "labs");
+    Grant grant = Grant.of("fay", "fays", "labs");
     GrantState made = await(client.grantState(grant));
     await(client.hold(grant.target(), Hold.UNCONFIRMED, "why"));
     assertThat(await(client.grantState(grant))).isEqualTo(made);
 
-    await(client.hold(grant.target(), Hold.WITHDRAWN, "why"));
+    List<Long> wider = Stream.of(Targets.app("fays"), Targets.patient("fay")).map(target -> await(client.hold(target, "wider", "why")).id()).toList();
+await(client.hold(grant.target(), Hold.WITHDRAWN, "why"));
     assertThat(await(client.lookUp(grant.target())).ticket()).isNull();
     assertThat(await(client.grantsOf(Targets.patient("fay")))).noneMatch(ListedGrant::live);
     refused(client.grant(grant), Kind.EPOCH_MISMATCH);
-    assertThat(await(client.lookUp(grant.target()))).isEqualTo(new GrantState(1, null));
+    wider.forEach(id -> await(client.lift(id, "")));
+assertThat(await(client.lookUp(grant.target()))).isEqualTo(new GrantState(1, null));
   }
 
   @Test

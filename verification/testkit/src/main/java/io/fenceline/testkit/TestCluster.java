@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.EmbeddedLog;
+import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
 import io.fenceline.base.KeyRingFile;
@@ -124,6 +125,10 @@ public final class TestCluster implements AutoCloseable {
 
   public Credential issueHost(String name) throws IOException {
     return files().issueHost(name);
+  }
+
+  public Server server(String node) {
+    return requireNonNull(log().servers().get(node), node);
   }
 
   public ClusterFiles files() {

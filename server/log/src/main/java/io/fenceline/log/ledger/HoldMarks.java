@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.receipt.HoldStep;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fenceline.protocol.pb.Hold;
@@ -31,12 +32,13 @@ final class HoldMarks {
     marks.remove(new Key(mark.getApp(), mark.getScope()), mark);
   }
 
-  /** A hold that covers this grant: the oldest of the widest. */
+  /** A hold that covers this grant: its withdrawal, or else the oldest of the widest. */
   @Nullable HoldMark over(String app, String scope) {
     if (marks.isEmpty()) {
       return null;
     }
-    for (Key key : List.of(new Key("", ""), new Key(app, ""), new Key(app, scope))) {
+    for (HoldMark own : marks.get(new Key(app, scope))) { if (isWithdrawal(own)) { return own; } }
+for (Key key : List.of(new Key("", ""), new Key(app, ""), new Key(app, scope))) {
       if (marks.containsKey(key)) {
         return marks.get(key).getFirst();
       }
@@ -44,7 +46,10 @@ final class HoldMarks {
     return null;
   }
 
-  static HoldMark of(Hold hold) {
+  /** No other hold may hide such a one, or a new consent would get the ticket that it is to end. */
+static boolean isWithdrawal(@Nullable HoldMark mark) { return mark != null && mark.getCaseReference().equals(HoldStep.OF_A_WITHDRAWAL); }
+
+static HoldMark of(Hold hold) {
     return HoldMark.newBuilder()
         .setId(hold.getId())
         .setApp(hold.getTarget().getApp())

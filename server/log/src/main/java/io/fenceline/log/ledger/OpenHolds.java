@@ -91,7 +91,8 @@ public final class OpenHolds {
   /** An open hold that covers this grant of the patient, or null. */
   @Nullable HoldMark over(Patient patient, Target grant) {
     HoldMark ofApp = ofApps.over(grant.getApp(), "");
-    return ofApp != null ? ofApp : patient.holdOver(grant.getApp(), grant.getScope());
+    HoldMark ofPatient = patient.holdOver(grant.getApp(), grant.getScope());
+return ofApp == null || HoldMarks.isWithdrawal(ofPatient) ? ofPatient : ofApp;
   }
 
   void requireRoomForApps(int more) throws Rejected {

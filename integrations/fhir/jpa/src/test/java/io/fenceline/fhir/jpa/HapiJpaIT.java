@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -208,7 +209,7 @@ class HapiJpaIT extends OnJpaStorage {
     put(withdrawal("a"));
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), new Outcome() {});
     batch.add("export", new ObjectMapper().readTree(exported));
-    batch.apply(client, false, false, false, Runnable::run);
+    batch.apply(client, Set.of(ConsentBatch.Option.WHOLE), Runnable::run);
     assertThat(liveApps()).isEmpty();
   }
 
@@ -374,7 +375,7 @@ class HapiJpaIT extends OnJpaStorage {
     String exported = hapi.getBean(FhirContext.class).newJsonParser().encodeResourceToString(later);
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), new Outcome() {});
     batch.add("export", new ObjectMapper().readTree(exported));
-    batch.apply(client, false, false, false, Runnable::run);
+    batch.apply(client, Set.of(ConsentBatch.Option.WHOLE), Runnable::run);
     assertRefused(409, () -> put(withdrawal("a")));
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.hl7.fhir.r4.model.Consent;
@@ -239,7 +240,11 @@ final class MixedHistory {
   private void checkNoNewerGrantEnded(GrantState before, GrantState after) {
     if (madeInPortal != null && madeInPortal.isAfter(lastDecision)) {
       count("older records");
-      assertThat(after).as("no older record ends a grant: %s", trace).isEqualTo(before);
+      assertThat(after)
+          .as("no older record ends a grant: %s", trace)
+          .usingRecursiveComparison()
+          .ignoringFields("hold")
+          .isEqualTo(before);
     }
   }
 
@@ -321,7 +326,7 @@ final class MixedHistory {
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), outcome);
     String json = FhirContext.forR4Cached().newJsonParser().encodeResourceToString(resource);
     batch.add("file", new ObjectMapper().readTree(json));
-    batch.apply(client, false, false, false, Runnable::run);
+    batch.apply(client, Set.of(ConsentBatch.Option.WHOLE), Runnable::run);
     return note(version, named.get() ? Answer.NAMED : Answer.SILENT);
   }
 

@@ -11,12 +11,14 @@ import ca.uhn.fhir.jpa.api.dao.IFhirResourceDao;
 import ca.uhn.fhir.jpa.api.dao.IFhirSystemDao;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.server.exceptions.BaseServerResponseException;
+import io.fenceline.api.ApiWithoutHolds;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
 import jakarta.persistence.EntityManagerFactory;
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.springframework.context.annotation.AnnotationConfigApplicationContext;
 
@@ -49,8 +52,12 @@ import org.springframework.context.annotation.AnnotationConfigApplicationContext
 abstract class OnJpaStorage {
   static final String APP = "Organization/diary";
 
+  /** The tag of a class whose log takes no holds, as before its fleet is declared upgraded. */
+  static final String WITHOUT_HOLDS = "without-holds";
+
   static TestCluster cluster;
   static Path profileFile;
+  static AutoCloseable secondApi = () -> {};
   static FaultProxy proxy;
   static FencelineClient client;
   static AnnotationConfigApplicationContext hapi;
@@ -62,11 +69,15 @@ abstract class OnJpaStorage {
   final String patient = "p" + UUID.randomUUID();
 
   @BeforeAll
-  static void start(@TempDir Path directory) throws Exception {
+  static void start(@TempDir Path directory, TestInfo test) throws Exception {
     cluster = new TestCluster(directory, 1);
     profileFile = directory.resolve("cluster/client.json");
-    proxy =
-        new FaultProxy(Integer.parseInt(cluster.profile().nodes().get(0).replaceAll(".*:", "")));
+    int port = Integer.parseInt(cluster.profile().nodes().get(0).replaceAll(".*:", ""));
+    if (test.getTags().contains(WITHOUT_HOLDS)) {
+      port = FreePorts.one();
+      secondApi = ApiWithoutHolds.start(cluster.nodes().get(0), cluster.server("n1"), port);
+    }
+    proxy = new FaultProxy(port);
     client =
         FencelineClient.open(
             cluster
@@ -88,6 +99,8 @@ abstract class OnJpaStorage {
     hapi.close();
     client.close();
     proxy.close();
+    secondApi.close();
+    secondApi = () -> {};
     cluster.close();
   }
 

@@ -1,0 +1,251 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.client.Problem;
+import io.fenceline.fhir.Pause.Kind;
+import io.fenceline.fhir.Pause.Stage;
+import io.fenceline.receipt.Target;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the log's holds follow the {@link Pause}s on patients' records, for one run.
+ *
+ * <p>A pause takes the place of a revoke only while the log takes holds, and has not refused that
+ * one. So a refused hold never drops a withdrawal.
+ */
+final class HoldKeeper {
+  /**
+   * What one step does about holds.
+   *
+   * @param doubts for its record
+   * @param open the ids of the patient's holds by their keys, as listed after the record was read
+   * @param places of the pauses to be named, by their keys
+   * @param again whether the patient needs another plan once this one's revokes are made
+   */
+  record Work(
+      Doubts doubts,
+      Map<String, Long> open,
+      List<Pause> toPlace,
+      Map<String, String> places,
+      boolean again) {
+    static Work none(Doubts doubts) {
+      return new Work(doubts, Map.of(), List.of(), Map.of(), false);
+    }
+
+    List<Long> toLift() {
+      Map<String, Long> stale = new HashMap<>(open);
+      doubts.pauses().stream().filter(Pause::stands).map(Pause::key).forEach(stale::remove);
+      return List.copyOf(stale.values());
+    }
+  }
+
+  /** A write that has yet to commit cannot be held, and so must revoke. */
+  static final class CannotHold extends RuntimeException {}
+
+  private final FencelineClient client;
+  private final Standing standing;
+  private final Outcome outcome;
+  private final Set<Target> refused = ConcurrentHashMap.newKeySet();
+  private volatile boolean holdsAreOff;
+
+  HoldKeeper(FencelineClient client, Standing standing, Outcome outcome) {
+    this.client = client;
+    this.standing = standing;
+    this.outcome = outcome;
+  }
+
+  /**
+   * For a plan of versions that are stored.
+   *
+   * @param denials the patient's refused ones, with their places
+   * @param expectsHolds whether to look for holds even if nothing points to one
+   */
+  Work plan(Plan plan, Map<RefusedDenial, String> denials, boolean expectsHolds) {
+    PatientRecord record = plan.change.after();
+    Doubts doubts = record.doubts().withDenials(List.copyOf(denials.keySet()), record);
+    Map<String, String> refusedAt = new HashMap<>();
+    denials.forEach((denial, place) -> refusedAt.put(denial.id(), place));
+    Pauses pauses = new Pauses(plan, doubts, standing.source(), refusedAt);
+    if (doubts.equals(Doubts.NONE)
+        && pauses.all.isEmpty()
+        && !expectsHolds
+        && !plan.held.showsAHold()) {
+      return Work.none(doubts);
+    }
+    Map<String, Long> open = list(plan.change.patient());
+    if (open == null) {
+      return Work.none(record.doubts());
+    }
+    List<Pause> kept = new ArrayList<>();
+    Map<String, String> places = new HashMap<>();
+    pauses.all.forEach((asked, place) -> {
+      if (!refused.contains(asked.grant()) || pauses.givenAnew.contains(asked.grant())) {
+        Pause pause = advanced(asked, open.containsKey(asked.key()), place.isPresent());
+        kept.add(pause);
+        // No hold begins in silence, even if its Consent is not of this run.
+        if (place.isPresent() || !doubts.pauses().contains(asked)) {
+          places.put(pause.key(), place.orElse(plan.change.firstPlace()));
+        }
+        if (pause.kind() == Kind.WITHDRAWN) {
+          plan.revokes.remove(pause.grant());
+        }
+      }
+    });
+    for (Target grant : pauses.givenAnew) {
+      plan.revokes.put(grant, plan.held.isLive(grant) ? 1 : 0);
+    }
+    List<Pause> toPlace =
+        missing(kept, open).stream().filter(one -> !plan.ends(one.grant())).toList();
+    return new Work(doubts.withPauses(kept), open, toPlace, places, !pauses.givenAnew.isEmpty());
+  }
+
+  /**
+   * For a write that has yet to commit. It lifts nothing, since it makes no revoke that may be
+   * owed.
+   *
+   * @param asStored plans for the record without that write
+   */
+  Work plan(OpenWrite.Name name, Plan ifCommitted, Supplier<Plan> asStored) {
+    Doubts before = ifCommitted.change.before().doubts();
+    Map<String, Long> open = list(ifCommitted.change.patient());
+    if (open == null || !refused.isEmpty()) {
+      throw new CannotHold();
+    }
+    OpenWrite write = OpenWrite.of(name, ifCommitted);
+    if (write == null) {
+      return Work.none(before);
+    }
+    Doubts doubts = before.withWrite(name.id(), write);
+    List<Pause> asked = List.copyOf(new Pauses(asStored.get(), doubts).all.keySet());
+    List<Pause> kept = Stream.concat(before.pauses().stream(), asked.stream()).distinct().toList();
+    return new Work(doubts.withPauses(kept), Map.of(), missing(asked, open), Map.of(), false);
+  }
+
+  private static List<Pause> missing(List<Pause> pauses, Map<String, Long> open) {
+    return pauses.stream().filter(one -> one.stands() && !open.containsKey(one.key())).toList();
+  }
+
+  private Pause advanced(Pause pause, boolean isOpen, boolean ofThisRun) {
+    if (!pause.kind().awaitsAPerson() || !pause.stands()) {
+      return pause;
+    }
+    boolean overruled = pause.kind() == Kind.RESTAMPED && standing.overrules().test(pause.id());
+    if ((ofThisRun && (overruled || standing.releases()))
+        || (pause.stage() == Stage.PLACED && !isOpen)) {
+      return pause.at(Stage.RELEASED);
+    }
+    return isOpen ? pause.at(Stage.PLACED) : pause;
+  }
+
+  /** Null if the log takes no holds. A node of release 0.4.0 does not know the question. */
+  private @Nullable Map<String, Long> list(String patient) {
+    if (holdsAreOff) {
+      return null;
+    }
+    Map<String, Long> open = new HashMap<>();
+    try {
+      await(client.holdsOf(patient))
+          .forEach(hold ->
+              Pause.keyOf(hold)
+                  .ifPresent(key -> {
+                    // Two tokens may each have placed it. The second then counts as one that
+                    // nothing asks for.
+                    open.put(open.containsKey(key) ? "copy " + hold.id() : key, hold.id());
+                  }));
+      return open;
+    } catch (FencelineException failure) {
+      if (!failure.problem().is(Problem.Kind.HOLDS_OFF)
+          && !failure.problem().is(Problem.Kind.NOT_FOUND)) {
+        throw failure;
+      }
+      holdsAreOff = true;
+      return null;
+    }
+  }
+
+  /** Returns the stage that each has reached, which is still the first if the log refused it. */
+  Map<Pause, Stage> place(List<Pause> pauses) {
+    Map<Pause, Stage> reached = new HashMap<>();
+    for (List<Pause> batch : Batches.ofTargets(pauses)) {
+      var calls =
+          batch.stream()
+              .map(one ->
+                  client.beginHold(one.grant(), one.caseReference(), one.reason(), one.key()))
+              .toList()
+              .iterator();
+      batch.forEach(pause -> reached.put(pause, outcomeOf(pause, calls.next())));
+    }
+    return reached;
+  }
+
+  private Stage outcomeOf(Pause pause, CompletableFuture<Long> call) {
+    try {
+      outcome.holdAccepted(await(call));
+      return Stage.PLACED;
+    } catch (FencelineException failure) {
+      if (failure.problem().is(Problem.Kind.NOT_DONE)) {
+        return Stage.RELEASED;
+      }
+      if (!failure.problem().is(Problem.Kind.INVALID)
+          && !failure.problem().is(Problem.Kind.HOLDS_OFF)) {
+        throw failure;
+      }
+      refused.add(pause.grant());
+      return Stage.ASKED;
+    }
+  }
+
+  void lift(List<Long> holds) {
+    for (List<Long> batch : Batches.ofTargets(holds)) {
+      for (var call :
+          batch.stream().map(id -> client.beginLift(id, "the doubt is settled")).toList()) {
+        try {
+          await(call);
+        } catch (FencelineException failure) {
+          if (!failure.problem().is(Problem.Kind.NOT_DONE)) {
+            throw failure;
+          }
+        }
+      }
+    }
+  }
+
+  /** Tells of the holds that stand, or would. */
+  void report(Work work) {
+    for (Pause pause : work.doubts.pauses()) {
+      String place = work.places.get(pause.key());
+      if (place != null && pause.stands() && !refused.contains(pause.grant())) {
+        outcome.held(
+            new Outcome.Held(
+                place, pause.grant(), pause.kind().why, pause.kind() == Kind.WITHDRAWN));
+      }
+    }
+  }
+
+  /** Names the grants in doubt that the log would not hold. */
+  void reportRefusals(Work work) {
+    for (Pause pause : work.toPlace) {
+      if (refused.contains(pause.grant()) && pause.kind().awaitsAPerson()) {
+        String why = "the log refuses to hold a grant, which STAYS LIVE though " + pause.kind().why;
+        outcome.unmet(
+            new Outcome.Unmet(
+                work.places.getOrDefault(pause.key(), Change.NO_PLACE),
+                Outcome.Kind.DOUBTFUL,
+                null,
+                why));
+      }
+    }
+  }
+}

@@ -30,4 +30,20 @@
       <column name="TICKET" type="VARCHAR(255)"><constraints nullable="false"/></column>
     </createTable>
   </changeSet>
+  <changeSet author="fenceline" id="3">
+    <createTable tableName="FENCELINE_HOLD">
+      <column name="ID" type="VARCHAR(36)"><constraints primaryKey="true" primaryKeyName="PK_FENCELINE_HOLD" nullable="false"/></column>
+      <column name="CAUSE" type="VARCHAR(36)"><constraints nullable="false"/></column>
+      <column name="USER_ID" type="VARCHAR(36)"><constraints nullable="false"/></column>
+      <column name="PATIENT" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="APP" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="SCOPE_NAME" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="GRANT_EPOCH" type="INT"><constraints nullable="false"/></column>
+      <column name="HOLD_ID" type="BIGINT"><constraints nullable="false"/></column>
+    </createTable>
+    <createIndex tableName="FENCELINE_HOLD" indexName="IDX_FENCELINE_HOLD_CAUSE">
+      <column name="CAUSE"/>
+      <column name="USER_ID"/>
+    </createIndex>
+  </changeSet>
 </databaseChangeLog>

@@ -17,7 +17,8 @@ import org.keycloak.models.utils.PostMigrationEvent;
 /** Takes the place of Keycloak's own user store. It keeps that one's id, by which SCIM finds it. */
 public final class ConsentProviderFactory extends JpaUserProviderFactory {
   private @Nullable FencelineClient client;
-  private @Nullable Outbox outbox;
+  private final Background background = new Background();
+  private int directorySeconds;
 
   @Override
   public void init(Config.Scope config) {
@@ -25,6 +26,11 @@ public final class ConsentProviderFactory extends JpaUserProviderFactory {
     if (profile == null) {
       throw new IllegalStateException(
           "set spi-user--jpa--fenceline-profile to a Fenceline client profile with the roles grant and revoke");
+    }
+    directorySeconds = config.getInt("fenceline-directory-seconds", 60);
+    if (directorySeconds < 1) {
+      throw new IllegalStateException(
+          "spi-user--jpa--fenceline-directory-seconds must be at least 1");
     }
     try {
       client = FencelineClient.open(Path.of(profile));
@@ -35,11 +41,14 @@ public final class ConsentProviderFactory extends JpaUserProviderFactory {
 
   @Override
   public void postInit(KeycloakSessionFactory sessions) {
-    Outbox waiting = new Outbox(sessions, requireNonNull(client));
-    outbox = waiting;
+    Outbox outbox = new Outbox(sessions, requireNonNull(client));
+    Holds holds = new Holds(new Database(sessions), client);
     sessions.register(event -> {
       if (event instanceof PostMigrationEvent) {
-        waiting.start();
+        background.repeat("fenceline-outbox", 1, outbox::drain);
+        background.repeat("fenceline-unconfirmed", 1, new UnconfirmedGrants(holds)::sweep);
+        background.repeat(
+            "fenceline-missing-users", directorySeconds, new MissingUsers(holds)::pass);
       }
     });
   }
@@ -56,9 +65,7 @@ public final class ConsentProviderFactory extends JpaUserProviderFactory {
 
   @Override
   public void close() {
-    if (outbox != null) {
-      outbox.close();
-    }
+    background.close();
     if (client != null) {
       client.close();
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -16,6 +17,7 @@ import org.jboss.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.KeycloakSessionFactory;
+import org.keycloak.models.KeycloakSessionTaskWithResult;
 import org.keycloak.models.RealmModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.UserProvider;
@@ -62,22 +64,31 @@ final class DirectoryUser extends UserModelDelegate {
     KeycloakSessionFactory sessions = session.getKeycloakSessionFactory();
     String realmId = realm.getId();
     String userId = imported.getId();
-    Future<@Nullable Map<String, List<String>>> asked =
-        ASKING.submit(() ->
-            KeycloakModelUtils.runJobInTransactionWithResult(
-                sessions, own -> read(own, realmId, userId)));
+
     try {
-      Map<String, List<String>> patients = asked.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      Map<String, List<String>> patients =
+          inTime(sessions, own -> Optional.ofNullable(read(own, realmId, userId))).orElse(null);
       return patients == null
           ? unlessStale(entities, realm, imported)
           : new DirectoryUser(imported, patients);
-    } catch (ExecutionException | TimeoutException | InterruptedException failure) {
-      asked.cancel(true);
-      if (failure instanceof InterruptedException) {
-        Thread.currentThread().interrupt();
-      }
+    } catch (ExecutionException | TimeoutException failure) {
       LOG.warnf("the directory did not say whom user %s stands for: %s", userId, failure);
       return new DirectoryUser(imported, null);
+    }
+  }
+
+  /** Puts a question to a directory, in a transaction of its own. */
+  static <T> T inTime(KeycloakSessionFactory sessions, KeycloakSessionTaskWithResult<T> question)
+      throws ExecutionException, TimeoutException {
+    Future<T> asked =
+        ASKING.submit(() -> KeycloakModelUtils.runJobInTransactionWithResult(sessions, question));
+    try {
+      return asked.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (InterruptedException stop) {
+      Thread.currentThread().interrupt();
+      throw new ExecutionException(stop);
+    } finally {
+      asked.cancel(true);
     }
   }
 

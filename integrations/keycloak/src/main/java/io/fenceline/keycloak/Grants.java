@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.toSet;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.Hold;
+import io.fenceline.client.Problem;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
 import jakarta.persistence.EntityManager;
@@ -23,9 +25,9 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jboss.logging.Logger;
 import org.jspecify.annotations.Nullable;
-import org.keycloak.connections.jpa.JpaConnectionProvider;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
 import org.keycloak.models.KeycloakSession;
@@ -45,7 +47,7 @@ final class Grants {
   static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   /** A token is safe to issue without an answer, since a resource server checks its ticket. */
-  private static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(1);
+  static final Duration TOKEN_TIMEOUT = Duration.ofSeconds(1);
 
   static final int UNKNOWN_EPOCH = -1;
 
@@ -57,12 +59,12 @@ final class Grants {
   final BulkWithdrawals bulk;
 
   private final KeycloakSession session;
-  private final FencelineClient fenceline;
+  final FencelineClient fenceline;
 
   Grants(KeycloakSession session, FencelineClient fenceline) {
     this.session = session;
     this.fenceline = fenceline;
-    entities = session.getProvider(JpaConnectionProvider.class).getEntityManager();
+    entities = Database.entities(session);
     withdrawals = new Withdrawals(session, fenceline);
     imports = new Imports(entities, fenceline);
     bulk = new BulkWithdrawals(session, entities, imports);
@@ -141,7 +143,8 @@ final class Grants {
    * For a scope that has entered a consent. Nothing else grants after a revoke.
    *
    * @param agreed whether the user has agreed to a grant in the epoch that it names
-   * @return false if not, and so the scope must leave the consent again
+   * @return false if not, or if a hold or a bar refuses the grant, and so the scope must leave the
+   *     consent again
    */
   boolean grant(
       UserModel user, ClientModel client, ClientScopeModel scope, Predicate<Grant> agreed) {
@@ -153,13 +156,25 @@ final class Grants {
     requirePresentNames(client, scope);
     forget(live(user, client, scope), user, client, scope);
     GrantEntity row = new GrantEntity(user.getId(), patient, client, scope);
-    Grant grant = new Grant(row.target(), await(lookUpAfterWithdrawals(row, user, client)).epoch());
-    if (!agreed.test(grant)) {
-      return false;
+    GrantState state = await(lookUpAfterWithdrawals(row, user, client));
+    return agreed.test(new Grant(row.target(), state.epoch())) && give(row, state);
+  }
+
+  /** Stores the row with its ticket. A hold or a bar fails no request, which may withdraw too. */
+  private boolean give(GrantEntity row, GrantState state) {
+    Grant grant = new Grant(row.target(), state.epoch());
+    if (state.ticket() == null || isHeldAs(state, Hold.UNCONFIRMED)) {
+      UnconfirmedGrants.expect(session, row.userId, grant);
     }
-    row.ticket = await(fenceline.grant(grant));
-    entities.persist(row);
-    return true;
+    row.ticket = await(Outbox.unless(Problem.Kind.HELD, fenceline.grant(grant))).orElse(null);
+    if (row.ticket != null) {
+      entities.persist(row);
+    }
+    return row.ticket != null;
+  }
+
+  private static boolean isHeldAs(GrantState state, String caseReference) {
+    return state.hold() != null && state.hold().caseReference().equals(caseReference);
   }
 
   /**
@@ -216,16 +231,19 @@ final class Grants {
       return false;
     }
     GrantEntity grant = new GrantEntity(user.getId(), patient, client, scope);
-    return !isRevoked(await(lookUpAfterWithdrawals(grant, user, client)));
+    GrantState state = await(lookUpAfterWithdrawals(grant, user, client));
+    return !isRevoked(state) && state.hold() == null;
   }
 
   private boolean isCurrent(GrantEntity grant, ClientModel client) {
-    return !grant.isOutdated()
-        && grant.app.equals(client.getClientId())
-        && Objects.equals(grant.ticket, await(fenceline.lookUp(grant.target())).ticket());
+    if (grant.isOutdated() || !grant.app.equals(client.getClientId())) {
+      return false;
+    }
+    GrantState state = await(fenceline.lookUp(grant.target()));
+    return Objects.equals(grant.ticket, state.ticket()) && state.hold() == null;
   }
 
-  private static boolean isRevoked(GrantState state) {
+  static boolean isRevoked(GrantState state) {
     return state.ticket() == null && state.epoch() > 0;
   }
 
@@ -260,6 +278,22 @@ final class Grants {
     return ended;
   }
 
+  /** The grants that a consent stands for, whether or not a token has used it. */
+  Stream<Target> givenBy(UserModel user, UserConsentModel consent) {
+    return consent.getGrantedClientScopes().stream()
+        .flatMap(scope -> rowOf(user, consent.getClient(), scope).stream())
+        .map(GrantEntity::target);
+  }
+
+  /** The scope's row, unless it is outdated. If no token has used it, the row is not stored. */
+  Optional<GrantEntity> rowOf(UserModel user, ClientModel client, ClientScopeModel scope) {
+    List<GrantEntity> stored = live(user, client, scope);
+    return stored.isEmpty()
+        ? Optional.ofNullable(TicketMapper.patientOf(user, scope))
+            .map(patient -> new GrantEntity(user.getId(), patient, client, scope))
+        : stored.stream().filter(row -> !row.isOutdated()).findFirst();
+  }
+
   private CompletableFuture<Boolean> hasEnded(
       UserModel user, ClientModel client, ClientScopeModel scope) {
     List<GrantEntity> stored = live(user, client, scope);
@@ -289,12 +323,15 @@ final class Grants {
     }
   }
 
+  /**
+   * A scope that reads leave out is missing from what a portal writes back, which is nobody's No.
+   */
   void withdraw(UserModel user, ClientModel client, ClientScopeModel scope) {
     List<GrantEntity> stored = live(user, client, scope);
     stored.stream().filter(GrantEntity::isOutdated).forEach(entities::remove);
     List<GrantEntity> current = stored.stream().filter(row -> !row.isOutdated()).toList();
     current.forEach(this::withdraw);
-    if (current.isEmpty() && TicketMapper.isOn(scope)) {
+    if (stored.isEmpty() && TicketMapper.isOn(scope)) {
       String patient = TicketMapper.provenPatientOf(session, requireKnown(user), scope);
       if (patient != null) {
         withdraw(new GrantEntity(user.getId(), patient, client, scope));
@@ -405,11 +442,9 @@ final class Grants {
     if (!stored.isEmpty() || !consented || isRevoked(state)) {
       return stored;
     }
-    grant.ticket =
-        state.ticket() != null
-            ? state.ticket()
-            : await(fenceline.grant(new Grant(grant.target(), 0)));
-    entities.persist(grant);
+    if (!give(grant, state)) {
+      throw unavailable();
+    }
     return List.of(grant);
   }
 
@@ -432,10 +467,22 @@ final class Grants {
       revokes.add(Outbox.settled(row.revoke(fenceline).accepted()));
     }
     Target target = grant.target();
-    return all(revokes).thenCompose(done -> fenceline.lookUp(target));
+    return all(revokes)
+        .thenCompose(done -> fenceline.lookUp(target))
+        .thenCompose(state -> onceRevoked(target, state));
   }
 
-  private List<GrantEntity> live(UserModel user, ClientModel client, ClientScopeModel scope) {
+  /** A withdrawal that is still only held would raise the epoch under the user's new consent. */
+  private CompletableFuture<GrantState> onceRevoked(Target grant, GrantState state) {
+    return isHeldAs(state, Hold.WITHDRAWN)
+        ? Outbox.settled(
+                fenceline.revokeHeld(
+                    Objects.requireNonNull(state.hold()).id(), "the user is asked again"))
+            .thenCompose(done -> fenceline.lookUp(grant))
+        : CompletableFuture.completedFuture(state);
+  }
+
+  List<GrantEntity> live(UserModel user, ClientModel client, ClientScopeModel scope) {
     return rows(user, client, false).stream()
         .filter(grant -> scope.getId().equals(grant.scopeId))
         .toList();
@@ -452,11 +499,11 @@ final class Grants {
         .getResultList();
   }
 
-  private static Set<String> ids(List<GrantEntity> rows) {
+  static Set<String> ids(List<GrantEntity> rows) {
     return rows.stream().map(row -> row.id).collect(toSet());
   }
 
-  private static CompletableFuture<Boolean> all(List<? extends CompletableFuture<?>> calls) {
+  static CompletableFuture<Boolean> all(List<? extends CompletableFuture<?>> calls) {
     return CompletableFuture.allOf(calls.toArray(CompletableFuture[]::new)).thenApply(done -> true);
   }
 

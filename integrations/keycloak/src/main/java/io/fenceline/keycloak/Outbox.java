@@ -1,20 +1,17 @@
 package io.fenceline.keycloak;
 
+import static io.fenceline.keycloak.Database.entities;
+
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
-import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jboss.logging.Logger;
-import org.keycloak.connections.jpa.JpaConnectionProvider;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.KeycloakSessionFactory;
@@ -26,36 +23,31 @@ import org.keycloak.models.utils.KeycloakModelUtils;
  * Sends the pending revokes, until Fenceline has accepted each. Every Keycloak node does so, and a
  * revoke's key makes the repeats harmless.
  */
-final class Outbox implements AutoCloseable {
+final class Outbox {
   private static final int BATCH = 500;
   private static final Logger LOG = Logger.getLogger(Outbox.class);
 
   private final KeycloakSessionFactory sessions;
   private final FencelineClient fenceline;
-  private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "fenceline-outbox"));
 
   Outbox(KeycloakSessionFactory sessions, FencelineClient fenceline) {
     this.sessions = sessions;
     this.fenceline = fenceline;
   }
 
-  void start() {
-    var unused = thread.scheduleWithFixedDelay(this::drain, 1, 1, TimeUnit.SECONDS);
-  }
-
-  @Override
-  public void close() {
-    thread.shutdownNow();
-  }
-
   /** A step of a row's revoke. It is empty if that spared a newer grant, and so is owed no more. */
   static <T> CompletableFuture<Optional<T>> settled(CompletableFuture<T> step) {
+    return unless(Problem.Kind.NOT_DONE, step);
+  }
+
+  /** Empty if the log refuses the call in that way. */
+  static <T> CompletableFuture<Optional<T>> unless(
+      Problem.Kind refused, CompletableFuture<T> step) {
     return step.handle((done, failure) -> {
       try {
         return Optional.of(FencelineClient.await(step));
       } catch (FencelineException refusal) {
-        if (refusal.problem().is(Problem.Kind.NOT_DONE)) {
+        if (refusal.problem().is(refused)) {
           return Optional.empty();
         }
         throw refusal;
@@ -64,15 +56,11 @@ final class Outbox implements AutoCloseable {
   }
 
   /** It pages by id, so that a revoke which Fenceline keeps refusing holds up no other. */
-  private void drain() {
-    try {
-      List<GrantEntity> pending = pendingAfter("-");
-      while (!pending.isEmpty()) {
-        send(pending, endSessions(pending));
-        pending = pendingAfter(pending.get(pending.size() - 1).id);
-      }
-    } catch (RuntimeException failure) {
-      LOG.error("cannot work through the revokes that are owed", failure);
+  void drain() {
+    List<GrantEntity> pending = pendingAfter("-");
+    while (!pending.isEmpty()) {
+      send(pending, endSessions(pending));
+      pending = pendingAfter(pending.get(pending.size() - 1).id);
     }
   }
 
@@ -149,9 +137,5 @@ final class Outbox implements AutoCloseable {
                   .setParameter("ids", accepted)
                   .executeUpdate());
     }
-  }
-
-  private static EntityManager entities(KeycloakSession session) {
-    return session.getProvider(JpaConnectionProvider.class).getEntityManager();
   }
 }

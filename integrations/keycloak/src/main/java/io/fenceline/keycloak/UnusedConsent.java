@@ -4,7 +4,10 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.Hold;
+import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
@@ -26,9 +29,31 @@ record UnusedConsent(FencelineClient fenceline, Target grant) {
     return revoke(live -> completedFuture(!live.equals(liveThen)), key);
   }
 
-  /** The same if nobody noted what was live then, which leaves only the two clocks to go by. */
+  /**
+   * The same if nobody noted what was live then. Keycloak's clock cannot be compared with the
+   * log's, so a grant that was made after a revoke is held. The clocks decide only if it cannot be.
+   */
   Revocation<Receipt> revokeSince(Instant stored, String key) {
-    return revoke(live -> wasMadeAfter(stored), key);
+    return revoke(
+        live -> hold(key).thenCompose(held -> held ? completedFuture(true) : wasMadeAfter(stored)),
+        key);
+  }
+
+  /** Yields false if the log refuses. A hold that someone has closed has had its answer. */
+  private CompletableFuture<Boolean> hold(String key) {
+    String why = "it may rest on a consent in Keycloak that has ended";
+    CompletableFuture<Long> call = fenceline.beginHold(grant, Hold.IN_DOUBT, why, "hold-" + key);
+    return call.handle((id, failure) -> {
+      try {
+        FencelineClient.await(Outbox.settled(call));
+        return true;
+      } catch (FencelineException refusal) {
+        if (Holds.areOff(refusal) || refusal.problem().is(Problem.Kind.INVALID)) {
+          return false;
+        }
+        throw refusal;
+      }
+    });
   }
 
   private Revocation<Receipt> revoke(

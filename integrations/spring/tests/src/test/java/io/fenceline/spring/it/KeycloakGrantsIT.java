@@ -10,7 +10,6 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.TestPostgres;
@@ -29,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -77,6 +77,7 @@ class KeycloakGrantsIT {
             directory,
             site.postgres,
             directory.resolve("cluster/client.json"),
+            "--spi-user--jpa--fenceline-directory-seconds=1",
             "--spi-ciba-auth-channel--ciba-http-auth-channel--http-authentication-channel-uri"
                 + "=http://127.0.0.1:"
                 + device.getAddress().getPort());
@@ -206,8 +207,8 @@ class KeycloakGrantsIT {
   @Test
   void aWriteThatKeepsARevokedScopeIsAnsweredWithoutItAndTheNextCanGiveIt() throws Exception {
     Login login = login(BOTH);
-    client.revoke(Targets.grant(patient, APP, LABS)).await();
     String read = keycloak.account(patient, "GET", CONSENT, "").body();
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
     var answer = keycloak.account(patient, "PUT", CONSENT, read);
     assertThat(live()).containsExactly(DRUGS);
     assertThat(answer.body())
@@ -219,13 +220,46 @@ class KeycloakGrantsIT {
   }
 
   @Test
-  @KnownBug(name = "keycloak-read-lists-revoked-scope", failsWith = "the consent as it is read")
   void aReadOfAConsentListsNoRevokedScope() throws Exception {
-    login(BOTH);
+    Login login = login(BOTH);
     client.revoke(Targets.grant(patient, APP, LABS)).await();
     assertThat(keycloak.account(patient, "GET", CONSENT, "").body())
         .as("the consent as it is read")
+        .contains(keycloak.scopeId(DRUGS))
         .doesNotContain(keycloak.scopeId(LABS));
+    assertThat(login.refreshAt(keycloak, DRUGS).statusCode()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aListOfConsentsHasNoRevokedScopeAndWritingOneBackEndsNoNewerGrant(boolean byAdmin)
+      throws Exception {
+    login(BOTH);
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
+    assertThat(
+            byAdmin
+                ? keycloak.admin("GET", "/users/" + patient + "/consents", "").toString()
+                : keycloak.account(patient, "GET", "/applications", "").body())
+        .containsAnyOf(DRUGS, keycloak.scopeId(DRUGS))
+        .doesNotContain(LABS, keycloak.scopeId(LABS));
+    String read = keycloak.account(patient, "GET", CONSENT, "").body();
+    await(client.grant(new Grant(Targets.grant(patient, APP, LABS), 1)));
+    assertThat(keycloak.account(patient, "PUT", CONSENT, read).statusCode()).isEqualTo(200);
+    assertThat(live()).containsExactlyInAnyOrder(LABS, DRUGS);
+  }
+
+  @Test
+  void aHoldMakesTokensInactiveAndStopsNoWithdrawalBesideTheScopeThatItRefuses() throws Exception {
+    String[] asking = {
+      "token_type_hint", "refresh_token", "token", Login.field(login(LABS).answer, "refresh_token")
+    };
+    long hold = await(client.hold(Targets.patient(patient), "case-3", "a doubt")).id();
+    assertThat(keycloak.call(APP, "token/introspect", asking).body()).contains("\"active\":false");
+    await(client.lift(hold, ""));
+    assertThat(keycloak.call(APP, "token/introspect", asking).body()).contains("\"active\":true");
+    await(client.hold(Targets.patient(patient), "case-3", "again"));
+    keycloak.account(patient, "PUT", CONSENT, only(DRUGS));
+    assertThat(live()).isEmpty();
   }
 
   @Test
@@ -421,13 +455,13 @@ class KeycloakGrantsIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void aConsentFromBeforeTheProviderEndsOnlyAGrantThatIsOlder(boolean older) throws Exception {
+  void aConsentFromBeforeTheProviderHoldsAGrantThatMayBeItsOwn(boolean older) throws Exception {
     String ticket = unlinkAfterAnUnnotedImport(older, Duration.ofSeconds(older ? 10 : -10));
-    assertThat(state(APP, LABS).ticket()).isEqualTo(older ? null : ticket);
+    assertThat(state(APP, LABS).ticket()).isEqualTo(ticket);
+    assertThat(state(APP, LABS).hold()).isNotNull();
   }
 
   @Test
-  @KnownBug(name = "import-is-timed-by-two-clocks", failsWith = "the grant that was given since")
   void aFastClockEndsNoNewerGrantOfAConsentFromBeforeTheProvider() throws Exception {
     String newer = unlinkAfterAnUnnotedImport(false, Duration.ofHours(1));
     assertThat(state(APP, LABS).ticket()).as("the grant that was given since").isEqualTo(newer);
@@ -479,7 +513,6 @@ class KeycloakGrantsIT {
   }
 
   @Test
-  @KnownBug(name = "keycloak-grant-without-consent", failsWith = "grants with no stored consent")
   void aConsentThatFailsToCommitLeavesNoGrant() throws Exception {
     execute(
         "ALTER TABLE fenceline_grant ADD CONSTRAINT refused CHECK (patient <> '%s')"
@@ -490,23 +523,28 @@ class KeycloakGrantsIT {
       execute("ALTER TABLE fenceline_grant DROP CONSTRAINT refused");
     }
     assertThat(keycloak.admin("GET", "/users/" + patient + "/consents", "")).isEmpty();
-    Thread.sleep(2_000);
-    assertThat(live()).as("grants with no stored consent").isEmpty();
+    keycloak.child.await(
+        "a hold of the grant with no stored consent", () -> state(APP, LABS).hold() != null);
+    assertThat(login(LABS).accessToken()).isNotEmpty();
+    assertThat(state(APP, LABS)).returns(0, GrantState::epoch).returns(null, GrantState::hold);
   }
 
   @Test
-  @KnownBug(name = "ldap-deletion-goes-unseen", failsWith = "the grant of a user who has left")
   void aUserWhoLeavesTheDirectoryLosesTheirGrantsUnasked() throws Exception {
     String name = "ldap-" + patient;
     try (LdapDirectory ldap = new LdapDirectory(keycloak)) {
       ldap.add(name);
       try {
         new Login(keycloak, name, APP, LABS).accessToken();
+        Supplier<GrantState> state = () -> await(client.lookUp(Targets.grant(name, APP, LABS)));
+        GrantState given = state.get();
+        configure(ldap, "customUserSearchFilter", "(cn=mistyped)");
+        keycloak.child.await("a hold of a hidden user's grant", () -> state.get().hold() != null);
+        configure(ldap, "customUserSearchFilter", "(cn=A)");
+        keycloak.child.await("the same ticket", () -> state.get().equals(given));
         ldap.delete(name);
-        Thread.sleep(5_000);
-        assertThat(await(client.lookUp(Targets.grant(name, APP, LABS))).ticket())
-            .as("the grant of a user who has left")
-            .isNull();
+        keycloak.child.await(
+            "a hold of the grant of a user who has left", () -> state.get().hold() != null);
       } finally {
         keycloak.admin("DELETE", ldap.provider, "");
       }
@@ -582,7 +620,7 @@ class KeycloakGrantsIT {
       await(client.grant(Grant.of(user, APP, LABS)));
       String id =
           keycloak.admin("GET", "/users?exact=true&username=" + user, "").at("/0/id").asText();
-      configure("removeInvalidUsersEnabled", "false");
+      configure(ldap, "removeInvalidUsersEnabled", "false");
       ldap.delete(user);
       keycloak.admin("POST", "/clear-user-cache", "");
       keycloak.admin("GET", "/users/" + id, "");
@@ -629,7 +667,7 @@ class KeycloakGrantsIT {
       assertThat(answer.statusCode()).isEqualTo(503);
       assertThat(keycloak.admin("GET", address, "").get("clientId").asText()).isEqualTo(app);
 
-      configure("enabled", "false");
+      configure(ldap, "enabled", "false");
       keycloak.admin(method, address, body);
     }
 
@@ -644,7 +682,7 @@ class KeycloakGrantsIT {
       assertThat(patientsLeftTo(app)).containsExactly(user, patient);
       assertThat(answer.statusCode()).isEqualTo(503);
 
-      configure("enabled", "false");
+      configure(ldap, "enabled", "false");
       keycloak.admin("DELETE", "/clients/" + keycloak.clientId(app), "");
     }
 
@@ -661,12 +699,6 @@ class KeycloakGrantsIT {
       ldap.delete(user);
       keycloak.admin("DELETE", "/clients/" + keycloak.clientId(app), "");
       assertThat(keycloak.admin("GET", "/clients?clientId=" + app, "")).isEmpty();
-    }
-
-    private void configure(String setting, String value) throws Exception {
-      var provider = (ObjectNode) keycloak.admin("GET", ldap.provider, "");
-      provider.withObjectProperty("config").putArray(setting).add(value);
-      keycloak.admin("PUT", ldap.provider, provider.toString());
     }
 
     /** Both patients have granted it. A consent from before the provider has no row. */
@@ -812,6 +844,12 @@ class KeycloakGrantsIT {
       waiting.agree();
       assertThat(live()).containsExactlyInAnyOrder(LABS, DRUGS);
     }
+  }
+
+  private static void configure(LdapDirectory ldap, String setting, String value) throws Exception {
+    var provider = (ObjectNode) keycloak.admin("GET", ldap.provider, "");
+    provider.withObjectProperty("config").putArray(setting).add(value);
+    keycloak.admin("PUT", ldap.provider, provider.toString());
   }
 
   private Login login(String scope) throws Exception {

@@ -26,7 +26,7 @@ fails, each of which kept its tickets. It was rejected all the same, because it 
 - HAPI calls no storage hook for a deletion or a conditional creation that it finds done. A caller's retry then gets 200 while the grant is live. A hook on
   the REST server's answers closed that, but not for a program of 0.3.0 or a caller in Java.
 
-So the revoke stays before the commit, and the outbox serves what comes after it.
+So something must stop access before the commit. That is now [a hold](doubts-become-holds.md), and is the revoke itself only where nothing can be held.
 
 ## Taking a failed write back
 A failed write stays on the patient's record as provisional, which keeps the stored Consent from giving its grant. The server now takes it off again.

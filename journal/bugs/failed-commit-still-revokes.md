@@ -14,15 +14,8 @@ The revoke was moved after the commit, first with nothing else, and then with [a
 bug's test passed, and so did the 63 other cases. But a server that stopped after its commit then left a stored withdrawal with live access, for as long
 as no server ran. That breaks a promise, so it was rejected.
 
-## Why no fix is possible
-The promise needs the revoke to be accepted before the commit is sent. The commit can fail after that, and tickets never come back.
-
-## What was fixed
-Every row, and the outbox's entry, is written before the revoke, so only other callbacks and the commit itself can fail after it. The server then takes
-the failed write off the patient's record, and the stored Consent gets its grant again, with new tickets. It does not if it stops first, or if the
-transaction held a draft, whose record looks the same whether it committed or not.
+## Fix
+The grant is held before the commit, and revoked after it. Where nothing can be held, the server still revokes first, and takes a failed write back with new tickets. See [the design](../doubts-become-holds.md).
 
 ## Test
-`HapiCommitsIT.aWithdrawalWhoseCommitFailsLeavesTheGrant` is an expected failure. `aConsentWhoseWithdrawalFailsToCommitGetsItsGrantAgain` and
-`anEarlierEndThatFailsToCommitIsTakenBack` show the fix. `takingBackAFailedWithdrawalUndoesNothingElse` and
-`aWithdrawalWhoseCommitLandsAfterItWasReportedAsFailedIsNotTakenBack` show that it gives no more.
+`HapiCommitsIT.aWithdrawalWhoseCommitFailsLeavesTheGrant` was an expected failure.

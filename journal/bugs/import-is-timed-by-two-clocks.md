@@ -15,14 +15,13 @@ An import looks each grant up, and notes its ticket, or that it has none, in the
 epoch 0. The log's own time could not serve instead, since no answer to Keycloak's token has it unless a grant is live. A row in the table of grants
 would have changed which ticket the first token gets.
 
-## What stays open
-A consent from before this release, or one that was imported while the log was away, has no note, and still goes by its date. No fix is possible there.
-Nobody recorded the error of Keycloak's clock at that moment, so a grant from just before the import and one from just after it can leave the same two
-dates. Refusing imports while the log is away would keep a Keycloak that imports at its start from starting.
+## Without a note
+A consent from before this release, or one that was imported while the log was away, has none. Nobody recorded the error of Keycloak's clock then, so a grant outside epoch 0 is
+[held](../doubts-become-holds.md), whatever the dates say.
 
 ## Test
 In `KeycloakGrantsIT`, `aFastClockAtTheImportEndsNoNewerGrant` and `aSlowClockAtTheImportDoesNotSpareTheConsentsOwnGrant` were seen to fail without the
-fix. They move the stored date, and not the clock. `aFastClockEndsNoNewerGrantOfAConsentFromBeforeTheProvider` is an expected failure.
+fix. They move the stored date, and not the clock. `aFastClockEndsNoNewerGrantOfAConsentFromBeforeTheProvider` was an expected failure.
 
 ## Cost
 A new table, whose rows stay for good and name no patient. An import makes one lookup for each consent, whose time was not measured. With the log away, it

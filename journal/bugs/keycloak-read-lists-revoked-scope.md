@@ -9,11 +9,8 @@ A scope was revoked in Fenceline. Until the app asked for a token, the account A
 ## Cause
 In Keycloak 26.7, `UserCacheSession` keeps a user's consents until one is written, and answers reads without asking the provider.
 
-## Why it is open
-Two ways were weighed, and neither was built. Both need a filter on Keycloak's answers, or a replacement of its user cache. If the scope were only left out
-of the answer, a portal that saved what it had read would take it out of the consent. That counts as the user's withdrawal, and would end a grant that had
-been made elsewhere since. If the read took the scope out of the consent, it would have to end the app's sessions too. Looking at a page would then end
-an offline token that the app still uses for its other scopes.
+## Fix
+A filter on Keycloak's answers leaves the scope out, and marks its row, so that a list which is written back withdraws nothing. Taking the scope out of the consent would have ended the app's sessions. See [the design](../doubts-become-holds.md).
 
 ## Test
-`KeycloakGrantsIT.aReadOfAConsentListsNoRevokedScope` is an expected failure.
+`KeycloakGrantsIT.aReadOfAConsentListsNoRevokedScope` was an expected failure.

@@ -10,10 +10,8 @@ HAPI stopped after the log had accepted a new denial, and before its commit. The
 The denial is on the patient's record as provisional, and only the server that wrote it knows that it is to be taken back. If that server chose the id,
 nobody can withdraw it either.
 
-## Why it is open
-No fix was built. Another server would have to learn that the transaction is over without its entry. The record would need the entry's key for that, which
-is a new format, and a missing entry proves nothing after HAPI's database has been restored. A wrong guess would lift a stored denial. As it is, the fault
-leaves less access, and a permit with a later `dateTime` gets its grant.
+## Fix
+An uncommitted denial only holds. Any server finds that hold in the log, and lifts it once the database shows that the transaction is over. See [the design](../doubts-become-holds.md).
 
 ## Test
-`HapiCommitsIT.aKilledDenialBarsNoStoredConsent` is an expected failure. `aKilledDenialGivesWayToALaterPermit` shows the remedy.
+`HapiCommitsIT.aKilledDenialBarsNoStoredConsentAndEndsNoGrantFromElsewhere` replaces an expected failure.

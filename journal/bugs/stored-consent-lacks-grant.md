@@ -14,10 +14,9 @@ database knew whether it was committed.
 Each transaction stores its Consents in [an outbox](../hapi-outbox.md), from which any server sends them until the log takes them. A late write overrules
 nothing and moves no end that others have set since it was written, and a revoke that came meanwhile bars it.
 
-## What stays open
-A plain server gets no such retry. Its provider may keep or undo a write whose hook failed, and the interceptor sees the same calls in both cases. So a
-retry would grant for some writes that were undone, and no fix is possible from those calls. Nor can it keep a note for the next start, as it has no
-store that commits with the provider's. `HapiServerIT.aConsentWhoseGrantFailedAfterItWasStoredGetsItLater` is an expected failure.
+## On a plain server
+Its provider may keep or undo a write whose hook throws, so a retry seemed unsafe. The hook now does not throw, and the 503 is raised as the server answers. The write is then certainly kept, and is sent
+from memory. If that server stops first, its caller has had the 503. `HapiServerIT.aConsentWhoseGrantFailedAfterItWasStoredGetsItLater` was an expected failure.
 
 ## Test
 In `HapiCommitsIT`, `aConsentWhoseGrantFailedAfterItsCommitGetsItLater` and `aConsentWhoseServerDiedAfterItsCommitGetsItsGrant` were expected failures.

@@ -10,10 +10,8 @@ A portal made a grant, and a withdrawn Consent with an earlier date and no `meta
 Every such withdrawal was made to win. In `WithdrawnAccessIT` and `ConsentDecisionsIT`, 12 of the 64 other cases then failed. They require that an old
 record ends or shortens no newer grant, or is named.
 
-## Why no fix is possible
-The same Consent beside the same grant arises in two ways. The patient withdrew today, in a source that keeps the permit's date; or withdrew last year, and
-has since consented in the portal. `ConsentDecisionsIT` has the second history with this input. The first needs a revoke, the second forbids one, and
-nothing in the file or the log tells them apart. A revoke cannot be undone, so the doubt goes to a person, on every run.
+## Fix
+Nothing tells a withdrawal of today under an old date from an old one. The grant is held until a person decides. See [the design](../doubts-become-holds.md).
 
 ## Test
-`WithdrawnAccessIT.aWithdrawalThatCannotBeOrderedStillStopsAccess` is an expected failure.
+`WithdrawnAccessIT.aWithdrawalThatCannotBeOrderedStillStopsAccess` was an expected failure.

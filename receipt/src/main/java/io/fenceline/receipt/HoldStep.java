@@ -19,9 +19,8 @@ public record HoldStep(
     int covered,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long closes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String reason) {
-/** The case of a hold that stands for a withdrawal, and will most likely become its revoke. */
-public static final String OF_A_WITHDRAWAL = "(withdrawn)";
-
+  /** The case of a hold that stands for a withdrawal, and will most likely become its revoke. */
+  public static final String OF_A_WITHDRAWAL = "(withdrawn)";
 
   /** Each has its own kind of leaf, so that no proof of one holds for another. */
   public enum Action {

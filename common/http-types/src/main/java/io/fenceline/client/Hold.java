@@ -1,7 +1,7 @@
 package io.fenceline.client;
 
-import io.fenceline.receipt.HoldStep;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.fenceline.receipt.HoldStep;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Time;
 import java.time.Instant;

@@ -116,7 +116,10 @@ class ConsentIT extends OnLocalCluster {
   void consentsWithoutIdsAreOrderedByTheirDates() throws Exception {
     String active = permit("fay").replace("\"id\": \"fay-diary\",", "");
     String inactive = active.replace("active", "inactive");
-    run(0, "", active, inactive.replace("2026-03", "2026-02"));
+    String[] history = {active, inactive.replace("2026-03", "2026-02")};
+assertThat(run(4, "", history).err()).contains("line 1: a grant is HELD");
+run(0, " --release", history);
+run(0, "", history);
     assertThat(live("fay")).containsExactly("diary");
     run(0, "", inactive);
     run(4, "", active);

@@ -134,8 +134,10 @@ record PatientRecord(
         allSaid.add(newByNumber(next));
       }
     }
-    notReadAgain().filter(one -> !limits.containsKey(one.id())).forEach(one -> allSaid.remove(restored(one)));
-keepNames(firm, versions);
+    notReadAgain()
+        .filter(one -> !limits.containsKey(one.id()))
+        .forEach(one -> allSaid.remove(restored(one)));
+    keepNames(firm, versions);
     return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid, inDoubt);
   }
 
@@ -232,17 +234,23 @@ keepNames(firm, versions);
   PatientRecord afterRestore(Instant now) {
     List<Consent> all = consents.values().stream().map(Consent::asProvisional).toList();
     SortedSet<Integer> marked = new TreeSet<>(said);
- all.forEach(consent -> marked.add(restored(consent)));
- return new PatientRecord(Map.of(), provisional, claims, marked, inDoubt)
+    all.forEach(consent -> marked.add(restored(consent)));
+    return new PatientRecord(Map.of(), provisional, claims, marked, inDoubt)
         .with(all, Standing.NONE, now);
   }
 
-  /** The versions that were the newest before a restore or a recovery, and have not been read since. */
-Stream<Consent> notReadAgain() { return provisional.values().stream().filter(one -> said.contains(restored(one))); }
+  /**
+   * The versions that were the newest before a restore or a recovery, and have not been read since.
+   */
+  Stream<Consent> notReadAgain() {
+    return provisional.values().stream().filter(one -> said.contains(restored(one)));
+  }
 
-private static int restored(Consent consent) { return RecordStore.digest(List.of("restored", consent.id(), consent.version())); }
+  private static int restored(Consent consent) {
+    return RecordStore.digest(List.of("restored", consent.id(), consent.version()));
+  }
 
-/** What counts now. A Consent with a provisional version appears twice. */
+  /** What counts now. A Consent with a provisional version appears twice. */
   List<Consent> inEffect(Instant now) {
     List<Consent> all = new ArrayList<>();
     for (Consent consent : consents.values()) {

@@ -54,15 +54,25 @@ final class Pauses {
     doubts.denials().forEach((id, one) -> ofRefusal(one, Optional.ofNullable(refusedAt.get(id))));
     plan.givers.forEach(this::ofRestampedPermit);
     plan.givers.forEach(this::ofSuccessor);
- doubts.pauses().stream().filter(this::awaitsItsPermit).forEach(known -> all.putIfAbsent(known, Optional.empty()));
-}
+    doubts.pauses().stream()
+        .filter(this::awaitsItsPermit)
+        .forEach(known -> all.putIfAbsent(known, Optional.empty()));
+  }
 
-/** After a recovery, a permit in doubt gives nothing until it is read again, and its grant lives on. */
-private boolean awaitsItsPermit(Pause known) {
- return (known.kind() == Kind.RESTAMPED || (known.kind() == Kind.REFUSED && doubts.denials().containsKey(known.id())))
-   && plan.change.after().notReadAgain().anyMatch(old -> old.gives(known.grant(), plan.change.now()))
-   && held.isLiveIn(known.grant(), known.epoch()) && staysUnwanted(known.grant());
-}
+  /**
+   * After a recovery, a permit in doubt gives nothing until it is read again, and its grant lives
+   * on.
+   */
+  private boolean awaitsItsPermit(Pause known) {
+    return (known.kind() == Kind.RESTAMPED
+            || (known.kind() == Kind.REFUSED && doubts.denials().containsKey(known.id())))
+        && plan.change
+            .after()
+            .notReadAgain()
+            .anyMatch(old -> old.gives(known.grant(), plan.change.now()))
+        && held.isLiveIn(known.grant(), known.epoch())
+        && staysUnwanted(known.grant());
+  }
 
   /** Two writes may each take one of a grant's two permits away, and neither sees the other's. */
   private void ofOpenWrite(String id, OpenWrite write) {

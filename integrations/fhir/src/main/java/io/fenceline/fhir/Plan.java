@@ -362,8 +362,14 @@ final class Plan {
       return;
     }
     // A recovery keeps the grants, and one that nothing has taken away must not end for good.
- if (held.isLive(target) && change.after().notReadAgain().anyMatch(old -> old.gives(target, now) && !isDenied(old, target))) { return; }
- Permit replaced = permitBeingReplaced(target).orElse(null);
+    if (held.isLive(target)
+        && change
+            .after()
+            .notReadAgain()
+            .anyMatch(old -> old.gives(target, now) && !isDenied(old, target))) {
+      return;
+    }
+    Permit replaced = permitBeingReplaced(target).orElse(null);
     if (replaced == null) {
       revokes.put(target, held.isLive(target) ? 1 : 0);
     } else if (replaced.endsBefore(held.state(target).ends())) {

@@ -1,5 +1,7 @@
 package io.fenceline.fhir;
 
+import io.fenceline.harness.KnownBug;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -361,19 +363,20 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
-void afterARecoveryAnotherConsentOfThePatientEndsNoGrantAndAWithdrawalStillDoes() {
- load(consent("a", V1));
- GrantState before = state();
- var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
- var stored = records.read(List.of(patient)).get(0);
- records.write(List.of(RecordStore.update(stored, stored.value().afterRestore(Instant.now()))));
- load(consent("b", V1, "/provision/class/0/code='Goal'"));
- assertThat(state()).isEqualTo(before);
- load(consent("a", written(2), INACTIVE));
- assertThat(state()).isEqualTo(new GrantState(1, null));
-}
+  void afterARecoveryAnotherConsentOfThePatientEndsNoGrantAndAWithdrawalStillDoes() {
+    load(consent("a", V1));
+    GrantState before = state();
+    var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+    var stored = records.read(List.of(patient)).get(0);
+    records.write(List.of(RecordStore.update(stored, stored.value().afterRestore(Instant.now()))));
+    load(consent("b", V1, "/provision/class/0/code='Goal'"));
+    assertThat(state()).isEqualTo(before);
+    load(consent("a", written(2), INACTIVE));
+    assertThat(state()).isEqualTo(new GrantState(1, null));
+  }
 
-@Test void aBarStopsNoWithdrawalInTheSameFile() {
+  @Test
+  void aBarStopsNoWithdrawalInTheSameFile() {
     load(consent("a", V1));
     await(client.revokeAndBar(patient, "case-7", "a breach", patient));
     JsonNode barred =
@@ -524,7 +527,15 @@ void afterARecoveryAnotherConsentOfThePatientEndsNoGrantAndAWithdrawalStillDoes(
     assertThat(state()).isEqualTo(butForHolds(held)).extracting(GrantState::ticket).isNotNull();
   }
 
-  private static Load loadPart(JsonNode... resources) {
+  @Test
+@KnownBug(name = "new-consent-meets-held-withdrawal", failsWith = "a portal's new consent")
+void aPortalsConsentSoonAfterAWithdrawalIsGrantedAtItsFirstTry() {
+ load(consent("a", V1));
+ loadPart(consent("a", written(2), INACTIVE));
+ assertThatCode(() -> grant(diary)).as("a portal's new consent").doesNotThrowAnyException();
+}
+
+private static Load loadPart(JsonNode... resources) {
     return Load.with(client, Set.of(), resources);
   }
 

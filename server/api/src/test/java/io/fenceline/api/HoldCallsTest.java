@@ -163,13 +163,16 @@ class HoldCallsTest extends OnThreeNodes {
     await(client.hold(grant.target(), Hold.UNCONFIRMED, "why"));
     assertThat(await(client.grantState(grant))).isEqualTo(made);
 
-    List<Long> wider = Stream.of(Targets.app("fays"), Targets.patient("fay")).map(target -> await(client.hold(target, "wider", "why")).id()).toList();
-await(client.hold(grant.target(), Hold.WITHDRAWN, "why"));
+    List<Long> wider =
+        Stream.of(Targets.app("fays"), Targets.patient("fay"))
+            .map(target -> await(client.hold(target, "wider", "why")).id())
+            .toList();
+    await(client.hold(grant.target(), Hold.WITHDRAWN, "why"));
     assertThat(await(client.lookUp(grant.target())).ticket()).isNull();
     assertThat(await(client.grantsOf(Targets.patient("fay")))).noneMatch(ListedGrant::live);
     refused(client.grant(grant), Kind.EPOCH_MISMATCH);
     wider.forEach(id -> await(client.lift(id, "")));
-assertThat(await(client.lookUp(grant.target()))).isEqualTo(new GrantState(1, null));
+    assertThat(await(client.lookUp(grant.target()))).isEqualTo(new GrantState(1, null));
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.fenceline.log.ledger;
 
-import io.fenceline.receipt.HoldStep;
 import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.fenceline.protocol.pb.Hold;
 import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.receipt.HoldStep;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +37,12 @@ final class HoldMarks {
     if (marks.isEmpty()) {
       return null;
     }
-    for (HoldMark own : marks.get(new Key(app, scope))) { if (isWithdrawal(own)) { return own; } }
-for (Key key : List.of(new Key("", ""), new Key(app, ""), new Key(app, scope))) {
+    for (HoldMark own : marks.get(new Key(app, scope))) {
+      if (isWithdrawal(own)) {
+        return own;
+      }
+    }
+    for (Key key : List.of(new Key("", ""), new Key(app, ""), new Key(app, scope))) {
       if (marks.containsKey(key)) {
         return marks.get(key).getFirst();
       }
@@ -47,9 +51,11 @@ for (Key key : List.of(new Key("", ""), new Key(app, ""), new Key(app, scope))) 
   }
 
   /** No other hold may hide such a one, or a new consent would get the ticket that it is to end. */
-static boolean isWithdrawal(@Nullable HoldMark mark) { return mark != null && mark.getCaseReference().equals(HoldStep.OF_A_WITHDRAWAL); }
+  static boolean isWithdrawal(@Nullable HoldMark mark) {
+    return mark != null && mark.getCaseReference().equals(HoldStep.OF_A_WITHDRAWAL);
+  }
 
-static HoldMark of(Hold hold) {
+  static HoldMark of(Hold hold) {
     return HoldMark.newBuilder()
         .setId(hold.getId())
         .setApp(hold.getTarget().getApp())

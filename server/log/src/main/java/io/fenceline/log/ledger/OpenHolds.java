@@ -92,7 +92,7 @@ public final class OpenHolds {
   @Nullable HoldMark over(Patient patient, Target grant) {
     HoldMark ofApp = ofApps.over(grant.getApp(), "");
     HoldMark ofPatient = patient.holdOver(grant.getApp(), grant.getScope());
-return ofApp == null || HoldMarks.isWithdrawal(ofPatient) ? ofPatient : ofApp;
+    return ofApp == null || HoldMarks.isWithdrawal(ofPatient) ? ofPatient : ofApp;
   }
 
   void requireRoomForApps(int more) throws Rejected {

@@ -343,12 +343,7 @@ abstract class CommitFaults extends OnJpaStorage {
   void savingAConsentAgainGivesAGrantThatItNeverGot() throws Exception {
     SystemRequestDetails request = new SystemRequestDetails();
     request.setRequestId("first");
-    interceptors.unregisterInterceptor(interceptor);
-    try {
-      consents.update(permit("a", APP), request);
-    } finally {
-      interceptors.registerInterceptor(interceptor);
-    }
+    unseen(() -> consents.update(permit("a", APP), request));
     assertThat(liveApps()).isEmpty();
     put(permit("a", APP));
     assertThat(liveApps()).containsExactly(APP);
@@ -587,7 +582,12 @@ abstract class CommitFaults extends OnJpaStorage {
     }
   }
 
-  static void through(ConsentInterceptor other, Runnable writes) {
+  static void unseen(Runnable writes) {
+ interceptors.unregisterInterceptor(interceptor);
+ try { writes.run(); } finally { interceptors.registerInterceptor(interceptor); }
+}
+
+static void through(ConsentInterceptor other, Runnable writes) {
     interceptors.unregisterInterceptor(interceptor);
     interceptors.registerInterceptor(other);
     try {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
+import org.hl7.fhir.r4.model.Consent;
 import org.hl7.fhir.r4.model.Consent.ConsentState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +89,19 @@ class HapiCommitsIT extends CommitFaults {
     }
   }
 
-  private void awaitState(GrantState expected) {
+  @Test
+void anotherWriteDuringAReplacementEndsNothingThoughTheLogHasMissedAVersion() {
+ put(permit("a", APP));
+ GrantState before = state();
+ unseen(() -> put(permit("a", APP).setLanguage("en")));
+ Consent other = permit("other", APP);
+ other.getProvision().getClass_FirstRep().setCode("Condition");
+ commitThen(() -> { put(withdrawal("a")); put(permit("b", APP)); }, () -> CompletableFuture.runAsync(() -> put(other)).join());
+ assertThat(liveApps()).hasSize(2);
+ assertThat(state()).isEqualTo(before);
+}
+
+private void awaitState(GrantState expected) {
     Awaitility.await("the stored Consent's grant")
         .atMost(PATIENCE)
         .until(this::state, expected::equals);

@@ -8,7 +8,7 @@ note that no fix was possible. [Holds](holds.md) give a third answer, and raise 
 | option | |
 | --- | --- |
 | The process remembers its holds | They are orphans after a crash. |
-| Each run lifts whatever its own plan does not need | A slow run lifts the hold that a newer write relies on. `-DNO_SECOND_READ` in `pauses.pml` shows it. |
+| Each run lifts whatever its own plan does not need | A slow run lifts the hold that a newer write relies on. `-DNO_SECOND_READ` in `withdrawal.pml` shows it. |
 | The log changes a record and its holds in one entry | It has no races, but needs a new entry and receipt, and the log would know of Consents. |
 | **The patient's record lists its holds by keys that are used once** | Chosen. A key is on record before its hold exists, so a hold whose key is gone is stale for ever. |
 
@@ -45,6 +45,7 @@ A user who is missing from the directory is held, and never revoked. The plan ha
 - That every dispute should hold. A disputed end of 2039 would stop access today, and closing a Consent that ran out last year would stop this year's grant. Neither holds.
 - That a restored cluster takes no holds, and could stand in for an upgraded one in tests. It keeps its backup's stage.
 - That the oldest hold is the one to show in a lookup. An app's hold then hid a withdrawal, and a new consent got its ticket.
+- That any grant request is a new consent. The tester, a model, lifted a hold by repeating an older request under its key.
 
 ## Measured
 MEASURED

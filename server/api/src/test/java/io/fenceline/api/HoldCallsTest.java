@@ -176,7 +176,16 @@ class HoldCallsTest extends OnThreeNodes {
   }
 
   @Test
-  void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
+void aRepeatOfAGrantFromBeforeItsHoldLiftsNothing() {
+ Target grant = Targets.grant("hal", "diary", "labs");
+ String body = "{'patient':'hal','app':'diary','scope':'labs'}";
+ assertThat(http.post("/v1/grants", body, "Idempotency-Key", "once").status()).isEqualTo(200);
+ await(client.hold(grant, Hold.UNCONFIRMED, "why"));
+ assertThat(http.post("/v1/grants", body, "Idempotency-Key", "once").status()).isEqualTo(200);
+ assertThat(await(client.holdsOf("hal"))).hasSize(1);
+}
+
+@Test void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
     Grant withdrawn = Grant.of("gus", "diary", "labs");
     Grant doubted = Grant.of("gus", "diary", "meds");
     await(client.grantBatch(List.of(withdrawn, doubted), false));

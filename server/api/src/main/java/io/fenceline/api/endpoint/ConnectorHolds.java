@@ -64,7 +64,8 @@ record ConnectorHolds(LogClient log, Executor workers) {
             .filter(i -> meets(items.get(i), answer.getGrants(i)))
             .boxed()
             .toList();
-    if (met.isEmpty()) {
+    // A repeat is no new consent, and may be of a request from before the hold.
+if (met.isEmpty() || answer.getRepeated()) {
       return Future.succeededFuture(answer);
     }
     List<GrantItem> held = Lists.transform(met, items::get);

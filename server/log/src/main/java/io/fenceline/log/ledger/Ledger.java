@@ -537,8 +537,8 @@ public final class Ledger {
     CallRow earlier = calls.earlier(request);
     if (earlier != null) {
       if (answered) {
-        answer.addAllGrants(
-            grants.again(
+        answer.setRepeated(true);
+answer.addAllGrants( grants.again(
                 request.getGrant().getItemsList(),
                 earlier,
                 ordered.getOrdered().getEarliestMicros()));

@@ -46,6 +46,3 @@ A user who is missing from the directory is held, and never revoked. The plan ha
 - That a restored cluster takes no holds, and could stand in for an upgraded one in tests. It keeps its backup's stage.
 - That the oldest hold is the one to show in a lookup. An app's hold then hid a withdrawal, and a new consent got its ticket.
 - That any grant request is a new consent. The tester, a model, lifted a hold by repeating an older request under its key.
-
-## Measured
-MEASURED

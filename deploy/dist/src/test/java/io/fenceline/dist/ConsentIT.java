@@ -117,9 +117,9 @@ class ConsentIT extends OnLocalCluster {
     String active = permit("fay").replace("\"id\": \"fay-diary\",", "");
     String inactive = active.replace("active", "inactive");
     String[] history = {active, inactive.replace("2026-03", "2026-02")};
-assertThat(run(4, "", history).err()).contains("line 1: a grant is HELD");
-run(0, " --release", history);
-run(0, "", history);
+    assertThat(run(4, "", history).err()).contains("line 1: a grant is HELD");
+    run(0, " --release", history);
+    run(0, "", history);
     assertThat(live("fay")).containsExactly("diary");
     run(0, "", inactive);
     run(4, "", active);

@@ -1,8 +1,11 @@
 package io.fenceline.fhir;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Recovered;
+import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -111,7 +114,20 @@ public final class ConsentBatch {
    * Takes all that was added for a whole export, and says since when each of its grants has stood.
    */
   public Stream<Recovered.Standing> standing(Instant exported) {
-    return UnbrokenPermits.of(versions, exported);
+    Map<String, List<RefusedDenial>> doubts =
+        refusedDenials.keySet().stream()
+            .filter(denial -> denial.until().isAfter(exported))
+            .collect(groupingBy(RefusedDenial::patient));
+    return UnbrokenPermits.of(versions, exported)
+        .map(row -> {
+          Target grant = new Target(row.patient(), row.app(), row.scope());
+          boolean mayBeDenied =
+              doubts.getOrDefault(row.patient(), List.of()).stream()
+                  .anyMatch(denial -> denial.touches(grant));
+          return mayBeDenied
+              ? new Recovered.Standing(row.patient(), row.app(), row.scope(), null, row.ends())
+              : row;
+        });
   }
 
   private void addEntry(String place, Element entry) {

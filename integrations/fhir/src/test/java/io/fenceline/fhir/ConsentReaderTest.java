@@ -146,6 +146,15 @@ class ConsentReaderTest {
         .hasMessageStartingWith("Consent." + element + " ");
   }
 
+  @Test
+  void aRefusedDenialKeepsARecoveryFromConfirmingWhatItMayCover() {
+    ConsentBatch export = new ConsentBatch(Clock.systemUTC(), new Outcome() {});
+    export.add("permit", Samples.consent());
+    assertThat(export.standing(Instant.now())).singleElement().matches(row -> row.since() != null);
+    export.add("denial", Samples.consent("/id='no'", "/provision/type='deny'"));
+    assertThat(export.standing(Instant.now())).singleElement().matches(row -> row.since() == null);
+  }
+
   private Consent read(String... changes) {
     return reader.read(
         new Element("Consent", Samples.consent(changes)), ConsentReader.Envelope.NONE);

@@ -174,16 +174,17 @@ class HapiServerIT {
   }
 
   @Test
-void aRefusedDenialHoldsItsGrantsUntilAnotherVersionIsStored() throws Exception {
- put(201);
- GrantState before = state(observations);
- assertThat(put(422, "/provision/type='deny'")).contains("Consent.provision.period", "HELD");
- assertThat(state(observations).hold()).isNotNull();
- put(200, "/language='en'");
- assertThat(state(observations)).isEqualTo(before);
-}
+  void aRefusedDenialHoldsItsGrantsUntilAnotherVersionIsStored() throws Exception {
+    put(201);
+    GrantState before = state(observations);
+    assertThat(put(422, "/provision/type='deny'")).contains("Consent.provision.period", "HELD");
+    assertThat(state(observations).hold()).isNotNull();
+    put(200, "/language='en'");
+    assertThat(state(observations)).isEqualTo(before);
+  }
 
-@Test void aWithdrawalThatTheLogDidNotTakeFails() throws Exception {
+  @Test
+  void aWithdrawalThatTheLogDidNotTakeFails() throws Exception {
     put(201);
     proxy.hold();
     try {

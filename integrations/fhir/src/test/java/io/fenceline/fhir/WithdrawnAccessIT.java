@@ -1,9 +1,8 @@
 package io.fenceline.fhir;
 
-import io.fenceline.harness.KnownBug;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,6 +13,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
@@ -528,14 +528,14 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
-@KnownBug(name = "new-consent-meets-held-withdrawal", failsWith = "a portal's new consent")
-void aPortalsConsentSoonAfterAWithdrawalIsGrantedAtItsFirstTry() {
- load(consent("a", V1));
- loadPart(consent("a", written(2), INACTIVE));
- assertThatCode(() -> grant(diary)).as("a portal's new consent").doesNotThrowAnyException();
-}
+  @KnownBug(name = "new-consent-meets-held-withdrawal", failsWith = "a portal's new consent")
+  void aPortalsConsentSoonAfterAWithdrawalIsGrantedAtItsFirstTry() {
+    load(consent("a", V1));
+    loadPart(consent("a", written(2), INACTIVE));
+    assertThatCode(() -> grant(diary)).as("a portal's new consent").doesNotThrowAnyException();
+  }
 
-private static Load loadPart(JsonNode... resources) {
+  private static Load loadPart(JsonNode... resources) {
     return Load.with(client, Set.of(), resources);
   }
 

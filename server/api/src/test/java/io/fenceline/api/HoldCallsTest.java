@@ -176,16 +176,17 @@ class HoldCallsTest extends OnThreeNodes {
   }
 
   @Test
-void aRepeatOfAGrantFromBeforeItsHoldLiftsNothing() {
- Target grant = Targets.grant("hal", "diary", "labs");
- String body = "{'patient':'hal','app':'diary','scope':'labs'}";
- assertThat(http.post("/v1/grants", body, "Idempotency-Key", "once").status()).isEqualTo(200);
- await(client.hold(grant, Hold.UNCONFIRMED, "why"));
- assertThat(http.post("/v1/grants", body, "Idempotency-Key", "once").status()).isEqualTo(200);
- assertThat(await(client.holdsOf("hal"))).hasSize(1);
-}
+  void aRepeatOfAGrantFromBeforeItsHoldLiftsNothing() {
+    Target grant = Targets.grant("hal", "diary", "labs");
+    String body = "{'patient':'hal','app':'diary','scope':'labs'}";
+    assertThat(http.post("/v1/grants", body, "Idempotency-Key", "once").status()).isEqualTo(200);
+    await(client.hold(grant, Hold.UNCONFIRMED, "why"));
+    assertThat(http.post("/v1/grants", body, "Idempotency-Key", "once").status()).isEqualTo(200);
+    assertThat(await(client.holdsOf("hal"))).hasSize(1);
+  }
 
-@Test void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
+  @Test
+  void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
     Grant withdrawn = Grant.of("gus", "diary", "labs");
     Grant doubted = Grant.of("gus", "diary", "meds");
     await(client.grantBatch(List.of(withdrawn, doubted), false));

@@ -65,7 +65,7 @@ record ConnectorHolds(LogClient log, Executor workers) {
             .boxed()
             .toList();
     // A repeat is no new consent, and may be of a request from before the hold.
-if (met.isEmpty() || answer.getRepeated()) {
+    if (met.isEmpty() || answer.getRepeated()) {
       return Future.succeededFuture(answer);
     }
     List<GrantItem> held = Lists.transform(met, items::get);

@@ -538,7 +538,8 @@ public final class Ledger {
     if (earlier != null) {
       if (answered) {
         answer.setRepeated(true);
-answer.addAllGrants( grants.again(
+        answer.addAllGrants(
+            grants.again(
                 request.getGrant().getItemsList(),
                 earlier,
                 ordered.getOrdered().getEarliestMicros()));

@@ -583,11 +583,15 @@ abstract class CommitFaults extends OnJpaStorage {
   }
 
   static void unseen(Runnable writes) {
- interceptors.unregisterInterceptor(interceptor);
- try { writes.run(); } finally { interceptors.registerInterceptor(interceptor); }
-}
+    interceptors.unregisterInterceptor(interceptor);
+    try {
+      writes.run();
+    } finally {
+      interceptors.registerInterceptor(interceptor);
+    }
+  }
 
-static void through(ConsentInterceptor other, Runnable writes) {
+  static void through(ConsentInterceptor other, Runnable writes) {
     interceptors.unregisterInterceptor(interceptor);
     interceptors.registerInterceptor(other);
     try {

@@ -90,18 +90,23 @@ class HapiCommitsIT extends CommitFaults {
   }
 
   @Test
-void anotherWriteDuringAReplacementEndsNothingThoughTheLogHasMissedAVersion() {
- put(permit("a", APP));
- GrantState before = state();
- unseen(() -> put(permit("a", APP).setLanguage("en")));
- Consent other = permit("other", APP);
- other.getProvision().getClass_FirstRep().setCode("Condition");
- commitThen(() -> { put(withdrawal("a")); put(permit("b", APP)); }, () -> CompletableFuture.runAsync(() -> put(other)).join());
- assertThat(liveApps()).hasSize(2);
- assertThat(state()).isEqualTo(before);
-}
+  void anotherWriteDuringAReplacementEndsNothingThoughTheLogHasMissedAVersion() {
+    put(permit("a", APP));
+    GrantState before = state();
+    unseen(() -> put(permit("a", APP).setLanguage("en")));
+    Consent other = permit("other", APP);
+    other.getProvision().getClass_FirstRep().setCode("Condition");
+    commitThen(
+        () -> {
+          put(withdrawal("a"));
+          put(permit("b", APP));
+        },
+        () -> CompletableFuture.runAsync(() -> put(other)).join());
+    assertThat(liveApps()).hasSize(2);
+    assertThat(state()).isEqualTo(before);
+  }
 
-private void awaitState(GrantState expected) {
+  private void awaitState(GrantState expected) {
     Awaitility.await("the stored Consent's grant")
         .atMost(PATIENCE)
         .until(this::state, expected::equals);

@@ -76,6 +76,11 @@ class SimulatorTest {
   }
 
   @Test
+  void workIsNamedInItsOwnReceiptsThoughAWholeTableCameWhileItWasOpen() {
+    assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_REUSE + 130, 1, new Tally())).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     for (long seed = 0; seed < 5; seed++) {
       List<String> first = new ArrayList<>();

@@ -238,8 +238,7 @@ final class GuardState {
     if (member == null) {
       return; // A restarted agent finds open work before it hears whose it is.
     }
-    Holds.Stopped stopped = holds.takeStopped(position, limits.lapsedNanos());
-    if (stopped != null) {
+    for (Holds.Stopped stopped : holds.takeStopped(position, limits.lapsedNanos())) {
       work.stopped(member.getComponent(), stopped, limits.nowNanos());
     }
   }

@@ -120,9 +120,6 @@ final class Holds {
 
   private final StaleCells staleCells = new StaleCells();
 
-  /** Whether a hold of all later revokes has ended since there were last no holds. */
-  private boolean heldAll;
-
   private long takenLapsedNanos = Times.LONG_AGO;
 
   boolean isEmpty() {
@@ -257,36 +254,42 @@ final class Holds {
     return staleCells.list();
   }
 
-  /**
-   * The revokes whose last hold has ended or lapsed since the last call, or null if no hold has.
-   */
-  @Nullable Stopped takeStopped(long position, long lapsedNanos) {
+  /** The revokes whose last hold has ended or lapsed since the last call. */
+  List<Stopped> takeStopped(long position, long lapsedNanos) {
     for (Hold hold : holds) {
       if (hold.leaseAskedNanos <= lapsedNanos) {
         ended.add(hold);
       }
     }
-    RangeSet<Long> stopped = null;
-    for (Hold hold : ended) {
-      heldAll |= hold.andLater;
-      if (hold.leaseAskedNanos > takenLapsedNanos) {
-        stopped = stopped == null ? TreeRangeSet.create() : stopped;
-        stopped.add(hold.revokes(position));
-      }
+    List<Stopped> stopped = List.of();
+    if (!ended.isEmpty()) {
+      stopped =
+          List.of(
+              new Stopped(freed(false, position, lapsedNanos), StaleCells.Listing.ANY),
+              new Stopped(freed(true, position, lapsedNanos), staleCells()));
+      ended.clear();
     }
-    for (int i = 0; stopped != null && i < holds.size(); i++) {
-      if (holds.get(i).leaseAskedNanos > lapsedNanos) {
-        stopped.remove(holds.get(i).revokes(position));
-      }
-    }
-    ended.clear();
     takenLapsedNanos = lapsedNanos;
-    StaleCells.Listing cells = stopped != null && heldAll ? staleCells() : StaleCells.Listing.ANY;
     if (holds.isEmpty()) {
       staleCells.clear();
-      heldAll = false;
     }
-    return stopped == null ? null : new Stopped(stopped, cells);
+    return stopped;
+  }
+
+  /** What the ended holds of one kind held, and no other still does. */
+  private RangeSet<Long> freed(boolean andLater, long position, long lapsedNanos) {
+    RangeSet<Long> revokes = TreeRangeSet.create();
+    for (Hold hold : ended) {
+      if (hold.andLater == andLater && hold.leaseAskedNanos > takenLapsedNanos) {
+        revokes.add(hold.revokes(position));
+      }
+    }
+    for (int i = 0; !revokes.isEmpty() && i < holds.size(); i++) {
+      if (holds.get(i).leaseAskedNanos > lapsedNanos) {
+        revokes.remove(holds.get(i).revokes(position));
+      }
+    }
+    return revokes;
   }
 
   /** The oldest lease that an open effect may depend on, given the guard's newest. */

@@ -42,11 +42,19 @@ final class Doubts {
     unexplained.add(revokes);
   }
 
-  /** Forgets the revokes that are sealed, and looks at the new ones up to that position. */
+  Set<Range<Long>> unexplained() {
+    return unexplained.asRanges();
+  }
+
+  void forgetBefore(long position) {
+    unexplained.remove(Range.lessThan(position));
+    meetingOpenWork.remove(Range.lessThan(position));
+  }
+
+  /** Looks at the new revokes up to that position. */
   void update(Ledger ledger, long recalledThrough) {
     long first = ledger.firstOpen();
-    unexplained.remove(Range.lessThan(first));
-    meetingOpenWork.remove(Range.lessThan(first));
+
     if (recalledThrough < first && recalledThrough <= ledger.calledThrough()) {
       leftOpen = Set.of();
     }

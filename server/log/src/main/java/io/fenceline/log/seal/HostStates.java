@@ -3,6 +3,8 @@ package io.fenceline.log.seal;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.pb.DepartedRow;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +66,8 @@ public final class HostStates {
   /** Every host that has doubts, so that a seal need not ask them all. */
   private final Set<HostState> doubted = new LinkedHashSet<>();
 
+  private final Map<Integer, RangeSet<Long>> unexplainedByLeavers = new TreeMap<>();
+
   /** Kept for the whole fleet, since an agent forgets its kills when it is restarted. */
   private OptionalLong lastKillNanos = OptionalLong.empty();
 
@@ -104,7 +109,7 @@ public final class HostStates {
   private void addWork(HostState host, OpenWork each) {
     int component = each.getComponent();
     if (host.hasMember(component) || ledger.registry().hasDeparted(component)) {
-      addUnsealedWork(host, each);
+      addUnsealedWork(host.row().getNumber(), each);
     }
   }
 
@@ -118,17 +123,25 @@ public final class HostStates {
     for (DepartedRow row : ledger.registry().departed()) {
       for (OpenWork each : row.getDeparture().getOpenWorkList()) {
         if (each.getComponent() == row.getDeparture().getComponent()) {
-          addUnsealedWork(byNumber.get(row.getTable()), each);
+          addUnsealedWork(row.getTable(), each);
         }
       }
     }
   }
 
-  private void cannotExplain(@Nullable HostState host, Range<Long> revokes) {
-    if (host != null) {
+  private void cannotExplain(int table, Range<Long> revokes) {
+    HostState host = byNumber.get(table);
+    if (host == null) {
+      unexplainedByLeavers.computeIfAbsent(table, _ -> TreeRangeSet.create()).add(revokes);
+    } else {
       host.doubts().cannotExplain(revokes);
       doubted.add(host);
     }
+  }
+
+  /** By table, the doubts of hosts that have left. No lease of theirs remains to wait for. */
+  Map<Integer, RangeSet<Long>> unexplainedByLeavers() {
+    return unexplainedByLeavers;
   }
 
   Set<HostState> doubted() {
@@ -136,9 +149,9 @@ public final class HostStates {
     return doubted;
   }
 
-  private void addUnsealedWork(@Nullable HostState host, OpenWork each) {
+  private void addUnsealedWork(int table, OpenWork each) {
     if (each.getLast() >= ledger.firstOpen() && each.getLast() < Long.MAX_VALUE) {
-      work.add(host, each);
+      work.add(table, each);
     }
   }
 
@@ -158,6 +171,10 @@ public final class HostStates {
   /** Follows a seal. */
   public void sealed() {
     work.forgetBefore(ledger.firstOpen());
+    unexplainedByLeavers
+        .values()
+        .removeIf(revokes -> !revokes.intersects(Range.atLeast(ledger.firstOpen())));
+    doubted().forEach(host -> host.doubts().forgetBefore(ledger.firstOpen()));
   }
 
   ReportedWork work() {
@@ -173,7 +190,11 @@ public final class HostStates {
     }
     if (row == null) {
       byName.remove(key.host(), byKey.remove(key));
-      byNumber.remove(host == null ? 0 : host.row().getNumber());
+      if (host != null) {
+        int table = host.row().getNumber();
+        byNumber.remove(table);
+        host.doubts().unexplained().forEach(revokes -> cannotExplain(table, revokes));
+      }
     } else if (host == null) {
       byKey.put(key, new HostState(row, ledger.terms().fenceWaitNanos(), nowNanos));
       byName.put(key.host(), byKey.get(key));

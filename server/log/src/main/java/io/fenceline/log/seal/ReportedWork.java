@@ -26,7 +26,6 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The open work that agents have reported for unsealed revokes, and when this node heard that it
@@ -36,7 +35,7 @@ final class ReportedWork {
   private record Key(long last, long first, int component) {}
 
   private final Supplier<Moment> time;
-  private final BiConsumer<@Nullable HostState, Range<Long>> cannotExplain;
+  private final BiConsumer<Integer, Range<Long>> cannotExplain;
   private final NavigableSet<Key> known =
       new TreeSet<>(
           Comparator.comparingLong(Key::last)
@@ -51,14 +50,13 @@ final class ReportedWork {
 
   private final WorkByCell byCell = new WorkByCell();
 
-  /** The last is told of revokes that some work of a host may or may not concern. */
-  ReportedWork(Supplier<Moment> time, BiConsumer<@Nullable HostState, Range<Long>> cannotExplain) {
+  /** The last is told of revokes that some work on a table may or may not concern. */
+  ReportedWork(Supplier<Moment> time, BiConsumer<Integer, Range<Long>> cannotExplain) {
     this.cannotExplain = cannotExplain;
     this.time = time;
   }
 
-  /** The host is null if it has left the registry. */
-  void add(@Nullable HostState host, OpenWork reported) {
+  void add(int table, OpenWork reported) {
     long first = reported.getFirst();
     long last = reported.getLast();
     if (first > last || !known.add(new Key(last, first, reported.getComponent()))) {
@@ -78,7 +76,7 @@ final class ReportedWork {
             reported.getCellsList(),
             reported.getCellsOmitted(),
             range -> name(work, range),
-            range -> cannotExplain.accept(host, range)));
+            range -> cannotExplain.accept(table, range)));
   }
 
   private void name(StoppedWork work, Range<Long> revokes) {
@@ -104,7 +102,7 @@ final class ReportedWork {
               laggard.getCellsList(),
               laggard.getCellsOmitted(),
               range -> nameUnfinished(laggard.getComponent(), range),
-              range -> cannotExplain.accept(host, range)));
+              range -> cannotExplain.accept(host.row().getNumber(), range)));
     }
   }
 

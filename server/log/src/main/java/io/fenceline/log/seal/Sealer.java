@@ -1,5 +1,6 @@
 package io.fenceline.log.seal;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.fenceline.log.ledger.Ledger;
@@ -84,10 +85,15 @@ public final class Sealer {
       long expired = Math.min(host.expiredThrough(nowNanos), ledger.position());
       RangeSet<Long> doubted = host.reviewDoubts(ledger);
       candidates.removeAll(doubted.subRangeSet(Range.atLeast(expired + 1)));
-      for (Range<Long> range : doubted.asRanges()) {
-        cuts.add(range.lowerEndpoint());
-        cuts.add(range.upperEndpoint());
-      }
+      cutAround(doubted, cuts);
+    }
+    hosts.unexplainedByLeavers().values().forEach(revokes -> cutAround(revokes, cuts));
+  }
+
+  private static void cutAround(RangeSet<Long> revokes, Set<Long> cuts) {
+    for (Range<Long> range : revokes.asRanges()) {
+      cuts.add(range.lowerEndpoint());
+      cuts.add(range.upperEndpoint());
     }
   }
 
@@ -125,6 +131,9 @@ public final class Sealer {
         Seal.Builder seal =
             Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
         hosts.all().forEach(host -> host.addToSeal(seal));
+        seal.addAllExpiredTables(
+            Maps.filterValues(hosts.unexplainedByLeavers(), each -> each.contains(seal.getFirst()))
+                .keySet());
         seal.addAllFenced(departures(ledger, first, end - 1));
         hosts.work().explain(seal);
         exceptions +=

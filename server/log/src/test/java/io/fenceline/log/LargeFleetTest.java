@@ -161,6 +161,26 @@ class LargeFleetTest {
   }
 
   @Test
+  void aHostThatComesLaterBeginsAtThePageThatOthersHaveReachedAndGetsThemAll() {
+    IntStream.range(0, 14).forEach(batch -> revoke(batch * 10_000, 10_000));
+    OneNode.Agent first = resume("first", Subscribe.newBuilder());
+    node.pass(2_100);
+    revoke(1);
+
+    OneNode.Agent later = resume("later", Subscribe.newBuilder());
+
+    assertThat(
+            cells(later).stream()
+                .limit(3)
+                .map(each -> each.getTablePart().getPacked().getRuns(0).getStart() >> 16))
+        .as("its pages")
+        .containsExactly(2, 0, 1);
+    Map<Integer, Integer> expected = table(first);
+    expected.put(0, 2);
+    assertThat(table(later)).hasSize(140_000).isEqualTo(expected);
+  }
+
+  @Test
   void aLongFeedToManyHostsIsPacedByItsBytes() {
     List<OneNode.Agent> fleet = subscribe(200);
     node.grantAll(IntStream.range(0, 10_000).mapToObj(i -> target("p" + i, "a", "s")).toList());

@@ -1,5 +1,6 @@
 package io.fenceline.log.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.fenceline.log.feed.Subscriber.Extent;
@@ -18,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encodes what subscribers that are far behind need: blocks of the feed, and pages of the whole
  * table. A returning fleet all needs the same ones, so the latest are kept.
+ *
+ * <p>A large table takes many seconds to encode, and is too large to keep. So its pages go round
+ * like a carousel: a transfer begins at the page that the others have reached, and shares each with
+ * them.
  */
 final class CatchUpEncoder {
   private static final int MOST_STEP_REVOKES = 4_096;
@@ -30,11 +35,15 @@ final class CatchUpEncoder {
 
   private static final long KEPT_BYTES = 32 << 20;
 
-  /** Transfers that start within this time of each other share their pages. */
+  /** Transfers that start within this time of each other get the same pages in the same order. */
   private static final long SNAPSHOT_NANOS = SECONDS.toNanos(2);
 
-  /** The whole table as of a position. Its pages may hold later revokes too. */
-  record TableSnapshot(Extent extent, long digest) {
+  /**
+   * The whole table as of a position. Its pages may hold later revokes too.
+   *
+   * @param firstPage where its transfers begin, before they wrap round to page 0
+   */
+  record TableSnapshot(Extent extent, long digest, int firstPage) {
     ToAgent label(TablePart.Builder part) {
       part.setPosition(extent.position()).setDigest(digest);
       part.setGrantCount(extent.grantCount()).setAppCount(extent.appCount());
@@ -51,6 +60,7 @@ final class CatchUpEncoder {
   private @Nullable TableSnapshot snapshot;
   private long snapshotNanos;
   private long work;
+  private int pageReached;
 
   CatchUpEncoder(Ledger ledger) {
     this.ledger = ledger;
@@ -101,7 +111,7 @@ final class CatchUpEncoder {
     if (snapshot == null
         || nowNanos - snapshotNanos > SNAPSHOT_NANOS
         || !ledger.recent().reaches(snapshot.extent().position())) {
-      snapshot = new TableSnapshot(Extent.of(ledger), ledger.recent().digest());
+      snapshot = new TableSnapshot(Extent.of(ledger), ledger.recent().digest(), pageReached);
       snapshotNanos = nowNanos;
     }
     return snapshot;
@@ -113,14 +123,16 @@ final class CatchUpEncoder {
     return (long) next * Cells.PAGE_CELLS < of.extent().grantCount() ? next : -1;
   }
 
-  void addPage(Subscriber subscriber, TableSnapshot of, int number) {
-    Page page = new Page(of, number);
+  /** A page of the latest snapshot will do for every earlier one, since cells only rise. */
+  void addPage(Subscriber subscriber, int number) {
+    Page page = new Page(requireNonNull(snapshot), number);
     subscriber.hold(frame(page, () -> encode(page)));
   }
 
   private ToAgent encode(Page page) {
     int grants = page.snapshot().extent().grantCount();
     work += Math.min(Cells.PAGE_CELLS, grants);
+    pageReached = page.number();
     return page.snapshot().label(ledger.cells().packed(page.number(), grants));
   }
 

@@ -18,6 +18,7 @@ final class Transfer {
   private @Nullable TableSnapshot snapshot;
 
   private int nextPage;
+  private boolean hasWrapped;
   private int nextApp;
 
   Transfer(Ledger ledger, CatchUpEncoder encoder, Subscriber subscriber) {
@@ -79,16 +80,27 @@ final class Transfer {
     }
     if (snapshot == null) {
       snapshot = encoder.snapshot(nowNanos);
-      nextPage = 0;
+      nextPage = snapshot.firstPage();
+      hasWrapped = false;
       nextApp = 0;
     }
-    int page = nextApp > 0 ? -1 : encoder.nextPage(snapshot, nextPage);
+    int page = nextApp > 0 ? -1 : nextPageOf(snapshot);
     if (page < 0) {
       addApps(snapshot);
     } else {
       nextPage = page + 1;
-      encoder.addPage(subscriber, snapshot, page);
+      encoder.addPage(subscriber, page);
     }
+  }
+
+  /** -1 once it has been all the way round. */
+  private int nextPageOf(TableSnapshot of) {
+    if (!hasWrapped && encoder.nextPage(of, nextPage) < 0) {
+      hasWrapped = true;
+      nextPage = 0;
+    }
+    int page = encoder.nextPage(of, nextPage);
+    return hasWrapped && page >= of.firstPage() ? -1 : page;
   }
 
   private void addApps(TableSnapshot of) {

@@ -478,7 +478,16 @@ public final class FencelineClient implements AutoCloseable {
 
   /** A join token, with which this one host can {@link #enrol} once. */
   public CompletableFuture<IssuedToken> inviteHost(String host, Duration lifetime) {
-    byte[] body = ApiProtocol.encode(Map.of("host", host, "seconds", lifetime.toSeconds()));
+    return invite("host", host, lifetime);
+  }
+
+  /** A join token for any number of hosts, which are named after the pool and their keys. */
+  public CompletableFuture<IssuedToken> invitePool(String pool, Duration lifetime) {
+    return invite("pool", pool, lifetime);
+  }
+
+  private CompletableFuture<IssuedToken> invite(String what, String name, Duration lifetime) {
+    byte[] body = ApiProtocol.encode(Map.of(what, name, "seconds", lifetime.toSeconds()));
     return quick(query(Exchange.post("/v1/join-tokens", body), IssuedToken.class));
   }
 

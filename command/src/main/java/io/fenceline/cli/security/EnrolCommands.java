@@ -57,10 +57,15 @@ final class EnrolCommands {
     String host = "";
 
     @Option(
+        names = "--pool",
+        description = "Let any number of hosts use the file. Each is named HOST- and 16 digits.")
+    boolean pool;
+
+    @Option(
         names = "--lifetime",
         paramLabel = "TIME",
         converter = LifetimeConverter.class,
-        description = "How long it can be used, up to 24h. Default: 1h.")
+        description = "How long it can be used, up to 24h, or 90d for a pool. Default: 1h.")
     Duration lifetime = Duration.ofHours(1);
 
     @Option(names = "--out", paramLabel = "FILE", description = "A new file. Default: HOST.join.")
@@ -69,7 +74,8 @@ final class EnrolCommands {
     @Override
     protected Exit run() throws IOException {
       Profile profile = profile();
-      IssuedToken token = await(client().inviteHost(host, lifetime));
+      IssuedToken token =
+          await(pool ? client().invitePool(host, lifetime) : client().inviteHost(host, lifetime));
       Path file =
           Files.createFile(
               Objects.requireNonNullElse(out, Path.of(host + ".join")),

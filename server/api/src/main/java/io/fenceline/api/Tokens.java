@@ -73,6 +73,11 @@ public final class Tokens {
     return make(ids.from(randomHex(16)), name, roles, now, lifetime);
   }
 
+  /** A join token for any number of hosts. Its name is a pattern of theirs, which no other has. */
+  public Token issueForPool(String pool, Instant now, Duration lifetime) {
+    return make(ids.from(randomHex(16)), pool + "-*", Set.of(Role.JOIN), now, lifetime);
+  }
+
   /** The same token with a later end, once half of its life is over. Until then, itself. */
   public Token renew(Token token, Instant now) {
     boolean due =

@@ -882,7 +882,7 @@ paths:
   /v1/join-tokens:
     post:
       operationId: inviteHost
-      summary: Make a token with which one host can enrol once
+      summary: Make a token with which one host can enrol once, or a pool's hosts can
       security: [token: [admin]]
       requestBody:
         required: true
@@ -891,10 +891,11 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [host]
+              oneOf: [required: [host], required: [pool]]
               properties:
                 host: { type: string }
-                seconds: { type: integer, minimum: 1, maximum: 86400, default: 3600 }
+                pool: { type: string, maxLength: 40, description: Each host is named after it and a hash of its key. }
+                seconds: { type: integer, minimum: 1, maximum: 7776000, default: 3600, description: At most 86400 for a host. }
       responses:
         "200":
           description: The join token.
@@ -929,7 +930,7 @@ paths:
     post:
       operationId: enrol
       summary: Have a host's key certified
-      description: A retry with the same key succeeds, and another key gets 403.
+      description: A retry with the same key succeeds, and another key gets 403 unless the token is a pool's.
       security: [token: [join]]
       requestBody:
         required: true

@@ -54,6 +54,25 @@ class CredentialsIT extends OnSite {
   }
 
   @Test
+  void aPoolsHostsShareOneJoinFileUntilItIsWithdrawn() throws Exception {
+    String invitation = site.run(0, "credential invite web --pool --lifetime 30d --json");
+    site.ok("credential join web.join --out .fenceline/hosts/h1 --shared " + site.shared("h1"));
+    site.ok("credential join web.join --out second");
+    assertThat(terms("second").identity().name())
+        .matches("web-[0-9a-f]{16}")
+        .isNotEqualTo(terms(".fenceline/hosts/h1").identity().name());
+
+    site.ok("token withdraw " + invitation.replaceAll("(?s).*\"id\":\"(\\w+).*", "$1"));
+    site.ok("credential withdraw " + terms("second").identity().id());
+
+    assertThat(site.run(1, "credential join web.join --out third")).contains("withdrawn");
+    site.startAgent("h1");
+    Guard guard = site.guard("h1");
+    Ticket ticket = grant("ada");
+    Wait.until("a job", Site.PATIENCE, () -> job(guard, ticket).equals("RAN"));
+  }
+
+  @Test
   void aHostRenewsUnderLoadAndAfterItsEndWhileAnOldCopyDies() throws Exception {
     String home = ".fenceline/hosts/h1";
     site.ok("credential issue h1 --lifetime 6s --shared " + site.shared("h1"));

@@ -6,8 +6,10 @@ import static io.fenceline.client.Problem.Kind.FORBIDDEN;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Comparator.comparing;
 
+import com.google.common.hash.Hashing;
 import io.fenceline.api.NodeKeys;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
@@ -51,6 +53,13 @@ public record CredentialEndpoints(
   private static final Logger LOG = LoggerFactory.getLogger(CredentialEndpoints.class);
   private static final long JOIN_SECONDS = Duration.ofHours(1).toSeconds();
   private static final long MAX_JOIN_SECONDS = Duration.ofDays(1).toSeconds();
+
+  private static final long MAX_POOL_SECONDS = Duration.ofDays(90).toSeconds();
+
+  /** A pool's host is named after its key, so that it cannot take another's name. */
+  private static final int POOL_DIGITS = 16;
+
+  private static final int MAX_POOL_NAME = 40;
 
   /** With a join token's id after it, a credential's id. So one token enrols one key. */
   private static final String ENROLLED = "40000000";
@@ -132,14 +141,42 @@ public record CredentialEndpoints(
   private Future<Reply> invite(ApiCall call) {
     return call.body()
         .map(body -> {
-          RequestFields fields = RequestReader.fields(body, List.of("host", "seconds"));
-          String host = valid(() -> Identity.checkName(fields.requiredText("host")));
-          Duration lifetime =
-              Duration.ofSeconds(fields.number("seconds", 1, MAX_JOIN_SECONDS, JOIN_SECONDS));
-          Token token = keys.tokens().issue(host, Set.of(Role.JOIN), now(), lifetime);
+          RequestFields fields = RequestReader.fields(body, List.of("host", "pool", "seconds"));
+          Token token = fields.text("pool").isPresent() ? invitePool(fields) : inviteHost(fields);
           LOG.atInfo().addKeyValue("by", call.token()).log("Issued the join {}", token);
           return describe(token);
         });
+  }
+
+  private Token inviteHost(RequestFields fields) {
+    String host = valid(() -> Identity.checkName(fields.requiredText("host")));
+    return keys.tokens().issue(host, Set.of(Role.JOIN), now(), lifetime(fields, MAX_JOIN_SECONDS));
+  }
+
+  private Token invitePool(RequestFields fields) {
+    String pool = valid(() -> Identity.checkName(fields.requiredText("pool")));
+    if (fields.text("host").isPresent() || pool.length() > MAX_POOL_NAME) {
+      throw INVALID.because(
+          "give either a host, or a pool of up to " + MAX_POOL_NAME + " characters");
+    }
+    return keys.tokens().issueForPool(pool, now(), lifetime(fields, MAX_POOL_SECONDS));
+  }
+
+  private static Duration lifetime(RequestFields fields, long mostSeconds) {
+    return Duration.ofSeconds(fields.number("seconds", 1, mostSeconds, JOIN_SECONDS));
+  }
+
+  /** The same token and key always give the same one, so a second try changes nothing. */
+  private static Identity identity(Token token, PublicKey key) {
+    if (!token.name().endsWith("*")) {
+      return new Identity(Credential.Role.HOST, token.name(), ENROLLED + token.id());
+    }
+    String digits =
+        Hashing.sha256().hashString(token.id() + CertificateTerms.digest(key), UTF_8).toString();
+    return new Identity(
+        Credential.Role.HOST,
+        token.name().replace("*", digits.substring(0, POOL_DIGITS)),
+        ENROLLED + digits.substring(0, token.id().length()));
   }
 
   private Future<Reply> enrol(ApiCall call) {
@@ -156,8 +193,7 @@ public record CredentialEndpoints(
 
   /** The first key is recorded. Only that one gets a certificate, however often it is sent. */
   private Future<Reply> enrol(ApiCall call, PublicKey key) {
-    Identity host =
-        new Identity(Credential.Role.HOST, call.token().name(), ENROLLED + call.token().id());
+    Identity host = identity(call.token(), key);
     Instant now = now();
     String digest = CertificateTerms.digest(key);
     CredentialRecord record =

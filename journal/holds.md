@@ -61,9 +61,7 @@ feed. Old guards are refused by their new agent, on a flag in each later lease. 
 clock and ends with an entry of its own, since the wall clock may jump.
 
 ## How the later formats fit
-Neither of these is built or measured.
-- **The packed table.** Eight four-bit codes share a checked word. Twelve codes cover counts 0 to 3 with 0 to 2 turns, three
-  cover counts 4 to 6, and the last points to a wide cell, which is today's value. The wire and the ledger do not change.
+- **The packed table** was to have eight four-bit codes with fixed meanings. [It learns them instead](packed-table.md).
 - **Recovery** was to keep a "confirmed" flag in each row, and to make stamps jump. [It needed neither](recovery.md).
 - **Reused numbers.** Marks name a patient, an app and a scope, and never a number. Revoking the cell before it is reused
   clears its turns, so a new owner inherits no hold. Do that even if the grant ended with its app.

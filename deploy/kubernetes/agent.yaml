@@ -46,7 +46,7 @@ spec:
             allowPrivilegeEscalation: false
             capabilities: { drop: [ALL] }
           # No CPU limit, since throttling would delay every receipt. The table's pages count as
-          # this container's memory: 4 bytes a grant.
+          # this container's memory: 1.25 bytes a grant, so this request suits 700 million.
           resources:
             requests: { cpu: 500m, memory: 1Gi }
           volumeMounts:

@@ -158,6 +158,6 @@ class StackHost(Host):
             address = ("127.0.0.1", random.choice(PORTS))
             claim = socket.socket(type=socket.SOCK_DGRAM)
             with suppress(OSError), socket.create_server(address):
-                claim.bind(address)
+                claim.bind(("127.0.0.254", address[1]))
                 self._claims.append(claim)
                 return address[1]

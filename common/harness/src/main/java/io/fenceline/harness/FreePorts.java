@@ -19,12 +19,15 @@ import java.util.stream.IntStream;
  * kernel's range for outgoing connections, which could take a port whenever its server is down.
  *
  * <p>It holds the UDP port of the same number until this JVM ends. That is a lock which other
- * searches respect, in any process, and which does not hinder the TCP server.
+ * searches respect, in any process, and which does not hinder the server.
  */
 public final class FreePorts {
   private static final Path OUTGOING_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
   private static final int LOWEST = 10_000;
   private static final int END = 65_536;
+
+  /** Not the usual loopback address, where a log node needs that UDP port itself. */
+  private static final String CLAIMED_AT = "127.0.0.254";
 
   /** Keeps the sockets from being collected, which would close them. */
   private static final List<DatagramSocket> CLAIMS = new ArrayList<>();
@@ -59,7 +62,7 @@ public final class FreePorts {
     List<DatagramSocket> claims = new ArrayList<>();
     try {
       for (int port = first; port < first + count; port++) {
-        claims.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        claims.add(new DatagramSocket(port, InetAddress.getByName(CLAIMED_AT)));
       }
       if (IntStream.range(first, first + count).allMatch(FreePorts::isFree)) {
         CLAIMS.addAll(claims);

@@ -6,6 +6,7 @@ import io.fenceline.base.Addresses;
 import io.fenceline.base.WithdrawnNodes;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Knocks;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
@@ -52,6 +53,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private final List<InetSocketAddress> addresses;
   private final CredentialKeeper credential;
   private final WithdrawnNodes withdrawn = new WithdrawnNodes();
+  private final EventLoop loop;
   private final Bootstrap bootstrap;
   private final Listener listener;
   private final Redial redial;
@@ -59,6 +61,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private final int feeders;
   private Set<String> agreedWithdrawn = Set.of();
   private String lastFailure = "";
+  private boolean closed;
 
   /** The feeders have the first numbers. */
   Links(
@@ -72,6 +75,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     this.feeders = feeders.size();
     this.credential = credential;
     this.listener = listener;
+    this.loop = loop;
     links = new Link[addresses.size()];
     redial =
         new Redial(
@@ -114,6 +118,18 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   }
 
   @Override
+  public void knock(int node) {
+    Knocks.send(
+        loop,
+        addresses.get(node),
+        () -> {
+          if (!closed) {
+            redial.welcomed(node, System.nanoTime());
+          }
+        });
+  }
+
+  @Override
   public void hangUp(int node) {
     Link link = links[node];
     if (link != null) {
@@ -147,6 +163,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     open().forEach(Link::end);
   }
 

@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
  * <p>An agent with feeders dials the log's nodes only while no feeder serves it, or to renew its
  * credential. In an election that is true of the whole fleet, whose handshakes would cause the next
  * election. So while any of its feeders answers, it dials the log at random times, which are
- * further apart in a larger fleet.
+ * further apart in a larger fleet. Meanwhile it knocks at the nodes, and at once dials one that has
+ * a leader and room for it.
  */
 final class Redial {
   private static final long MILLIS = 1_000_000;
@@ -46,9 +47,17 @@ final class Redial {
    */
   private static final int LOG_ATTEMPTS_FIRST = 2;
 
+  /** Two heartbeats, and some slack. */
+  private static final long FEEDER_STALLED_NANOS = 600 * MILLIS;
+
+  private static final long KNOCK_GAP_NANOS = 100 * MILLIS;
+
   /** Opens and closes connections. Either call may report {@link #ended} before it returns. */
   interface Dialler {
     void dial(int node);
+
+    /** May lead to {@link #welcomed}, but not before it returns. */
+    void knock(int node);
 
     void hangUp(int node);
   }
@@ -76,12 +85,15 @@ final class Redial {
   private final int feeders;
   private final long fallbackSpreadNanos;
   private long fallbackAtNanos;
+  private long fedNanos;
+  private long knockedNanos;
   private boolean visiting;
   private long visitedNanos;
   private long unservedNanos;
   private boolean failedEarly;
   private boolean started;
   private int turn;
+  private int knocks;
   private int logAttemptsFirst;
   private long tendedNanos;
   private long gapFromNanos;
@@ -140,6 +152,48 @@ final class Redial {
     }
   }
 
+  /** A log node has answered a knock. */
+  void welcomed(int node, long nowNanos) {
+    if (needsLogNode(nowNanos) && isDue(node, nowNanos)) {
+      unservedNanos = nowNanos;
+      postponeFallback(nowNanos);
+      hangUp(node);
+      probes[node] = false;
+      dial(node, Phase.LONG_DIAL, nowNanos);
+    }
+  }
+
+  private void knockIfUnserved(boolean afresh, long nowNanos) {
+    if (afresh) {
+      fedNanos = nowNanos;
+      knockedNanos = nowNanos;
+    }
+    for (int feeder = 0; feeder < feeders; feeder++) {
+      if (phases[feeder] == Phase.UP && !noQuorum[feeder] && sinceNanos[feeder] - fedNanos > 0) {
+        fedNanos = sinceNanos[feeder];
+      }
+    }
+    if (needsLogNode(nowNanos) && nowNanos - knockedNanos >= KNOCK_GAP_NANOS) {
+      knockedNanos = nowNanos;
+      dialler.knock(feeders + Math.floorMod(turn + knocks++, phases.length - feeders));
+    }
+  }
+
+  private boolean needsLogNode(long nowNanos) {
+    return feeders > 0
+        && nowNanos - fedNanos > FEEDER_STALLED_NANOS
+        && IntStream.range(feeders, phases.length).noneMatch(node -> isPromising(node, nowNanos));
+  }
+
+  private boolean isPromising(int node, long nowNanos) {
+    return switch (phases[node]) {
+      case IDLE -> false;
+      case SHORT_DIAL, LONG_DIAL -> nowNanos - sinceNanos[node] < HANDSHAKE_NANOS;
+      case ANSWERING -> true;
+      case UP -> !noQuorum[node];
+    };
+  }
+
   void visitLogNodes(long nowNanos) {
     visiting = true;
     visitedNanos = nowNanos;
@@ -165,6 +219,7 @@ final class Redial {
         hangUp(node);
       }
     }
+    knockIfUnserved(!started || paused, nowNanos);
     started = true;
     boolean early = failedEarly;
     failedEarly = false;

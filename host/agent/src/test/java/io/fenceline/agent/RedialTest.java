@@ -2,7 +2,6 @@ package io.fenceline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -27,6 +26,8 @@ class RedialTest {
     long nowMillis;
     long handshakeMillis = 10;
     boolean cutOff;
+    boolean logHasRoom;
+    int knockedAt = -1;
     int deadBelow;
     int withoutMajority = -1;
 
@@ -50,6 +51,10 @@ class RedialTest {
     void run(long millis) {
       for (long end = nowMillis + millis; nowMillis < end; nowMillis += 50) {
         redial.tend(nowMillis * MILLIS);
+        if (knockedAt >= 0 && logHasRoom) {
+          redial.welcomed(knockedAt, nowMillis * MILLIS);
+        }
+        knockedAt = -1;
         for (int node = 0; node < answersAtMillis.length; node++) {
           if (nowMillis >= answersAtMillis[node]) {
             redial.heard(node, nowMillis * MILLIS);
@@ -72,6 +77,11 @@ class RedialTest {
       if (node < deadBelow && !cutOff) {
         hangUp(node);
       }
+    }
+
+    @Override
+    public void knock(int node) {
+      knockedAt = node;
     }
 
     @Override
@@ -203,7 +213,6 @@ class RedialTest {
   }
 
   @Test
-  @KnownBug(name = "feeders-faults-cost-leases", failsWith = "attempts on the log")
   void agentWhoseFeedersHaveLostTheLogDialsItBeforeItsLeaseEnds() {
     for (int seed = 0; seed < 100; seed++) {
       Network network = new Network(FEEDERS + 3, 40, seed);
@@ -212,8 +221,23 @@ class RedialTest {
       for (int feeder = 0; feeder < FEEDERS; feeder++) {
         network.redial.toldInTouch(feeder, false);
       }
-      network.run(3_500);
-      assertThat(network.dialsAtMillis).as("attempts on the log").isNotEmpty();
+      network.logHasRoom = true;
+      network.run(800);
+      assertThat(network.dialsAtMillis).as("attempts on the log").hasSize(1);
     }
+  }
+
+  @Test
+  void soDoesOneWhoseFeedersHaveStalledAndItKeepsThatLink() {
+    Network network = new Network(FEEDERS + 3, 40, 1);
+    network.run(10_000);
+    network.dialsAtMillis.clear();
+    Arrays.fill(network.answersAtMillis, Long.MAX_VALUE);
+    network.logHasRoom = true;
+    network.run(800);
+    assertThat(network.up()).isOne();
+    network.run(600);
+    assertThat(network.up()).isOne();
+    assertThat(network.dialsAtMillis).hasSize(1);
   }
 }

@@ -6,12 +6,14 @@ import com.google.protobuf.ByteString;
 import io.fenceline.base.Addresses;
 import io.fenceline.log.HostAdmission.Verdict;
 import io.fenceline.log.feed.AgentConnection;
+import io.fenceline.log.pacing.TokenBucket;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.HostCertificates;
 import io.fenceline.protocol.Identity;
+import io.fenceline.protocol.Knocks;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.FromChild;
@@ -38,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,11 @@ final class AgentServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AgentServer.class);
   private static final int MAX_MESSAGE_BYTES = 2 << 20;
   private static final int MAX_CONNECTIONS = 20_000;
+
+  /** So it invites 400 hosts a second whose feeders have failed, and 40 at once. */
+  private static final long WELCOME_SPACING_NANOS = 2_500_000;
+
+  private static final long WELCOME_BURST_NANOS = 100_000_000;
 
   /** A link is not read while this many of its messages wait for the core. */
   private static final int MAX_WAITING = 16;
@@ -77,6 +85,7 @@ final class AgentServer implements AutoCloseable {
       Credential credential,
       HostAdmission admission,
       Listener listener,
+      BooleanSupplier canServe,
       MeterRegistry meters)
       throws IOException {
     this.admission = admission;
@@ -103,6 +112,25 @@ final class AgentServer implements AutoCloseable {
       throw new IOException(
           "cannot listen for agents on " + address + ": " + bound.cause().getMessage(),
           bound.cause());
+    }
+    answerKnocks(address, canServe);
+  }
+
+  private void answerKnocks(String address, BooleanSupplier canServe) throws IOException {
+    TokenBucket handshakes = new TokenBucket(WELCOME_BURST_NANOS, System.nanoTime());
+    BooleanSupplier welcomes =
+        () -> {
+          long now = System.nanoTime();
+          boolean hasRoom = handshakes.isReady(now) && canServe.getAsBoolean();
+          if (hasRoom) {
+            handshakes.spend(WELCOME_SPACING_NANOS, now);
+          }
+          return hasRoom;
+        };
+    if (!Knocks.answer(threads, Addresses.resolve(address), welcomes)
+        .awaitUninterruptibly()
+        .isSuccess()) {
+      LOG.warn("UDP on {} is taken, so hosts whose feeders fail may find this node late", address);
     }
   }
 

@@ -144,6 +144,7 @@ public final class LogNode implements Service, AutoCloseable {
             raft.credential(),
             new HostAdmission(this, raft.credential()),
             host,
+            () -> inTouch() && !lags(),
             meters);
     parts.register(agents::close);
     gauges.register(meters);

@@ -4,6 +4,9 @@ import static io.fenceline.acceptance.OnSite.job;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.agent.Agent;
+import io.fenceline.agent.AgentOptions;
+import io.fenceline.base.Addresses;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
@@ -11,6 +14,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -18,6 +22,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Hosts work through feeders, whatever becomes of those. */
 class FeederIT extends BehindFeeders {
@@ -110,6 +115,26 @@ class FeederIT extends BehindFeeders {
     revokeMany();
     hosts.forEach(TestHost::heal);
     assertExactlyThoseRevoked();
+  }
+
+  @Test
+  void aHostOfAVastFleetIsWelcomedByTheLogLongBeforeItsTurn(@TempDir Path directory)
+      throws Exception {
+    start(1, 0);
+    // With such a list, it would otherwise wait for up to half an hour.
+    AgentOptions options =
+        AgentOptions.of(
+                directory,
+                cluster.nodes().stream().map(node -> Addresses.parse(node.agentListen())).toList(),
+                cluster.issueHost("h"))
+            .withFeeders(Collections.nCopies(10_000, feeders.getFirst().address()));
+    try (Agent agent = Agent.start(options)) {
+      assertThat(agent.awaitServing(Site.PATIENCE)).isTrue();
+      feeders.getFirst().cutOff();
+      long id =
+          cluster.client().revoke(Targets.grant("kept", TestCluster.APP, "other")).await().id();
+      Wait.until("the revoke", Site.PATIENCE, () -> agent.status().position() >= id);
+    }
   }
 
   @Test

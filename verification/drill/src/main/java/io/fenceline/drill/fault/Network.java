@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.fenceline.drill.workload.Fault;
 import io.fenceline.drill.workload.Fault.Direction;
+import io.fenceline.drill.workload.Fault.Links;
 import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.ScheduledFault;
+import io.fenceline.drill.workload.Sites;
 import io.fenceline.harness.Latency;
 import io.fenceline.harness.NetworkPath;
 import io.fenceline.harness.TcpProxy;
@@ -24,13 +26,34 @@ public final class Network {
   private static final int PACKET_BYTES = 1_448;
 
   private record Rule(
-      Set<Place> victims, Direction direction, boolean cuts, long delayNanos, double loss) {
-    boolean covers(Place from, Place to) {
+      Set<Place> victims,
+      Direction direction,
+      Links links,
+      boolean cuts,
+      long delayNanos,
+      double loss) {
+    boolean covers(Place from, Place to, Place dialler) {
       if (loss > 0) {
         return from.type() == Place.Type.LOG_NODE && to.type() == Place.Type.LOG_NODE;
       }
       boolean leaves = victims.contains(from);
-      return leaves != victims.contains(to) && direction != (leaves ? Direction.IN : Direction.OUT);
+      return leaves != victims.contains(to)
+          && (links == Links.ALL || links == linksTo(leaves ? to : from))
+          && switch (direction) {
+            case BOTH -> true;
+            case IN -> !leaves;
+            case OUT -> leaves;
+            case DIALLED -> !victims.contains(dialler);
+            case DIALLING -> victims.contains(dialler);
+          };
+    }
+
+    private static Links linksTo(Place other) {
+      return switch (other.type()) {
+        case LOG_NODE -> Links.LOG;
+        case CLIENT -> Links.CLIENT;
+        default -> Links.FLEET;
+      };
     }
 
     long drawDelayNanos() {
@@ -50,8 +73,10 @@ public final class Network {
 
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
   private final long oneWayNanos;
+  private final Sites sites;
 
-  public Network(double roundTripMillis) {
+  public Network(double roundTripMillis, Sites sites) {
+    this.sites = sites;
     oneWayNanos = (long) (roundTripMillis * 1e6 / 2);
   }
 
@@ -62,6 +87,7 @@ public final class Network {
         new Rule(
             victims(strike, logNodes),
             fault.direction(),
+            fault.links(),
             fault.action() != Fault.Action.DELAY,
             (long) (fault.amount() * 1e6),
             fault.loss());
@@ -71,20 +97,37 @@ public final class Network {
 
   /** The faults from one place to another, as they change. */
   public NetworkPath path(Place from, Place to) {
+    return path(from, to, from);
+  }
+
+  private NetworkPath path(Place from, Place to, Place dialler) {
+    long distanceNanos = distanceNanos(from, to);
     return new NetworkPath() {
       @Override
       public boolean isCut() {
-        return Network.this.isCut(from, to);
+        for (Rule rule : rules) {
+          if (rule.cuts() && rule.covers(from, to, dialler)) {
+            return true;
+          }
+        }
+        return false;
       }
 
       @Override
       public long delayNanos() {
-        return Network.this.delayNanos(from, to);
+        long nanos = distanceNanos;
+        for (Rule rule : rules) {
+          nanos += rule.covers(from, to, dialler) ? rule.drawDelayNanos() : 0;
+        }
+        return nanos;
       }
 
       @Override
       public long nanosPerByte() {
-        return rules.stream().filter(r -> r.covers(from, to)).mapToLong(Rule::nanosPerByte).sum();
+        return rules.stream()
+            .filter(r -> r.covers(from, to, dialler))
+            .mapToLong(Rule::nanosPerByte)
+            .sum();
       }
     };
   }
@@ -92,24 +135,17 @@ public final class Network {
   /** Opens a proxy on the link between two places, and returns the address to dial. */
   public InetSocketAddress proxy(
       EventLoopGroup threads, Place near, Place far, InetSocketAddress target) {
-    return new TcpProxy(threads, path(near, far), path(far, near), target).address();
+    return new TcpProxy(threads, path(near, far), path(far, near, near), target).address();
   }
 
-  public boolean isCut(Place from, Place to) {
-    for (Rule rule : rules) {
-      if (rule.cuts() && rule.covers(from, to)) {
-        return true;
-      }
+  /** The time one way without any fault. A component's queue and sinks are always beside it. */
+  public long distanceNanos(Place from, Place to) {
+    long betweenSites =
+        (long) (sites.roundTripMillis(sites.of(from.index()), sites.of(to.index())) * 1e6 / 2);
+    if (from.equals(Place.CLIENT) || to.equals(Place.CLIENT)) {
+      return betweenSites;
     }
-    return false;
-  }
-
-  public long delayNanos(Place from, Place to) {
-    long nanos = isMachine(from) && isMachine(to) ? oneWayNanos : 0;
-    for (Rule rule : rules) {
-      nanos += rule.covers(from, to) ? rule.drawDelayNanos() : 0;
-    }
-    return nanos;
+    return isMachine(from) && isMachine(to) ? oneWayNanos + betweenSites : 0;
   }
 
   private static boolean isMachine(Place place) {
@@ -125,7 +161,7 @@ public final class Network {
     strike.feeders().forEach(feeder -> victims.add(Place.feeder(feeder)));
     strike.hosts().forEach(host -> victims.add(Place.agent(host)));
     Target target = strike.fault().target();
-    if (target == Target.HOST || target == Target.COMPONENT) {
+    if (target.hasComponents()) {
       strike.members().forEach(member -> victims.add(Place.member(member)));
     } else if (target == Target.SINK) {
       victims.add(Place.SINK);

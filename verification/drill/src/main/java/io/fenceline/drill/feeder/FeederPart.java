@@ -38,7 +38,8 @@ public final class FeederPart implements Part {
             stage,
             strike ->
                 strike.feeders().contains(index)
-                    || (strike.fault().target().isLog() && strike.fault().action().hitsNetwork()));
+                    || (strike.fault().target().hasLogNodes()
+                        && strike.fault().action().hitsNetwork()));
     ProcessBuilder command =
         Jvm.of(FEEDER_JVM, FeederMain.class, stage.output("feeder.log"))
             .with(site.tuning().agentJvm())

@@ -59,7 +59,7 @@ record HostFaults(
     if (strike.fault().action().hitsNetwork() || target == Target.SINK) {
       return network.impose(strike, logNodes);
     }
-    List<Place> hit = target == Target.HOST || target == Target.COMPONENT ? reached : List.of();
+    List<Place> hit = target.hasComponents() ? reached : List.of();
     List<Supervised> processes = new ArrayList<>(hit.stream().map(p -> p.process).toList());
     if (strike.hosts().contains(host)) {
       processes.addFirst(agent);

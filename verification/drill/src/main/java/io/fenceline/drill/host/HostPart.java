@@ -111,7 +111,7 @@ public final class HostPart implements Part {
   }
 
   private static boolean isUpstream(Fault.Target target) {
-    return target.isLog() || target == Fault.Target.FEEDER;
+    return target.hasLogNodes() || target == Fault.Target.FEEDER;
   }
 
   private boolean skewsThisHost(ScheduledFault strike) {

@@ -55,7 +55,7 @@ public final class LogPart implements Part {
     this.index = index;
     Site site = stage.site();
     routes = new Routes(stage);
-    strikes = new FaultInjector(stage, strike -> strike.fault().target().isLog());
+    strikes = new FaultInjector(stage, strike -> strike.fault().target().hasLogNodes());
     Path home = Files.createDirectories(site.data().toAbsolutePath().resolve(stage.name()));
     Path skewFile = home.resolve("skews");
     Files.deleteIfExists(skewFile);
@@ -170,6 +170,8 @@ public final class LogPart implements Part {
         members,
         detours,
         false,
-        issued.lease());
+        issued.lease(),
+        stage.workload().sites().nameOf(index),
+        stage.workload().sites().nameOf(0));
   }
 }

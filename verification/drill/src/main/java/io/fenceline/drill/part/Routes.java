@@ -9,6 +9,7 @@ import io.fenceline.drill.fault.Place;
 import io.fenceline.drill.part.Site.Port;
 import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.ScheduledFault;
+import io.fenceline.drill.workload.Sites;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
 import java.net.InetSocketAddress;
@@ -25,7 +26,7 @@ public final class Routes implements AutoCloseable {
 
   public Routes(PartContext stage) {
     this.stage = stage;
-    this.network = new Network(stage.workload().roundTripMillis());
+    this.network = new Network(stage.workload().roundTripMillis(), stage.workload().sites());
   }
 
   public Network network() {
@@ -41,10 +42,14 @@ public final class Routes implements AutoCloseable {
     return join(stage.workload().logNodes(), node -> to(node, Port.AGENT, from));
   }
 
-  /** The same for all feeders. */
+  /** The same for the feeders of its site. */
   public String toFeeders(Place from) {
     List<Address> feeders = stage.site().feeders();
-    return join(feeders.size(), n -> route(from, Place.feeder(n), feeders.get(n), Port.AGENT));
+    Sites sites = stage.workload().sites();
+    List<Integer> own = sites.in(sites.of(from.index()), feeders.size());
+    return join(
+        own.size(),
+        n -> route(from, Place.feeder(own.get(n)), feeders.get(own.get(n)), Port.AGENT));
   }
 
   /** Reads such a list. */
@@ -62,7 +67,7 @@ public final class Routes implements AutoCloseable {
   }
 
   private Address route(Place from, Place to, Address target, Port port) {
-    boolean slowed = stage.workload().roundTripMillis() > 0 && port != Port.API;
+    boolean slowed = network.distanceNanos(from, to) > 0;
     if (!slowed && stage.plan().strikes().stream().noneMatch(strike -> touches(strike, port))) {
       return target;
     }
@@ -78,7 +83,9 @@ public final class Routes implements AutoCloseable {
       return port == Port.PEER;
     }
     return strike.fault().action().hitsNetwork()
-        && (port == Port.AGENT ? ofTheProduct : strike.logVictims().dependOnLeader());
+        && (port == Port.AGENT
+            ? ofTheProduct
+            : strike.logVictims().dependOnLeader() || target == Target.SITE);
   }
 
   @Override

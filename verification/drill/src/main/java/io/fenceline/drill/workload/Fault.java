@@ -3,6 +3,7 @@ package io.fenceline.drill.workload;
 /**
  * One entry of a workload's {@code faults}.
  *
+ * @param site which one, if the target is a site
  * @param forS infinite if it is never lifted
  * @param share 0 if {@code count} applies
  * @param everyS infinite if it happens once
@@ -16,6 +17,7 @@ public record Fault(
     double atS,
     Action action,
     Target target,
+    int site,
     double forS,
     int count,
     double share,
@@ -25,6 +27,7 @@ public record Fault(
     String name,
     String sameAs,
     Direction direction,
+    Links links,
     double amount,
     double loss,
     boolean losesMemory) {
@@ -71,18 +74,40 @@ public record Fault(
     HOST_SERVICE,
     COMPONENT,
     SINK,
-    FEEDER;
+    FEEDER,
+    SITE;
+
+    public boolean hasLogNodes() {
+      return isLog() || this == SITE;
+    }
+
+    /** Whether the components that it reaches are victims themselves. */
+    public boolean hasComponents() {
+      return this == COMPONENT || this == HOST || this == SITE;
+    }
 
     public boolean isLog() {
       return this == LEADER || this == FOLLOWER || this == LOG;
     }
   }
 
-  /** Which of the victims' traffic a split loses. */
+  /** Which of the victims' traffic a split loses, or a delay slows. */
   public enum Direction {
     BOTH,
     IN,
-    OUT
+    OUT,
+    /** Both ways on the connections that others dial. */
+    DIALLED,
+    /** Both ways on those that the victims dial. */
+    DIALLING
+  }
+
+  /** Which links of log nodes a split or a delay hits. */
+  public enum Links {
+    ALL,
+    LOG,
+    FLEET,
+    CLIENT
   }
 
   /** How many victims it takes from so many candidates. A share takes at least one. */

@@ -91,6 +91,7 @@ public final class Plan {
           onMembers(
               atS, fault, fault.action() == Action.JOIN ? join(fault) : drawMembers(atS, fault));
       case FEEDER -> onFeeders(atS, fault, drawFeeders(atS, fault));
+      case SITE -> onSite(atS, fault);
       case SINK -> {
         victims(fault, 1);
         yield onMembers(atS, fault, range(members.size()));
@@ -119,6 +120,7 @@ public final class Plan {
           onHosts(atS, fault, first.hosts().isEmpty() ? hostsOf(first.members()) : first.hosts());
       case COMPONENT, SINK -> onMembers(atS, fault, first.members());
       case FEEDER -> onFeeders(atS, fault, first.feeders());
+      case SITE -> throw new IllegalArgumentException("same_as is not for a site: name that");
     };
   }
 
@@ -158,7 +160,7 @@ public final class Plan {
   private List<Integer> drawMembers(double atS, Fault fault) {
     Set<Integer> unfit = new HashSet<>();
     stopping(atS).stream()
-        .filter(strike -> Set.of(Target.COMPONENT, Target.HOST).contains(strike.fault().target()))
+        .filter(strike -> strike.fault().target().hasComponents())
         .forEach(strike -> unfit.addAll(strike.members()));
     if (fault.action() == Action.PAUSE_IN_EFFECT) {
       members.stream().filter(Member::idle).forEach(member -> unfit.add(member.index()));
@@ -212,7 +214,11 @@ public final class Plan {
   }
 
   private ScheduledFault onLog(double atS, Fault fault, LogVictims victims) {
-    List<Integer> reached = victims.dependOnLeader() ? List.of() : range(members.size());
+    boolean cutsFleet =
+        !victims.dependOnLeader()
+            && Set.of(Fault.Links.ALL, Fault.Links.FLEET).contains(fault.links())
+            && fault.direction() != Fault.Direction.DIALLING;
+    List<Integer> reached = cutsFleet ? range(members.size()) : List.of();
     return new ScheduledFault(strikes.size(), atS, fault, List.of(), List.of(), reached, victims);
   }
 
@@ -221,6 +227,20 @@ public final class Plan {
         members.stream().filter(m -> hosts.contains(m.host())).map(Member::index).toList();
     return new ScheduledFault(
         strikes.size(), atS, fault, hosts, List.of(), reached, LogVictims.NONE);
+  }
+
+  private ScheduledFault onSite(double atS, Fault fault) {
+    Sites sites = workload.sites();
+    List<Integer> nodes = sites.in(fault.site(), workload.logNodes());
+    ScheduledFault onHosts = onHosts(atS, fault, sites.in(fault.site(), workload.fleet().hosts()));
+    return new ScheduledFault(
+        onHosts.number(),
+        atS,
+        fault,
+        onHosts.hosts(),
+        sites.in(fault.site(), workload.fleet().feeders()),
+        onHosts.members(),
+        new LogVictims(atS, Target.LOG, nodes.size(), nodes));
   }
 
   /** It reaches no member, since every host is expected to find another way to the log. */

@@ -132,7 +132,10 @@ public final class RandomMix {
               ? oneOf(List.of(Target.LEADER, Target.FOLLOWER))
               : oneOf(List.of(Target.HOST, Target.HOST_SERVICE));
       default ->
-          oneOf(WorkloadReader.targets(action).stream().filter(t -> t != Target.FEEDER).toList());
+          oneOf(
+              WorkloadReader.targets(action).stream()
+                  .filter(t -> t != Target.FEEDER && t != Target.SITE)
+                  .toList());
     };
   }
 

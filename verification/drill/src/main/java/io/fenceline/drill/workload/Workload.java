@@ -19,6 +19,7 @@ public record Workload(
     double durationS,
     int logNodes,
     double roundTripMillis,
+    Sites sites,
     Fleet fleet,
     Grants grants,
     Jobs jobs,

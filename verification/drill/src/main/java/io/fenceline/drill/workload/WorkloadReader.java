@@ -9,12 +9,14 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.fenceline.checker.Line.Scope;
 import io.fenceline.drill.workload.Fault.Action;
 import io.fenceline.drill.workload.Fault.Direction;
+import io.fenceline.drill.workload.Fault.Links;
 import io.fenceline.drill.workload.Fault.Target;
 import io.fenceline.drill.workload.Workload.Kind;
 import io.fenceline.drill.workload.Workload.Pick;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -70,12 +72,14 @@ final class WorkloadReader {
     int logNodes = fields.count("log_nodes", 3, 5);
     fields.require(logNodes != 4, "log_nodes", "must be 3 or 5");
     Workload.Grants grants = fields.object("grants", WorkloadReader::grants);
+    Sites sites = sites(fields);
     return new Workload(
         fields.text("name", "unnamed"),
         fields.anyLong("seed"),
         durationS,
         logNodes,
         fields.object("network", network -> network.number("round_trip_ms", 0, 60_000, 0)),
+        sites,
         fields.object("fleet", WorkloadReader::fleet),
         grants,
         fields.object("jobs", WorkloadReader::jobs),
@@ -88,7 +92,29 @@ final class WorkloadReader {
                     bulk.number("at_s", 0, lastS), bulk.count("app_rank", 1, grants.apps()))),
         fields.list("ends", ends -> ends(ends, lastS)),
         fields.list("holds", holds -> holds(holds, lastS, grants.apps())),
-        fields.list("faults", fault -> fault(fault, lastS)));
+        fields.list("faults", fault -> fault(fault, lastS, sites)));
+  }
+
+  private static Sites sites(Fields fields) {
+    List<String> earlier = new ArrayList<>();
+    List<Sites.Entry> all =
+        fields.list(
+            "sites",
+            site -> {
+              String name = site.text("name", "");
+              site.require(
+                  name.matches("[a-z][a-z0-9-]*") && !earlier.contains(name),
+                  "name",
+                  "must be a word in lower case that no other site has");
+              List<Double> millis =
+                  site.object(
+                      "round_trip_ms",
+                      to -> earlier.stream().map(other -> to.number(other, 0, 60_000)).toList());
+              earlier.add(name);
+              return new Sites.Entry(name, millis);
+            });
+    fields.require(all.size() != 2, "sites", "must not be two, as one would have a majority");
+    return new Sites(all);
   }
 
   private static Workload.Fleet fleet(Fields fields) {
@@ -165,7 +191,7 @@ final class WorkloadReader {
     IN_TURN
   }
 
-  private static Fault fault(Fields fields, double lastS) {
+  private static Fault fault(Fields fields, double lastS, Sites sites) {
     double atS = fields.number("at_s", 0, lastS);
     Action action = fields.choice("kind", List.of(Action.values()));
     Target target = fields.choice("target", targets(action));
@@ -178,10 +204,13 @@ final class WorkloadReader {
         !inTurn || target == Target.HOST || target == Target.HOST_SERVICE,
         "order",
         "can be in_turn only for host and host_service");
+    int site = target == Target.SITE ? sites.named(fields.text("site", sites.nameOf(0))) : 0;
+    fields.require(site >= 0, "site", "must be one of the workload's sites");
     return new Fault(
         atS,
         action,
         target,
+        site,
         fields.number(
             "for_s",
             0,
@@ -194,15 +223,25 @@ final class WorkloadReader {
         inTurn,
         fields.text("name", ""),
         fields.text("same_as", ""),
-        action == Action.SPLIT && fields.has("one_way")
-            ? fields.choice("one_way", List.of(Direction.IN, Direction.OUT))
+        action.hitsNetwork() && fields.has("one_way")
+            ? fields.choice("one_way", directions(target))
             : Direction.BOTH,
+        action.hitsNetwork() && target.isLog() && fields.has("links")
+            ? fields.choice("links", List.of(Links.values()))
+            : Links.ALL,
         amount(fields, action),
         action == Action.DELAY && target == Target.LOG ? fields.number("loss", 0.000_1, 0.5, 0) : 0,
         action.endsProcess()
-            && target.isLog()
+            && target.hasLogNodes()
             && fields.has("memory")
             && fields.choice("memory", List.of(Memory.values())) == Memory.LOST);
+  }
+
+  /** Only log nodes both dial and are dialled. */
+  private static List<Direction> directions(Target target) {
+    return target.isLog()
+        ? List.of(Direction.IN, Direction.OUT, Direction.DIALLED, Direction.DIALLING)
+        : List.of(Direction.IN, Direction.OUT);
   }
 
   private enum Memory {
@@ -217,7 +256,7 @@ final class WorkloadReader {
       case PAUSE_IN_EFFECT -> List.of(Target.COMPONENT, Target.HOST);
       case PAUSE, SPLIT -> List.of(Target.values());
       case KILL, RESTART, DELAY -> allBut(Target.SINK);
-      default -> allBut(Target.SINK, Target.FEEDER);
+      default -> allBut(Target.SINK, Target.FEEDER, Target.SITE);
     };
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.fenceline.drill.workload.ScheduledFault;
+import io.fenceline.drill.workload.Sites;
 import io.fenceline.drill.workload.Workloads;
 import io.fenceline.harness.TcpProxy;
 import io.netty.channel.EventLoopGroup;
@@ -25,7 +26,7 @@ class ProxyTest {
   private static final int PATIENT_MILLIS = 30_000;
 
   private final EventLoopGroup threads = TcpProxy.threads("proxy", 1);
-  private final Network network = new Network(0);
+  private final Network network = new Network(0, Sites.NONE);
   private ServerSocket node;
   private InetSocketAddress proxy;
 
@@ -86,6 +87,21 @@ class ProxyTest {
   }
 
   @Test
+  void onlyAFaultOnTheLinksThatTheFleetDialsCutsThisOne() throws IOException {
+    try (Socket near = dial();
+        Socket far = accept()) {
+      hitNode("'kind': 'split', 'one_way': 'dialling'");
+      hitNode("'kind': 'split', 'links': 'log'");
+      far.getOutputStream().write(1);
+      assertThat(near.getInputStream().read()).isEqualTo(1);
+
+      hitNode("'kind': 'split', 'one_way': 'dialled', 'links': 'fleet'");
+      far.getOutputStream().write(2);
+      assertSilent(near);
+    }
+  }
+
+  @Test
   void delayedBytesArriveLateAndInOrder() throws IOException {
     try (Socket near = dial();
         Socket far = accept()) {
@@ -113,15 +129,15 @@ class ProxyTest {
             .strikes();
 
     Runnable heal = network.impose(strikes.get(0), List.of(1, 2));
-    assertThat(network.isCut(Place.logNode(1), Place.logNode(2))).isFalse();
-    assertThat(network.isCut(Place.logNode(1), Place.logNode(0))).isTrue();
-    assertThat(network.isCut(Place.CLIENT, Place.logNode(2))).isTrue();
+    assertThat(network.path(Place.logNode(1), Place.logNode(2)).isCut()).isFalse();
+    assertThat(network.path(Place.logNode(1), Place.logNode(0)).isCut()).isTrue();
+    assertThat(network.path(Place.CLIENT, Place.logNode(2)).isCut()).isTrue();
     heal.run();
 
     network.impose(strikes.get(1), List.of(0, 1, 2, 3, 4));
-    assertThat(network.isCut(Place.CLIENT, Place.logNode(2))).isFalse();
-    assertThat(network.isCut(Place.agent(0), Place.logNode(2))).isTrue();
-    assertThat(network.isCut(Place.member(0), Place.SINK)).isFalse();
+    assertThat(network.path(Place.CLIENT, Place.logNode(2)).isCut()).isFalse();
+    assertThat(network.path(Place.agent(0), Place.logNode(2)).isCut()).isTrue();
+    assertThat(network.path(Place.member(0), Place.SINK).isCut()).isFalse();
   }
 
   private Runnable hitNode(String fields) {

@@ -148,7 +148,10 @@ final class Leader {
     this.tidier =
         new Tidier(
             ledger,
-            (tidy, settled) -> propose(LogEntry.newBuilder().setTidy(tidy), _ -> settled.run()),
+            (tidy, settled) ->
+                propose(
+                    LogEntry.newBuilder().setTidy(tidy),
+                    answer -> settled.accept(answer == null ? 0 : applyNanos)),
             nowNanos);
     this.stages = stages;
     this.reads = reads;

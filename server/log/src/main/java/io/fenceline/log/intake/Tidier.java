@@ -6,10 +6,17 @@ import io.fenceline.protocol.pb.Tidy;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 
 /** Takes a leader through the steps of {@link Tidying}, one entry at a time and slowly. */
 public final class Tidier {
   private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** An upgrade's first leader runs cold code, and its last node has yet to come back. */
+  private static final long AFTER_UPGRADE_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  /** Its entries get at most one part in so many of the core's time. */
+  private static final int SHARE = 5;
 
   /** A walk that found nothing to do is followed by a rest that is so many times as long. */
   private static final int REST_AFTER_NOTHING = 10;
@@ -25,7 +32,7 @@ public final class Tidier {
   private record Proposed() implements State {}
 
   private final Ledger ledger;
-  private final BiConsumer<Tidy, Runnable> propose;
+  private final BiConsumer<Tidy, LongConsumer> propose;
   private State state = new Resting();
   private long readyNanos;
 
@@ -34,11 +41,12 @@ public final class Tidier {
 
   private long patients;
 
-  /** Takes what proposes an entry, and then runs the task once it is applied or abandoned. */
-  public Tidier(Ledger ledger, BiConsumer<Tidy, Runnable> propose, long nowNanos) {
+  /** Takes what proposes an entry, and once that is settled, tells how long it took to apply. */
+  public Tidier(Ledger ledger, BiConsumer<Tidy, LongConsumer> propose, long nowNanos) {
     this.ledger = ledger;
     this.propose = propose;
-    readyNanos = nowNanos + SPACING_NANOS;
+    boolean upgrades = ledger.founded() && ledger.entryVersion() < Ledger.FORMAT_VERSION;
+    readyNanos = nowNanos + (upgrades ? AFTER_UPGRADE_NANOS : SPACING_NANOS);
   }
 
   public void step(long nowNanos) {
@@ -69,6 +77,11 @@ public final class Tidier {
       patients = 0;
     }
     state = new Proposed();
-    propose.accept(entry, () -> state = new Resting());
+    propose.accept(
+        entry,
+        applyNanos -> {
+          readyNanos += Math.max(0, SHARE * applyNanos - SPACING_NANOS);
+          state = new Resting();
+        });
   }
 }

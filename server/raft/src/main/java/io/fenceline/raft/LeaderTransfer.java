@@ -65,7 +65,7 @@ final class LeaderTransfer {
   }
 
   /** Offers the lead to the successor with the longest log. It does not wait. */
-  void resign(long term, ServiceJudge.Verdict verdict) {
+  void resign(long term, ServiceJudge.Verdict verdict, boolean dispensable) {
     long nowNanos = System.nanoTime();
     if (resignation != null && nowNanos - resignation.nanos() < HAND_OVER_NANOS) {
       return;
@@ -76,7 +76,8 @@ final class LeaderTransfer {
             comparing(each -> probes.recent(each).map(ProbeReply::getSyncedIndex).orElse(0L)));
     resignation = new Resignation(term, successor, nowNanos);
     boolean faulty = verdict.ground() != ServiceJudge.Ground.AWAY;
-    mustInsist = faulty;
+    // A successor that needs this node's vote must first have all of its entries.
+    mustInsist = faulty && dispensable;
     if (faulty) {
       standing.resigned(verdict.ground().reason());
     }

@@ -57,8 +57,8 @@ final class PeerProbes {
 
   private static final long RECENT_NANOS = 10_000_000_000L;
 
-  /** About what a node applies in a second or two at the peak. */
-  private static final int BEHIND_ENTRIES = 1_000;
+  /** About what a node applies in a second or two. */
+  private static final int BEHIND_ENTRIES = 5_000;
 
   private record LastReply(
       ProbeReply probe, Reading reading, ClockRateCheck rate, RoundTrip roundTrip) {}

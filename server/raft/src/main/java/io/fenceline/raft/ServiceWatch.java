@@ -126,18 +126,19 @@ final class ServiceWatch {
         jraft.recentMembership().current().stream().filter(each -> !each.equals(self)).toList();
     List<Member> fit = others.stream().filter(probes::canTakeOver).toList();
     boolean dispensable = jraft.recentMembership().isQuorum(fit::contains);
+    boolean replaceable = jraft.recentMembership().isQuorum(each -> each.equals(self) || fit.contains(each));
     var service =
         new ServiceJudge.Service(
-            others.stream().map(each -> measure(each, dispensable && fit.contains(each))).toList(),
+            others.stream().map(each -> measure(each, replaceable && fit.contains(each))).toList(),
             new Wait(stuckMillis, proposals.openBytes()),
             pauses.percent(),
-            !self.equals(driver.leader()) && probes.isBehind());
-    judge.step(service, nowMillis).forEach(trial -> begin(judge, trial));
+            !self.equals(driver.leader()) && probes.isBehind(), dispensable);
+    judge.step(service, nowMillis).forEach(trial -> begin(judge, trial, !dispensable));
     for (Ended trial = endedTrials.poll(); trial != null; trial = endedTrials.poll()) {
       if (trial.judge().equals(judge)) {
         judge
             .ended(trial.rival(), trial.result(), nowMillis)
-            .ifPresent(verdict -> transfer.resign(term, verdict));
+            .ifPresent(verdict -> transfer.resign(term, verdict, dispensable));
       }
     }
     transfer.insist();
@@ -177,7 +178,7 @@ final class ServiceWatch {
         .poll(peers.link(to, lane));
   }
 
-  private void begin(ServiceJudge judge, ServiceJudge.Trial trial) {
+  private void begin(ServiceJudge judge, ServiceJudge.Trial trial, boolean withLeader) {
     Member rival = trial.member();
     ReplyHandler reply =
         new ReplyHandler(
@@ -188,7 +189,7 @@ final class ServiceWatch {
                       judge, rival, new Result(answer.getMillis(), answer.getPausedPercent())));
             },
             _ -> endedTrials.add(new Ended(judge, rival, null)));
-    TrialRequest request = TrialRequest.newBuilder().setBytes(trial.bytes()).build();
+    TrialRequest request = TrialRequest.newBuilder().setBytes(trial.bytes()).setWithLeader(withLeader).build();
     peers
         .link(rival, Lane.CONTROL)
         .call(Kind.KIND_TRIAL, request.toByteString(), PeerTimings.CALL_TIMEOUT, reply);

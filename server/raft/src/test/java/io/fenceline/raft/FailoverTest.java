@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import java.time.Duration;
 import static io.fenceline.raft.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -243,6 +244,41 @@ class FailoverTest {
       cluster.assertAgree(cluster.nodes, cluster.commit(1));
       cluster.heal();
       cluster.awaitOpen();
+    }
+  }
+
+  /** Only the first has the last entry, so it wins the election, and its replay never ends. */
+  @Test
+  void aWinnerWithALongReplayAheadHandsOverToANodeThatHasNone() throws Exception {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Node behind = cluster.nodes.get(0);
+      Node ready = cluster.nodes.get(1);
+      behind.settings = options -> options.snapshotInterval(Duration.ofDays(1));
+      List<String> accepted = new ArrayList<>(cluster.start().commit(6_000));
+      cluster.assertAgree(cluster.nodes, accepted);
+      cluster.isolate(ready);
+      accepted.addAll(cluster.commitAmong(cluster.others(ready), 1));
+      cluster.nodes.get(2).stop();
+      await().until(() -> !behind.viewOf(cluster.nodes.get(2)).reachable());
+      behind.stopAsInACrash();
+      behind.replicas =
+          () ->
+              new ListReplica() {
+                @Override
+                public void apply(List<Entry> entries) {
+                  released.join();
+                  super.apply(entries);
+                }
+              };
+      try {
+        behind.start();
+
+        accepted.addAll(cluster.commitAmong(List.of(ready), 1));
+      } finally {
+        released.complete(null);
+      }
+      cluster.assertAgree(cluster.running(), accepted);
     }
   }
 }

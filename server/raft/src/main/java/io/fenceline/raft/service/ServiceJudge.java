@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>The algorithm.</b> The leader's measurements of itself can raise a {@link Ground}. While
  * one stands, the leader has each fit follower run a <i>trial</i>, which carries as many bytes as
- * the leader is waiting behind to a majority that leaves the leader out. A follower wins if all of
+ * the leader is waiting behind to a majority that leaves the leader out if it can. A follower wins if all of
  * its trials beat the leader by a wide margin, for the ground's patience, and the ground never
  * lapses meanwhile. So the leader's best moment is compared with the follower's worst.
  *
@@ -66,6 +66,11 @@ public final class ServiceJudge {
       this.reason = reason;
     }
 
+    /** Bad links would do as much harm in a follower that every majority needs. */
+    private boolean endsWithTheLead() {
+      return this == STUCK || this == BEHIND || this == STARVED;
+    }
+
     public String reason() {
       return reason;
     }
@@ -89,9 +94,10 @@ public final class ServiceJudge {
    * @param proposals how long some have been open with none coming back
    * @param pausedPercent from its {@link PauseShare}
    * @param behind it has yet to take office, and another node has applied far more
+   * @param dispensable the fit followers are a majority without it
    */
   public record Service(
-      List<Follower> followers, Wait proposals, int pausedPercent, boolean behind) {
+      List<Follower> followers, Wait proposals, int pausedPercent, boolean behind, boolean dispensable) {
     /** To the slowest of the quickest followers that make a majority with the leader. */
     long roundTripMillis() {
       return completingMajority(Comparator.comparingLong(Follower::roundTripMillis))
@@ -133,7 +139,7 @@ public final class ServiceJudge {
   /** When each follower's unbroken run of won trials began. It has only standing grounds. */
   private final Table<Ground, Member, Long> winningSinceMillis = HashBasedTable.create();
 
-  private Service service = new Service(List.of(), Wait.NONE, 0, false);
+  private Service service = new Service(List.of(), Wait.NONE, 0, false, false);
 
   public ServiceJudge(long nowMillis) {
     electedMillis = nowMillis;
@@ -143,7 +149,7 @@ public final class ServiceJudge {
   public List<Trial> step(Service measured, long nowMillis) {
     service = measured;
     standing.addAll(EnumSet.allOf(Ground.class));
-    standing.removeIf(ground -> !stands(ground));
+    standing.removeIf(ground -> !stands(ground) || !(service.dispensable() || ground.endsWithTheLead()));
     running.values().forEach(trial -> trial.grounds().retainAll(standing));
     List<Member> rivals =
         service.followers().stream().filter(this::isRival).map(Follower::member).toList();

@@ -19,7 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
-/** Shows a leader how soon this node could carry so many bytes to a majority without it. */
+/** Shows a leader how soon this node could carry so many bytes to a majority. */
 public final class TrialRunner {
   private final Member self;
   private final Peers peers;
@@ -42,7 +42,7 @@ public final class TrialRunner {
     List<Member> others =
         members.stream()
             .filter(each ->
-                !each.equals(self) && !each.name().equals(call.from()) && !receiving.contains(each))
+                !each.equals(self) && (request.getWithLeader() || !each.name().equals(call.from())) && !receiving.contains(each))
             .toList();
     int needed = members.size() / 2;
     if (others.size() < needed) {

@@ -43,6 +43,7 @@ class ServiceJudgeTest {
   private Supplier<Wait> proposals = () -> Wait.NONE;
   private int pausedPercent;
   private boolean behind;
+  private boolean dispensable = true;
   private Function<Trial, Result> rivals = _ -> new Result(1, 0);
 
   @BeforeEach
@@ -143,6 +144,16 @@ class ServiceJudgeTest {
   }
 
   @Test
+  void aLeaderThatEveryMajorityNeedsDoesNotGoForItsLinks() {
+    dispensable = false;
+    roundTrip = _ -> 200;
+    links = _ -> Wait.ENDLESS;
+    assertThat(run(TEN_MINUTES)).isEmpty();
+    pausedPercent = 75;
+    assertGoes(Ground.STARVED, 700, 850);
+  }
+
+  @Test
   void aLeaderWithALongReplayAheadGoes() {
     behind = true;
     assertGoes(Ground.BEHIND, 0, 100);
@@ -181,7 +192,7 @@ class ServiceJudgeTest {
                       preferred.test(i)))
               .toList();
       for (Trial trial :
-          judge.step(new Service(followers, proposals.get(), pausedPercent, behind), now)) {
+          judge.step(new Service(followers, proposals.get(), pausedPercent, behind, dispensable), now)) {
         trials++;
         Result result = rivals.apply(trial);
         endings.add(

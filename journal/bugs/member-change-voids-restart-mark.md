@@ -1,4 +1,4 @@
-# Fixed for removals: a change of members voids a stopped node's restart mark
+# Fixed: a change of members voids a stopped node's restart mark
 
 ## Who found it
 
@@ -34,13 +34,12 @@ members. A mark that holds any is of version 2, since 0.3.0 would carry them alo
 | One of four is removed, two nodes move | stopped at 33 million | no |
 | One of three is replaced, two nodes move, 4 starts, with bit-state hashing | stopped at 137 million | no |
 
-What is left is a node that was added meanwhile. It never saw the stopped one, and it cannot say that no stand-in asked
-it, because it may have had an earlier run that it knows nothing of. No rule for that was found.
+A node that was added meanwhile never saw the stopped one. It takes the lineage [from a quorum](../lineage-by-hearsay.md).
 
 ## Test
 
 `RestartMarkTest.aNodeThatMissedAChangeOfMembersCanUseItsMark` was an expected failure before the fix.
-`MarkAcrossChangesTest` has the cases that must wait. `aNodeThatWasAddedMeanwhileCanConfirmAMark` is an expected failure.
+`MarkAcrossChangesTest` has the cases that must wait. `aNodeThatWasAddedMeanwhileCanConfirmAMark` was an expected failure.
 
 ## Cost
 

@@ -18,8 +18,8 @@ Having followers give the leader up was not built. It would change the rules of 
 
 ## What is left
 
-A leader keeps the lead if its peers can dial it and it still serves nobody, for example over links that are only very
-slow. It also does so if dead members and those that cannot dial it are a majority only together.
+That missed slow and narrow links, and a starved process. [Judging the leader](../judging-the-leader.md) covers those,
+and says which leaders still stay.
 
 ## Test
 

@@ -25,6 +25,15 @@ final class Compactor {
   /** And up to so many times the size that starts a snapshot, which by default is 4 GiB. */
   private static final int RETAINED_SIZES = 16;
 
+  /** This share of the size, by default 2 MiB, takes about a second to replay. */
+  private static final int BUSY_SIZE_DIVISOR = 128;
+
+  /** A busy log takes a snapshot so many times as often, which by default is every 3 s. */
+  private static final int BUSY_INTERVAL_DIVISOR = 5;
+
+  /** But it first rests for so many times as long as the last one took. */
+  private static final int BUSY_REST_FACTOR = 5;
+
   private final RaftOptions options;
   private final JRaftNode jraft;
   private final ReplicaDriver driver;
@@ -33,6 +42,7 @@ final class Compactor {
   private @Nullable CompletableFuture<Void> requested;
   private boolean stopped;
   private long dueNanos;
+  private long dueIfBusyNanos;
 
   Compactor(
       RaftOptions options,
@@ -45,7 +55,7 @@ final class Compactor {
     this.jraft = jraft;
     this.driver = driver;
     this.sender = sender;
-    this.dueNanos = nextDueNanos();
+    schedule(0);
   }
 
   /** Asks for a snapshot that begins after this call, and for all it covers to be dropped. */
@@ -72,6 +82,7 @@ final class Compactor {
     if (request == null && !isDue()) {
       return;
     }
+    long startNanos = System.nanoTime();
     try {
       JRaftNode.await("take a snapshot", jraft.node()::snapshot).get();
       if (request != null) {
@@ -90,7 +101,7 @@ final class Compactor {
       if (request != null) {
         request.completeExceptionally(new IllegalStateException("the node has stopped"));
       }
-      dueNanos = nextDueNanos();
+      schedule(System.nanoTime() - startNanos);
     }
   }
 
@@ -110,12 +121,19 @@ final class Compactor {
 
   private boolean isDue() {
     long bytes = driver.unsavedBytes();
-    return bytes >= options.snapshotBytes() || (bytes > 0 && System.nanoTime() - dueNanos >= 0);
+    long nowNanos = System.nanoTime();
+    return bytes >= options.snapshotBytes()
+        || (bytes > 0 && nowNanos - dueNanos >= 0)
+        || (bytes > options.snapshotBytes() / BUSY_SIZE_DIVISOR && nowNanos - dueIfBusyNanos >= 0);
   }
 
   /** Spread out, so that a majority of disks are seldom busy at once. */
-  private long nextDueNanos() {
+  private void schedule(long tookNanos) {
     double share = ThreadLocalRandom.current().nextDouble(0.75, 1.0);
-    return System.nanoTime() + (long) (options.snapshotInterval().toNanos() * share);
+    long intervalNanos = (long) (options.snapshotInterval().toNanos() * share);
+    long nowNanos = System.nanoTime();
+    dueNanos = nowNanos + intervalNanos;
+    dueIfBusyNanos =
+        nowNanos + Math.max(intervalNanos / BUSY_INTERVAL_DIVISOR, BUSY_REST_FACTOR * tookNanos);
   }
 }

@@ -33,7 +33,10 @@ final class LeaderTransfer {
   /** Disks that stall together recover at nearly the same time, so it waits before a transfer. */
   private static final long UNFIT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  /** The library waits for the successor to catch up, which a bad link may never let it. */
+  /**
+   * The library waits for the successor to catch up, which a bad link may never let it. It also
+   * refuses to hand over until the leader has replayed its log.
+   */
   private static final long INSIST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private record Resignation(long term, Member successor, long nanos) {}
@@ -70,14 +73,11 @@ final class LeaderTransfer {
     if (resignation != null && nowNanos - resignation.nanos() < HAND_OVER_NANOS) {
       return;
     }
-    Member successor =
-        Collections.max(
-            verdict.successors(),
-            comparing(each -> probes.recent(each).map(ProbeReply::getSyncedIndex).orElse(0L)));
+    Member successor = Collections.max(verdict.successors(), comparing(this::syncedIndex));
     resignation = new Resignation(term, successor, nowNanos);
     boolean faulty = verdict.ground() != ServiceJudge.Ground.AWAY;
     // A successor that needs this node's vote must first have all of its entries.
-    mustInsist = faulty && dispensable;
+    mustInsist = faulty && (dispensable || syncedIndex(successor) >= jraft.syncedIndex());
     if (faulty) {
       standing.resigned(verdict.ground().reason());
     }
@@ -136,6 +136,10 @@ final class LeaderTransfer {
         && jraft.logEnd().term() == term) {
       Thread.sleep(2);
     }
+  }
+
+  private long syncedIndex(Member member) {
+    return probes.recent(member).map(ProbeReply::getSyncedIndex).orElse(0L);
   }
 
   private List<Member> successors() {

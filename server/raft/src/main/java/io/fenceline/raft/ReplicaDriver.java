@@ -44,6 +44,7 @@ final class ReplicaDriver extends StateMachineAdapter {
   private final FatalErrors fatalErrors;
   private final AtomicLong unsavedBytes = new AtomicLong();
   private volatile @Nullable Member leader;
+  private long batchedIndex;
   private volatile long appliedIndex;
   private volatile boolean inReplica;
 
@@ -95,9 +96,9 @@ final class ReplicaDriver extends StateMachineAdapter {
     while (entries.hasNext() && bytes < MAX_BATCH_BYTES && batch.size() < MAX_BATCH_ENTRIES) {
       ByteBuffer data = entries.getData().slice();
       Object proposal = entries.done() instanceof Proposals.Open open ? open.committed() : null;
-      verify(entries.getIndex() > appliedIndex, "entries are applied once, in order");
-      appliedIndex = entries.getIndex();
-      batch.add(new Replica.Entry(appliedIndex, data, proposal));
+      verify(entries.getIndex() > batchedIndex, "entries are applied once, in order");
+      batchedIndex = entries.getIndex();
+      batch.add(new Replica.Entry(batchedIndex, data, proposal));
       urgent |= proposal != null && replica.isUrgent(proposal);
       bytes += data.remaining();
       term = entries.getTerm();
@@ -110,6 +111,7 @@ final class ReplicaDriver extends StateMachineAdapter {
     inReplica = true;
     replica.apply(batch);
     inReplica = false;
+    appliedIndex = batchedIndex;
   }
 
   @Override

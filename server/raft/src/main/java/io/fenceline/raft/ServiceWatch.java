@@ -126,13 +126,15 @@ final class ServiceWatch {
         jraft.recentMembership().current().stream().filter(each -> !each.equals(self)).toList();
     List<Member> fit = others.stream().filter(probes::canTakeOver).toList();
     boolean dispensable = jraft.recentMembership().isQuorum(fit::contains);
-    boolean replaceable = jraft.recentMembership().isQuorum(each -> each.equals(self) || fit.contains(each));
+    boolean replaceable =
+        jraft.recentMembership().isQuorum(each -> each.equals(self) || fit.contains(each));
     var service =
         new ServiceJudge.Service(
             others.stream().map(each -> measure(each, replaceable && fit.contains(each))).toList(),
             new Wait(stuckMillis, proposals.openBytes()),
             pauses.percent(),
-            !self.equals(driver.leader()) && probes.isBehind(), dispensable);
+            !self.equals(driver.leader()) && probes.isBehind(),
+            dispensable);
     judge.step(service, nowMillis).forEach(trial -> begin(judge, trial, !dispensable));
     for (Ended trial = endedTrials.poll(); trial != null; trial = endedTrials.poll()) {
       if (trial.judge().equals(judge)) {
@@ -189,7 +191,8 @@ final class ServiceWatch {
                       judge, rival, new Result(answer.getMillis(), answer.getPausedPercent())));
             },
             _ -> endedTrials.add(new Ended(judge, rival, null)));
-    TrialRequest request = TrialRequest.newBuilder().setBytes(trial.bytes()).setWithLeader(withLeader).build();
+    TrialRequest request =
+        TrialRequest.newBuilder().setBytes(trial.bytes()).setWithLeader(withLeader).build();
     peers
         .link(rival, Lane.CONTROL)
         .call(Kind.KIND_TRIAL, request.toByteString(), PeerTimings.CALL_TIMEOUT, reply);

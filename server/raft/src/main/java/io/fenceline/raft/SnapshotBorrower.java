@@ -70,6 +70,9 @@ final class SnapshotBorrower implements Storage.Lenders {
   private final Replica replica;
   private final Set<Offer> unsound = new HashSet<>();
 
+  /** The checksums of the files that have been brought, which would take too long to read again. */
+  private final Map<String, String> brought = new HashMap<>();
+
   SnapshotBorrower(
       RaftOptions options,
       LocalNode self,
@@ -174,6 +177,10 @@ final class SnapshotBorrower implements Storage.Lenders {
       copy(offer, SnapshotFiles.LIST, directory);
       copy(offer, SnapshotFiles.CONTENTS, directory);
       for (Map.Entry<String, String> file : SnapshotFiles.listed(directory).entrySet()) {
+        if (file.getValue().equals(brought.get(file.getKey()))) {
+          continue;
+        }
+        brought.remove(file.getKey());
         Path copy = SnapshotFiles.within(directory, file.getKey());
         if (Files.exists(copy) && Files.size(copy) < SnapshotFiles.size(file.getValue())) {
           appendRest(offer, file.getKey(), copy);
@@ -181,6 +188,7 @@ final class SnapshotBorrower implements Storage.Lenders {
         if (Files.notExists(copy) || !SnapshotFiles.syncAndRead(copy).equals(file.getValue())) {
           copy(offer, file.getKey(), directory);
         }
+        brought.put(file.getKey(), file.getValue());
       }
       check.accept(directory);
       DurableFiles.sync(directory.resolve(SnapshotFiles.LIST));
@@ -189,6 +197,7 @@ final class SnapshotBorrower implements Storage.Lenders {
     } catch (CorruptionException e) {
       LOG.warn("the snapshot of {} is damaged too: {}", lender.name(), e.getMessage());
       unsound.add(offer);
+      brought.clear();
     } catch (ExecutionException e) {
       LOG.info("{} stopped lending its snapshot: {}", lender.name(), e.getMessage());
     }

@@ -1,6 +1,5 @@
 package io.fenceline.raft;
 
-import java.time.Duration;
 import static io.fenceline.raft.TestCluster.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import io.fenceline.harness.Latency;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.raft.TestCluster.Node;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

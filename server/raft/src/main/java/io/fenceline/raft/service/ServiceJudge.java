@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p><b>The algorithm.</b> The leader's measurements of itself can raise a {@link Ground}. While
  * one stands, the leader has each fit follower run a <i>trial</i>, which carries as many bytes as
- * the leader is waiting behind to a majority that leaves the leader out if it can. A follower wins if all of
- * its trials beat the leader by a wide margin, for the ground's patience, and the ground never
- * lapses meanwhile. So the leader's best moment is compared with the follower's worst.
+ * the leader is waiting behind to a majority that leaves the leader out if it can. A follower wins
+ * if all of its trials beat the leader by a wide margin, for the ground's patience, and the ground
+ * never lapses meanwhile. So the leader's best moment is compared with the follower's worst.
  *
  * <p>None of this bears on safety. The class has no thread, socket or clock, and one thread makes
  * every call.
@@ -97,7 +97,11 @@ public final class ServiceJudge {
    * @param dispensable the fit followers are a majority without it
    */
   public record Service(
-      List<Follower> followers, Wait proposals, int pausedPercent, boolean behind, boolean dispensable) {
+      List<Follower> followers,
+      Wait proposals,
+      int pausedPercent,
+      boolean behind,
+      boolean dispensable) {
     /** To the slowest of the quickest followers that make a majority with the leader. */
     long roundTripMillis() {
       return completingMajority(Comparator.comparingLong(Follower::roundTripMillis))
@@ -149,7 +153,8 @@ public final class ServiceJudge {
   public List<Trial> step(Service measured, long nowMillis) {
     service = measured;
     standing.addAll(EnumSet.allOf(Ground.class));
-    standing.removeIf(ground -> !stands(ground) || !(service.dispensable() || ground.endsWithTheLead()));
+    standing.removeIf(
+        ground -> !stands(ground) || !(service.dispensable() || ground.endsWithTheLead()));
     running.values().forEach(trial -> trial.grounds().retainAll(standing));
     List<Member> rivals =
         service.followers().stream().filter(this::isRival).map(Follower::member).toList();

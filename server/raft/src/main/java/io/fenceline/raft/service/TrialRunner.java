@@ -42,7 +42,9 @@ public final class TrialRunner {
     List<Member> others =
         members.stream()
             .filter(each ->
-                !each.equals(self) && (request.getWithLeader() || !each.name().equals(call.from())) && !receiving.contains(each))
+                !each.equals(self)
+                    && (request.getWithLeader() || !each.name().equals(call.from()))
+                    && !receiving.contains(each))
             .toList();
     int needed = members.size() / 2;
     if (others.size() < needed) {

@@ -192,7 +192,8 @@ class ServiceJudgeTest {
                       preferred.test(i)))
               .toList();
       for (Trial trial :
-          judge.step(new Service(followers, proposals.get(), pausedPercent, behind, dispensable), now)) {
+          judge.step(
+              new Service(followers, proposals.get(), pausedPercent, behind, dispensable), now)) {
         trials++;
         Result result = rivals.apply(trial);
         endings.add(

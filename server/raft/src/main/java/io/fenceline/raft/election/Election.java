@@ -10,6 +10,8 @@ import io.fenceline.raft.transport.PeerTimings;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,9 @@ public final class Election {
   public static final int PERIOD_MILLIS = 5;
   public static final int LONGEST_VOTE_MILLIS = 3_840;
   private static final int QUICK_VOTE_MILLIS = 120;
+
+  /** A node's first election runs cold code, and one that is given up costs a whole further one. */
+  private static final int COLD_VOTE_MILLIS = 240;
 
   /** Long enough for one node's request for votes to arrive before the next node's turn. */
   private static final int TURN_MILLIS = 80;
@@ -293,7 +298,7 @@ public final class Election {
     if (role == Role.STARTING) {
       waitMillis = 0;
     } else if (nextRole == Role.CANDIDATE) {
-      waitMillis = voteMillis;
+      waitMillis = Math.max(voteMillis, COLD_VOTE_MILLIS) + 2 * majorityRoundTripMillis();
     } else if (role == Role.CANDIDATE && nextTerm == term) {
       // It has given its candidacy up, and goes on asking for pre-votes.
       waitMillis = 0;
@@ -306,6 +311,19 @@ public final class Election {
     if (state == State.CAMPAIGNING) {
       state = State.POLLING;
     }
+  }
+
+  /** A candidate needs two of these, as it confirms each vote. */
+  private int majorityRoundTripMillis() {
+    Set<Member> members = node.membership().current();
+    return members.stream()
+        .map(node::report)
+        .filter(Objects::nonNull)
+        .mapToInt(Report::roundTripMillis)
+        .sorted()
+        .limit(members.size() / 2)
+        .max()
+        .orElse(0);
   }
 
   private boolean isConnected(Member member) {

@@ -163,6 +163,24 @@ class ElectionTest {
         });
   }
 
+  /** Its two round trips and three slow syncs take longer than an election within one site. */
+  @Test
+  void anElectionBetweenRegionsIsNotGivenUpJustBeforeItEnds() {
+    eachSeed(
+        3,
+        SEEDS / 10,
+        group -> {
+          long term = group.term();
+          group.lag = new Latency(22, 23, 0);
+          group.syncMillis = 15;
+          group.run(2_000);
+          group.leader().kill();
+          group.run(2_000);
+          assertThat(group.leader()).isNotNull();
+          assertThat(group.term()).isEqualTo(term + 1);
+        });
+  }
+
   /** The leader fails with its last entries on some of the followers only. */
   private static void replaces(int size, long mostMillis, Consumer<SimulatedGroup> fault) {
     eachSeed(

@@ -29,6 +29,8 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An agent and its guards on real shared memory. */
 class HostIT extends OnLiveHost {
@@ -133,17 +135,27 @@ class HostIT extends OnLiveHost {
     granted.join();
   }
 
-  @Test
-  void restartedAgentAdoptsItsGuardsAndTheirOpenEffects() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedAgentAdoptsItsGuardsAndTheirOpenEffects(boolean gaveItsLeaseBack) throws Exception {
     Guard guard = host.guard("g");
     int component = log.component("g");
     long generation = host.agent().status().generation();
     long held;
     try (Permit _ = guard.begin(log.ticket(1), EffectOptions.DEFAULT.withAbort(() -> {}))) {
-      host.agent().close();
+      if (gaveItsLeaseBack) {
+        host.agent().close();
+      } else {
+        host.agent().halt();
+      }
       held = log.revoke(1);
-      guard.run(log.ticket(2), _ -> {});
+      if (gaveItsLeaseBack) {
+        assertThat(guard.awaitLease(Duration.ZERO)).as("even inside an effect").isFalse();
+      } else {
+        guard.run(log.ticket(2), _ -> {});
+      }
       host.startAgent();
+      guard.run(log.ticket(2), _ -> {});
       awaitOutcome(component, log.revoke(3), Outcome.ACKNOWLEDGED);
       assertThat(log.outcome(component, held)).isEqualTo(Outcome.PENDING);
     }

@@ -1,5 +1,6 @@
 package io.fenceline.cli.bulk;
 
+import io.fenceline.client.UtcTimes;
 import io.fenceline.receipt.Printable;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -9,6 +10,7 @@ import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A grant's end, as RFC 3339 and databases write it. Null stands for never. */
@@ -40,7 +42,10 @@ final class EndDate {
       return null;
     }
     try {
-      Instant end = OffsetDateTime.parse(text, WITH_ZONE).toInstant();
+      Instant end =
+          Objects.requireNonNullElseGet(
+                  UtcTimes.parse(text), () -> OffsetDateTime.parse(text, WITH_ZONE))
+              .toInstant();
       return end.isBefore(NEVER) ? end.truncatedTo(ChronoUnit.MICROS) : null;
     } catch (DateTimeParseException e) {
       throw new IllegalArgumentException(

@@ -22,6 +22,7 @@ import io.fenceline.raft.startup.TrustRequest;
 import io.fenceline.raft.storage.DataDirectory;
 import io.fenceline.raft.storage.DiskMonitor;
 import io.fenceline.raft.storage.MarkFiles;
+import io.fenceline.raft.storage.OldParsers;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.Storage;
 import io.fenceline.raft.time.Stamp;
@@ -68,9 +69,7 @@ public final class RaftLog implements ReplicatedLog {
   private static final int STUCK_MILLIS = 2_000;
 
   static {
-    // Protobuf warns that the library's generated parsers can be made to work hard on unknown
-    // fields. Only authenticated log nodes reach them.
-    System.setProperty("com.google.protobuf.use_unsafe_pre22_gencode", "true");
+    OldParsers.allow();
   }
 
   private final RaftOptions options;

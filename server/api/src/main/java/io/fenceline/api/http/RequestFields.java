@@ -7,12 +7,14 @@ import io.fenceline.api.endpoint.RequestReader;
 import io.fenceline.base.Texts;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.UtcTimes;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -78,7 +80,11 @@ public record RequestFields(Map<String, String> values, String noun) {
 
   public Optional<Instant> time(String name) {
     try {
-      Optional<OffsetDateTime> time = text(name).map(OffsetDateTime::parse);
+      Optional<OffsetDateTime> time =
+          text(name)
+              .map(text ->
+                  Objects.requireNonNullElseGet(
+                      UtcTimes.parse(text), () -> OffsetDateTime.parse(text)));
       if (time.isPresent() && (time.get().toEpochSecond() < 0 || time.get().getYear() > 9999)) {
         throw invalid(name, "must be in the years 1970 to 9999");
       }

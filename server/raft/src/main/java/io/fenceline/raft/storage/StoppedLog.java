@@ -14,6 +14,10 @@ import org.apache.commons.io.FileUtils;
  * A copy of a stopped node's latest snapshot and entries. The node's own files stay as they are.
  */
 public final class StoppedLog {
+  static {
+    OldParsers.allow();
+  }
+
   private final Path snapshot;
   private final Path entries;
   private final long snapshotIndex;

@@ -52,3 +52,17 @@ So a batch shares one receipt, which counts its grants and does not name them.
   all either frees a grant that was withdrawn in the first gap, or never frees those made since.
 
 `verification/sim/plant` catches the nine `recovery-*` bugs.
+
+## How long it takes
+`verification/time-recovery 30000000` ran once, with three nodes, one agent and the command on four cores of a busy machine.
+
+| Step | Seconds |
+| --- | --- |
+| `recover start` from a survivor | 42 |
+| The nodes start, and the host has its table and a lease | 9 |
+| `recover apply` with no table | 2 |
+| `recover confirm`, of which about 110 s only check the file | 375 |
+| All, against a target of 300 | 429 |
+
+Ten seconds of a profile showed half of the command's time, and more of the leader's than any other part, in the JDK's
+parser of times. `UtcTimes` now reads the plain form itself.

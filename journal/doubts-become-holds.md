@@ -46,3 +46,9 @@ A user who is missing from the directory is held, and never revoked. The plan ha
 - That a restored cluster takes no holds, and could stand in for an upgraded one in tests. It keeps its backup's stage.
 - That the oldest hold is the one to show in a lookup. An app's hold then hid a withdrawal, and a new consent got its ticket.
 - That any grant request is a new consent. The tester, a model, lifted a hold by repeating an older request under its key.
+
+## Measured
+A three-node cluster of 0.4.0 was upgraded node by node. The same withdrawal revoked before the upgrade and after it, and was held once the fleet was declared upgraded.
+
+One command then withdrew 5,000 Consents. That took 11 s and 18 s with `--whole`, and 29 s as holds. Their replacements lifted the holds in 19 s. The nodes and the command shared three cores with a Keycloak
+test, so only the order of magnitude counts. Each hold is a call of its own, where revokes go in batches. The pause that a failed commit causes, and the sweep of a large directory, were not measured.

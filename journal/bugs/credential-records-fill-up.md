@@ -29,3 +29,9 @@ expired lately renews.
 ## Cost
 
 In a cluster that has come so near to the limit, a host that is off for two months may have to enrol again.
+
+## No limit
+
+By arithmetic, a pool that enrols 830 hosts a day still filled the room with records that were too young to drop. Entries of version 5
+therefore have no limit on settings, and pruning alone bounds them. Rows that stay on disk were not built: each request and each
+connection asks about a withdrawal, and would then wait for the disk.

@@ -1,4 +1,4 @@
-# K11, partly fixed: a mass of end dates pauses work, and lookups lag behind hosts
+# K11: a mass of end dates pauses work, and lookups lag behind hosts
 
 ## Who found it
 
@@ -32,3 +32,25 @@ hosts know each end beforehand and trust their own wall clocks. Valid work is re
 In `EndDatesTest`, `noLookupGivesATicketThatHostsHaveBeenToldHasEnded` failed before the fix, and so did
 `theRevokeOfAnAppDoesNotPutAllTheRevokesOfAMassInOneEntry`, with 15,002 revokes in one entry against 5,000.
 `oneEntryTellsTheHostsOfAWholeMass` is an expected failure.
+
+## Three million at once
+
+I doubted that hosts had to know beforehand, and took the cost out of announcing instead. Each announced end was read and parsed
+on the core's thread, and each 60,000 waited behind 5,000 whole revokes. Now another thread reads the coming minute's ends into
+memory, an entry announces 180,000, and it makes only 300 revokes until all are announced. That also ends the search for
+the next end, which took nearly half of the core at the peak. The ring of changes grows for a mass. Otherwise a host that lagged by 2
+million changes would need a whole table, which cannot be sent until the last receipt.
+
+Three nodes, two agents and two bystanders shared four cores. Each row is one run.
+
+| 3 million ends | the machine's load average | work refused, s | without a lease, s |
+| --- | --- | --- | --- |
+| Release 0.4.0 | about 25 | 5.9 | 4.8 |
+| In memory, as a `TreeSet`; a node's first mass | 117 | 0.5 | 0 |
+| The same nodes' second mass | 155 | 0 | 0 |
+| **As a tree of short lists;** a first mass, after a trickle of ends | 127 | 0 | 0 |
+
+Walking the `TreeSet` was the largest part of the profile. The receipts of the second row took 34 s. The cost is still linear, at about a
+core-second for 3 million on each node, so a large enough mass remains a limit. Lists on the hosts would make it constant, but need a new
+link, state in agents, and an amendment at each extension. They were not built. Other receipts during a mass, a slow network and a large
+fleet were not measured. `oneEntryTellsTheHostsOfAWholeMass` now passes.

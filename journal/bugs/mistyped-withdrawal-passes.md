@@ -1,4 +1,4 @@
-# K37, partly fixed: a mistyped withdrawal passes
+# K37: a mistyped withdrawal passes
 
 ## Who found it
 
@@ -35,3 +35,10 @@ The exact fix is a longer id, once no node of 0.4.0 has to read it.
 
 `CheckedIdsTest`, which cannot be compiled without the fix. `EdgesTest.anIdThatWasNeverIssuedIsNotCalledWithdrawn`
 remains an expected failure.
+
+## The whole fix
+
+Release 0.5.0 does both. A new id has 64 check bits, so an unused token is still confirmed without the log. A shorter id is
+confirmed only if the log has a record of it, which a token gets at its first use. Any other is barred, and answered with 404 and
+words that say so. The cost of the design that was not kept thus falls only on old ids, and the commands know those from
+`issued/`. A node of 0.4.0 cannot withdraw a longer id, which is why the command is upgraded after the nodes. The expected failure now passes.

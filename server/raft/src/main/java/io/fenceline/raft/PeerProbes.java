@@ -317,6 +317,12 @@ final class PeerProbes {
     return Optional.ofNullable(heard.get(member)).filter(this::isRecent).map(LastReply::probe);
   }
 
+  /** Whether its release does, as of its last answer however long ago. */
+  boolean answersEchoes(Member member) {
+    LastReply answer = heard.get(member);
+    return answer != null && answer.probe().hasProspects();
+  }
+
   long lastRoundTripMillis(Member member) {
     LastReply answer = heard.get(member);
     return answer == null

@@ -116,16 +116,17 @@ final class ServiceWatch {
     Member leader = driver.leader();
     standing.waitsForLeader(
         term,
-        leader != null && probes.recent(leader).filter(ProbeReply::hasProspects).isPresent()
-            ? echo(leader, Lane.MESSAGES)
-            : Wait.NONE);
+        leader != null && probes.answersEchoes(leader) ? echo(leader, Lane.MESSAGES) : Wait.NONE);
   }
 
   private void lead(ServiceJudge judge, long nowMillis) {
     List<Member> others =
         jraft.recentMembership().current().stream().filter(each -> !each.equals(self)).toList();
     List<Member> fit = others.stream().filter(probes::canTakeOver).toList();
-    boolean dispensable = jraft.recentMembership().isQuorum(fit::contains);
+    boolean dispensable =
+        jraft
+            .recentMembership()
+            .isQuorum(each -> probes.recent(each).filter(ProbeReply::getLearned).isPresent());
     boolean replaceable =
         jraft.recentMembership().isQuorum(each -> each.equals(self) || fit.contains(each));
     var service =

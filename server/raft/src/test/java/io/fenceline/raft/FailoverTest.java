@@ -281,4 +281,17 @@ class FailoverTest {
       cluster.assertAgree(cluster.running(), accepted);
     }
   }
+
+  @Test
+  void aLeaderGoesIfTheDeadAndThoseThatCannotDialItAreAMajorityOnlyTogether() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 5, 0).start()) {
+      Node deaf = cluster.leader();
+      await().until(() -> cluster.nodes.stream().allMatch(node -> node.viewOf(deaf).reachable()));
+      cluster.others(deaf).getFirst().stop();
+
+      cluster.others(deaf).subList(0, 2).forEach(other -> cluster.proxy(other, deaf).drop());
+
+      cluster.assertAgree(cluster.others(deaf), cluster.commitAmong(cluster.others(deaf), 1));
+    }
+  }
 }

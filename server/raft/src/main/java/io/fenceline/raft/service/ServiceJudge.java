@@ -94,7 +94,7 @@ public final class ServiceJudge {
    * @param proposals how long some have been open with none coming back
    * @param pausedPercent from its {@link PauseShare}
    * @param behind it has yet to take office, and another node has applied far more
-   * @param dispensable the fit followers are a majority without it
+   * @param dispensable the followers that answer are a majority without it
    */
   public record Service(
       List<Follower> followers,

@@ -1,0 +1,52 @@
+# Judging a leader by its service
+
+## The problem
+A follower that hears heartbeats does not campaign. So a leader that [could not be dialled](bugs/unreachable-leader-keeps-the-lead.md)
+stopped the fleet for as long as that lasted, and one with slow links made receipts take 1 to 3.4 s. But poor service
+alone must cause no election, since the whole network or every machine may be slow.
+
+## Options
+Only the last was built. The others were turned down on paper.
+
+| Option | Why not |
+| --- | --- |
+| Followers give up a leader under which nothing commits | It deposes every leader of a slow network, and an idle log commits nothing |
+| An entry of each follower's times the whole path | Every replica would have to ignore it, and it says nothing of who would do better |
+| All nodes time all links, always | Five nodes would make 400 more calls a second, and idle links always look better than loaded ones |
+| **The leader times its own links, and on a complaint has the followers carry the same bytes** | Chosen. It costs five nodes 120 empty calls a second |
+
+The leader can judge itself because its probes share a connection with its heartbeats. If they stop, so do those. A
+ground must hold at every look, and the rival must win every trial, so noise favours the leader.
+
+## Figures
+Three nodes, an agent and a guarded worker ran as processes on four cores of a machine at a load average near 130. Each
+had a network namespace, behind a packet filter. Three callers revoked in turn, which is far below the peak. Each fault lasted 6 s.
+
+| Fault | A new leader after, s | Longest gap in receipts, s | Lost work, s |
+| --- | --- | --- | --- |
+| The leader's ports are dropped | 0.73, 0.74, 0.74, 0.84 | 0.76 to 1.12 | 0 |
+| Its round trips are 200 ms longer | 1.72, 1.72, 1.76, 1.81 | 0.84 to 1.43 | 0 |
+| Its packets of over 600 bytes are lost | 0.82 | 0.79 | 0 |
+| Each of its connections carries 30 kB/s | 0.85 | 0.79 | 0 |
+| It is stopped for 140 ms of every 150 | 1.71 | 0.47 | 0 |
+| Every round trip is 200 ms longer; every link loses 3% | none | 0.52; 0.13 | 0 |
+| Every link is narrow; loses large packets | none | 6; 6 | 3.5; 4.1 |
+
+Three runs at 2,000 to 4,000 revokes a second, six minutes in all, saturated those cores and had no needless election.
+
+From the verdict to a leader in office took 17 to 190 ms on quick links. Up to 45 ms passed before the library began,
+and 100 ms more where it could not catch the successor up. A cluster's first hand-over then took 145 ms, and later
+ones about 20. The core needed 4 ms at most. So what taking office costs is cold code in the election itself.
+
+## Mistakes
+- **The library's hand-over is not enough.** It waits for the successor to catch up, which a clogged link prevents, and
+  refuses until the leader has replayed its log. The leader now sends the call to campaign itself after 100 ms.
+- **A follower stopped complaining after a second,** when its leader's last probe was too old to show its release. The
+  runs above all ended sooner, and hid that. One drill did not, and lost 0.4 s of work.
+- **A candidate gave up after 120 ms,** which is less than cold code or two round trips between regions take. In a drill
+  with three regions, the lead's return took two terms.
+- **Entries counted as applied once they were handed to the replica,** so a node in a long replay looked 4,096 further on.
+
+## What is left
+A leader whose core is busy keeps the lead, because the load would follow it. That cannot be told from a core thread that
+alone is starved. A leader with bad links stays if every majority needs it. No successor is kept warm.

@@ -81,6 +81,11 @@ class SimulatorTest {
   }
 
   @Test
+  void noReceiptWaitsForTheLeaseOfAHostThatJoinedAfterItsRevoke() {
+    assertThat(Simulator.run(507, 1, new Tally())).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     for (long seed = 0; seed < 5; seed++) {
       List<String> first = new ArrayList<>();

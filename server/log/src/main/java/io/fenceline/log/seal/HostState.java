@@ -3,6 +3,7 @@ package io.fenceline.log.seal;
 import static com.google.common.base.Verify.verify;
 
 import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.pb.Cause;
@@ -80,6 +81,9 @@ public final class HostState {
   private long firstJoinedAt;
   private long lastJoinedVersion;
 
+  /** The earliest {@link #firstJoinedAt} that this node has seen, or -1. */
+  private long listedAfter = -1;
+
   private Report report = Report.getDefaultInstance();
   private int reportIncarnation;
   private List<Laggard> laggards = List.of();
@@ -119,6 +123,9 @@ public final class HostState {
       firstJoinedAt = Math.min(firstJoinedAt, member.getMember().getJoinedAt());
       lastJoinedVersion = Math.max(lastJoinedVersion, member.getJoinedVersion());
     }
+    if (listedAfter < 0 && !members.isEmpty()) {
+      listedAfter = firstJoinedAt;
+    }
     derive();
   }
 
@@ -150,6 +157,13 @@ public final class HostState {
   /** Up to here, its members are known to be stopped without a report or a wait, but for doubts. */
   long recalledThrough() {
     return recalledThrough;
+  }
+
+  /** A revoke from before the host had members must not wait for leases that began after it. */
+  void cannotExplain(Range<Long> revokes) {
+    if (revokes.upperEndpoint() > listedAfter + 1) {
+      doubts.cannotExplain(revokes.intersection(Range.atLeast(listedAfter + 1)));
+    }
   }
 
   Doubts doubts() {

@@ -134,7 +134,7 @@ public final class HostStates {
     if (host == null) {
       unexplainedByLeavers.computeIfAbsent(table, _ -> TreeRangeSet.create()).add(revokes);
     } else {
-      host.doubts().cannotExplain(revokes);
+      host.cannotExplain(revokes);
       doubted.add(host);
     }
   }

@@ -15,9 +15,10 @@ receipt](../postgres-commit.md#do-the-tests-see-it).
 The reader waits instead. The writer holds an advisory lock until its second transaction ends, and each checked
 statement that may have seen its rows waits for that lock before it answers. See [the design](../durable-reads.md).
 
-A reader that is not checked still does not wait. It can read only declared tables, unless it is a superuser. To hide
-the rows from it until they are durable is a synchronous commit, whose wait has no limit and cannot be taken back, so
-they could appear after the receipt.
+A plain connection's statement under a ticket waits too, by the guard's hook on the driver. Any other reader that is not
+checked does not wait. It can read only declared tables, unless it is a superuser. To hide the rows from it until they
+are durable is a synchronous commit, whose wait has no limit and cannot be taken back, so they could appear after the
+receipt.
 
 Two ways to reach that reader were tried on PostgreSQL 15, and neither was kept.
 
@@ -26,6 +27,10 @@ Two ways to reach that reader were tried on PostgreSQL 15, and neither was kept.
   200,000 rows lost its index, and took 125 ms in place of 0.1 ms.
 - A prepared transaction is durable while its rows are hidden. But `COMMIT PREPARED` may share its message with no other
   statement, so nothing can refuse it if it comes late. One that was sent 1 s late stored its row.
+
+No third way is known. A row that is to survive must be recorded as committed before it is shown, and nothing bounds how
+long that takes. A server that finds such a record after a crash cannot tell whether the row was ever shown. If it shows
+the row, that may be for the first time after the receipt, and if it does not, a reader may have lost it.
 
 ## Test
 `DurableReadsIT`. It replaces an expected failure which asked that the reader get no row at once. That cannot be had for

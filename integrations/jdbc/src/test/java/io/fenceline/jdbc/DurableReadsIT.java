@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import io.fenceline.guard.EffectOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No statement tells of a commit that a crash or a failover could still take back. */
 class DurableReadsIT extends Patients {
@@ -53,6 +56,28 @@ class DurableReadsIT extends Patients {
       written.get();
       assertThat(seen.get()).contains(answer);
       assertThat(postgres.number(ADVISORY)).isZero();
+    } finally {
+      setStandby("");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesAnEffectsQueryOnAPlainConnection(boolean autoCommit) throws Exception {
+    try (Connection reader = direct("").getConnection()) {
+      reader.setAutoCommit(autoCommit);
+      setStandby("absent");
+      var written = inBackground(() -> run("INSERT INTO outbox VALUES (3)"));
+      awaitWaiting("SyncRep");
+      var seen =
+          inBackground(() ->
+              guard.call(
+                  List.of(cy), EffectOptions.DEFAULT, permit -> run(reader, "TABLE outbox")));
+      await().until(() -> seen.isDone() || postgres.number(ADVISORY + " AND NOT granted") == 1);
+      assertThat(seen).as("the answer, while no standby has the commit").isNotDone();
+      setStandby("");
+      written.get();
+      assertThat(seen.get()).containsExactly("3");
     } finally {
       setStandby("");
     }

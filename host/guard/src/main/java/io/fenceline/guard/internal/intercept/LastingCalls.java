@@ -19,12 +19,6 @@ import org.jspecify.annotations.Nullable;
  * connection's statement could lead to one. Callers hold the driver's lock.
  */
 final class LastingCalls {
-  /** These call nothing, and some must come before a transaction's first query. */
-  private static final Pattern CONTROL =
-      Pattern.compile(
-          "(?is)(?:(?:\\s|--[^\\n]*+|(?>/\\*.*?\\*/))*+"
-              + "(?:abort|begin|lock|release|reset|rollback|savepoint|set|show|start)\\b[^;]*+[;\\s]*+)++");
-
   private static final String SEARCH = "SELECT fenceline_guard.lasting_call_in_text(?)";
 
   private static final Pattern SETVAL = Pattern.compile("(?i)\\bsetval\\b");
@@ -51,7 +45,7 @@ final class LastingCalls {
       throws SQLException, ReflectiveOperationException {
     Object executor = CommitHooks.executorOf(connection);
     boolean isIdle = CommitHooks.isIdle(executor);
-    if ((!isIdle && sql.equals(LAST_PASSED.get(executor))) || CONTROL.matcher(sql).matches()) {
+    if (!isIdle && sql.equals(LAST_PASSED.get(executor))) {
       return;
     }
     String call = find(connection, executor, sql);
@@ -67,13 +61,18 @@ final class LastingCalls {
     }
   }
 
+  /** Whether a search has found protect.sql in the connection's database. */
+  static boolean hasFoundScript(Object executor) {
+    return INSTALLED.get(executor) != null;
+  }
+
   static void forget(Object executor) {
     LAST_PASSED.remove(executor);
   }
 
   private static @Nullable String find(Connection connection, Object executor, String sql)
       throws SQLException, ReflectiveOperationException {
-    if (INSTALLED.get(executor) != null
+    if (hasFoundScript(executor)
         || "true".equals(ask(connection, "SELECT (" + CommitWindow.IS_INSTALLED + ")::text"))) {
       INSTALLED.put(executor, true);
       return ask(

@@ -67,6 +67,9 @@ final class SelfCommits {
   /** Those of the driver's method for one statement. Its method for a batch has none. */
   private final Object[] arguments;
 
+  /** Whether it may read a declared table, where a guarded commit shows its rows early. */
+  private boolean awaitsDurable;
+
   private SelfCommits(Statement statement, Object[] arguments) throws SQLException {
     this.statement = statement;
     this.arguments = arguments;
@@ -190,15 +193,19 @@ final class SelfCommits {
     }
     if (!hasTickets || Callers.isDriverUpkeep()) {
       return null;
-    } else if (kinds.contains(Kind.ORDINARY)) {
-      LastingCalls.requireNone(connection, String.join("\n;", texts()));
+    }
+    String sql = String.join("\n;", texts());
+    boolean mayRead = kinds.contains(Kind.ORDINARY) && !SqlPieces.isControl(sql);
+    if (mayRead) {
+      LastingCalls.requireNone(connection, sql);
+      awaitsDurable = LastingCalls.hasFoundScript(executor);
     }
     boolean commitsItself =
         isIdle
             && connection.getAutoCommit()
             && !kinds.isEmpty()
             && kinds.stream().allMatch(Kind.ORDINARY::equals);
-    return commitsItself ? sendInOwnTransaction() : null;
+    return commitsItself ? sendInOwnTransaction() : awaitsDurable ? onceDurable(proceed()) : null;
   }
 
   private List<Kind> kinds() throws ReflectiveOperationException {
@@ -230,7 +237,7 @@ final class SelfCommits {
   private Object sendInOwnTransaction() throws SQLException, ReflectiveOperationException {
     try (Permit.Scope ending = this::rollBackTheRest) {
       begin(connection);
-      Object result = proceedWithoutCursor();
+      Object result = onceDurable(proceedWithoutCursor());
       OpenEffect effect = effectWithTickets();
       if (effect != null) {
         PlainCommit.commit(connection, effect.guard(), effect.tickets(), true);
@@ -251,6 +258,17 @@ final class SelfCommits {
       // No such command stores a value that it is given, but another in its string could.
       return proceed();
     }
+  }
+
+  /** Keeps a result back until no crash or failover can take away a row that it may show. */
+  private Object onceDurable(Object result) throws SQLException, ReflectiveOperationException {
+    if (awaitsDurable && CommitHooks.isOpen(CommitHooks.executorOf(connection))) {
+      try (Permit.Scope own = PlainCommit.sending();
+          Statement await = connection.createStatement()) {
+        await.execute("SELECT fenceline_guard.await_durable(false)");
+      }
+    }
+    return result;
   }
 
   private void rollBackTheRest() {

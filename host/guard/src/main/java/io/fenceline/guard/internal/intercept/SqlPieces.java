@@ -23,10 +23,21 @@ final class SqlPieces {
       Pattern.compile("(?i)\\b(?:begin|start|commit|end|rollback|abort|prepare)\\b");
   private static final Pattern TOKEN = Pattern.compile("/\\*|\\*/|--|[\\r\\n]|[\\w$]+|\\S");
 
+  /** These call nothing, and some must come before a transaction's first query. */
+  private static final Pattern CONTROL =
+      Pattern.compile(
+          "(?is)(?:(?:\\s|--[^\\n]*+|(?>/\\*.*?\\*/))*+"
+              + "(?:abort|begin|lock|release|reset|rollback|savepoint|set|show|start)\\b[^;]*+[;\\s]*+)++");
+
   /** As many as {@code COMMIT WORK AND CHAIN} has. */
   private static final int WORDS = 4;
 
   private SqlPieces() {}
+
+  /** Whether the text only controls the transaction and its settings. */
+  static boolean isControl(String sql) {
+    return CONTROL.matcher(sql).matches();
+  }
 
   /**
    * The driver finds where each statement ends. A text that has only ordinary statements may be

@@ -65,8 +65,9 @@ Interceptors saw a revoked job as a null value. Dropping it before them would al
 commit. So an interceptor of ours stands first and takes it out, and it is put back after theirs have run.
 
 ## Destroying a key
-The command has no guard and cannot reach the stores, so components count and the command judges their files. A value
-needs its key unless it is proved revoked, which covers held, damaged and foreign ones. A count made before the ring had a
+The command has no guard and cannot reach the stores, so components count and the command judges their files. The first
+version left revoked values out of the count. A tester, a model, showed that a consumer then waits at one for good, since
+without the key nothing proves it revoked. So every value counts. A count made before the ring had a
 later key is refused. Nothing can show that a writer with an old ring will not write afterwards.
 
 ## Valkey

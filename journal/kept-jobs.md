@@ -34,12 +34,19 @@ are named too. `BacklogTest` held every tenth of 100,000 jobs and crashed the ow
 - A task's late acknowledgement can have a higher offset than a kept job that is running again. Such a job counts as
   finished only by a commit that names it, a later kept job, or a record that was not yet read when it was given out.
 - An error handler's seek to a failed job must not repeat days of finished ones, but an application's own seek must.
-  A seek counts as the former only if it is at or just after a kept job.
+  A seek counts as the former only if it is at or just after a kept job. Within the last poll it takes back only
+  that poll.
+- The commit that followed a job's keeping can arrive during its later run. One seed in 1,500 lost a job that way.
 - A pause seeks back and forward again without reading, so a seek takes effect only at the next poll.
 - Asking Kafka for the position after a poll was dropped: a wake-up there would lose the poll's records.
 
 The random test passed at once, which proved little: three of four bugs planted in `Backlog` and `KeptSummary` survived
 it. Its storms soon named every app, and it planned before every poll. It now catches all four. `kept.pml` has the rules.
+
+Three more faults came after that. Spring commits only its highest offset, so with tasks no commit named a kept job,
+and the lag stayed at up to 833 of 2,600 jobs. The starter now reports each call's end itself. A lift waited as long as
+the last replay had taken, which is now the rule only for retries. And a queued task waited out its hold on its pool's
+thread, which reading the code showed.
 
 ## Which refusals are ours
 A list of exception types would miss the next one, so `Objections` goes by the class that made the exception, and for SQL

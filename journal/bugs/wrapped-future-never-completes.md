@@ -19,14 +19,18 @@ and refused the wrapper.
 A task counts as a future's if it is given to the executor from inside one of the JDK's methods that submit a future,
 however it is wrapped. So it does if it holds a future in a field of the type `Runnable`, through any number of wrappers.
 
-## Why a part is open
-
 A future that the application makes itself, or that is passed on later, shows neither sign if a wrapper keeps it in a
 collection. Searching all that a task refers to was not built: it would find unrelated futures, and start the code of
-revoked jobs. Letting every task run until its first write would do that too. The design that is left is for the guard to
-remember each future of a job, and to fail them all when one of its tasks is refused.
+revoked jobs. Letting every task run until its first write would do that too. So the guard tells a job of
+each `FutureTask` that it makes. Once a task's refusal has spoiled the job, those are run, which refuses their code.
+
+## Why a part is open
+
+A `CompletableFuture`'s task that an executor keeps in a queue of its own, and passes on later, has no such hook. The
+refused task there is the executor's own loop, so its other tasks are stuck too.
 
 ## Test
 
 `OffsetsIT.aRefusedTasksFutureCompletesBehindAWrappingExecutor` and `andBehindOneThatKeepsItInAList` each failed without
-its fix. `evenIfTheApplicationMadeTheFutureItself` is an expected failure.
+its fix. `evenIfTheApplicationMadeTheFutureItself` was an expected failure until then.
+`orAnExecutorPassesAStagesTaskOnLater` is the one for what is open.

@@ -78,8 +78,7 @@ public final class KeyRingCommands {
 
   @Command(
       name = "destroy",
-      description =
-          "Removes a key, if each store's census shows that no live or held value needs it.")
+      description = "Removes a key, if each store's census shows that no value needs it.")
   static final class Destroy extends OnRing {
     @Parameters(index = "1", paramLabel = "KEY", description = "The key's id.")
     String key = "";

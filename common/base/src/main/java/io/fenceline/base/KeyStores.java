@@ -41,7 +41,7 @@ public final class KeyStores {
    * A census's text.
    *
    * @param newest the key that new values got when the count began
-   * @param needed for each key, how many values that are not revoked have it
+   * @param needed for each key, how many values have it
    */
   public static String census(long newest, Map<Long, Long> needed) {
     HexFormat hex = HexFormat.of();

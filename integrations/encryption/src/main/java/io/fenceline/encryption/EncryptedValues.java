@@ -98,7 +98,7 @@ public final class EncryptedValues {
 
   /** Begins a count of the keys that one store needs. */
   public KeyCensus census() {
-    return new KeyCensus(this, ring.newest().id());
+    return new KeyCensus(ring.newest().id());
   }
 
   private static Unopened unopened(Refused why, Reason ifRevoked, List<Ticket> own) {

@@ -6,15 +6,15 @@ import java.util.TreeMap;
 
 /**
  * Counts the values of one store that need each key, for {@code fenceline keyring destroy}. A value
- * needs its key unless it is proved to be revoked. One thread uses it.
+ * needs its key even if it is revoked, since without it no reader or purger could tell. One thread
+ * uses it.
  */
 public final class KeyCensus {
-  private final EncryptedValues values;
+
   private final long newest;
   private final Map<Long, Long> needed = new TreeMap<>();
 
-  KeyCensus(EncryptedValues values, long newest) {
-    this.values = values;
+  KeyCensus(long newest) {
     this.newest = newest;
   }
 
@@ -23,11 +23,9 @@ public final class KeyCensus {
    *
    * @throws IllegalStateException if a later release wrote it, so that its key is not known
    */
-  public void count(byte[] stored, byte[] context) {
+  public void count(byte[] stored) {
     try {
-      if (!values.isRevoked(stored, context)) {
-        needed.merge(Envelope.keyOf(stored), 1L, Long::sum);
-      }
+      needed.merge(Envelope.keyOf(stored), 1L, Long::sum);
     } catch (Unopened namesNoKey) {
       if (namesNoKey.reason() != Unopened.Reason.DAMAGED) {
         throw new IllegalStateException(

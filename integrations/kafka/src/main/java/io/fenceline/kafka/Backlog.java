@@ -71,6 +71,9 @@ final class Backlog {
   /** The jobs of the last poll that had any. Only these can be kept. */
   private List<QueuedJob> given = List.of();
 
+  /** Those of them before this offset had been kept. */
+  private long newFrom;
+
   /** The {@link QueuedJob#apps} of every kept job. */
   private final BitSet apps = new BitSet();
 
@@ -108,14 +111,17 @@ final class Backlog {
   private boolean isInUse;
 
   private boolean isReplaying;
-  private long replayedSinceNanos;
-  private long restUntilNanos;
+
+  /** When {@link #isReplaying} last changed. */
+  private long changedAtNanos;
+
+  private long lastReplayNanos;
   private long retryAtNanos;
   private long retryNanos;
 
   /** If this consumer has kept jobs here before, its owner may still have commits from then. */
   Backlog(long nowNanos, boolean hasKeptBefore) {
-    restUntilNanos = nowNanos;
+    changedAtNanos = nowNanos;
     isInUse = hasKeptBefore;
   }
 
@@ -181,6 +187,7 @@ final class Backlog {
    */
   BitSet admit(List<QueuedJob> jobs, boolean isFull) {
     foundAt(jobs.get(0).offset());
+    long seenBefore = seen;
     BitSet admitted = new BitSet(jobs.size());
     List<QueuedJob> giving = new ArrayList<>(jobs.size());
     for (int i = 0; i < jobs.size(); i++) {
@@ -192,7 +199,10 @@ final class Backlog {
         giving.add(job);
       }
     }
-    given = giving.isEmpty() ? given : giving;
+    if (!giving.isEmpty()) {
+      given = giving;
+      newFrom = seenBefore;
+    }
     return admitted;
   }
 
@@ -235,8 +245,13 @@ final class Backlog {
     if (index < 0) {
       return false;
     }
+    forgetIfEmpty();
     for (QueuedJob job : given.subList(index, given.size())) {
       if (job.lane() == given.get(index).lane()) {
+        if (job.offset() >= newFrom && laneOf(job) == null && lastLoanAt(job.offset()) < 0) {
+          // The owner still commits it, and that commit must not pass for that of its later run.
+          lent.add(new Loan(job, job.offset()));
+        }
         park(job).waitFor(hold);
       }
     }
@@ -266,8 +281,7 @@ final class Backlog {
     seen = Math.max(offset, done);
     for (Loan loan : lent) {
       if (loan.job().offset() >= offset) {
-        Lane lane = park(loan.job());
-        lane.state = lane.state == State.OPEN ? State.DUE : lane.state;
+        giveAgain(loan.job());
       }
     }
     lent.removeIf(loan -> loan.job().offset() >= offset);
@@ -279,8 +293,11 @@ final class Backlog {
    * there, or calls {@link #stayAt}.
    */
   long plan(long nowNanos, Predicate<Ticket> isHeld, boolean isFull) {
-    boolean mayWake = !isReplaying && nowNanos - restUntilNanos >= 0;
-    boolean mayRetry = mayWake && retryNanos > 0 && nowNanos - retryAtNanos >= 0;
+    long restedNanos = isReplaying ? -1 : nowNanos - changedAtNanos;
+    // Retries may go on for ever, so they leave new jobs at least half of the time.
+    boolean mayRetry =
+        restedNanos >= lastReplayNanos && retryNanos > 0 && nowNanos - retryAtNanos >= 0;
+    boolean mayWake = restedNanos >= Math.min(lastReplayNanos, FIRST_RETRY_NANOS);
     boolean anyRefused = false;
     long target = Long.MAX_VALUE;
     for (var all = lanes.values().iterator(); all.hasNext(); ) {
@@ -315,14 +332,12 @@ final class Backlog {
     return cursor;
   }
 
-  /** New jobs get at least half of the time, however often old ones fall due. */
   private void paceReplays(long nowNanos, boolean replays) {
-    if (replays && !isReplaying) {
-      replayedSinceNanos = nowNanos;
-    } else if (!replays && isReplaying) {
-      restUntilNanos = nowNanos + (nowNanos - replayedSinceNanos);
+    if (replays != isReplaying) {
+      lastReplayNanos = nowNanos - changedAtNanos;
+      changedAtNanos = nowNanos;
+      isReplaying = replays;
     }
-    isReplaying = replays;
   }
 
   /** Takes in a seek of the owner's to a known offset, and returns the consumer's position. */
@@ -340,10 +355,20 @@ final class Backlog {
     cursor = position;
   }
 
-  /** Takes the owner's word that it has finished what it was given before this offset. */
+  /** As {@link #noteFinished}, for a commit that goes to the broker. */
   void finish(long offset) {
+    noteFinished(offset);
+    isInUse &= offset != seen || cursor != seen || !isEmpty();
+  }
+
+  /** Takes the owner's word that it has finished what it was given before this offset. */
+  void noteFinished(long offset) {
     // A commit may have been made for a job that was given before the consumer went back.
-    int named = lastLoanAt(offset - 1);
+    int named = 0;
+    while (named < lent.size() && lent.get(named).job().offset() != offset - 1) {
+      named++;
+    }
+    named = named < lent.size() ? named : -1;
     List<Loan> left = new ArrayList<>();
     for (int i = 0; i < lent.size(); i++) {
       Loan loan = lent.get(i);
@@ -360,7 +385,6 @@ final class Backlog {
     resumePoint = named >= 0 ? offset : offset > done ? NONE : resumePoint;
     asked = offset;
     done = Math.max(done, Math.min(offset, seen));
-    isInUse &= offset != done || cursor != seen || !isEmpty();
   }
 
   /** Whether the group's offset could move on with no word from the owner. */
@@ -397,9 +421,34 @@ final class Backlog {
 
   private void moveTo(long position) {
     lanes.values().forEach(this::close);
-    takeBack(position);
+    if (indexOf(position) >= 0 || indexOf(position - 1) >= 0) {
+      takeBackFromLastPoll(position);
+    } else {
+      takeBack(position);
+    }
     seen = cursor <= seen ? Math.max(seen, position) : seen;
     cursor = position;
+  }
+
+  /** It repeats no job of an earlier poll, whose late commit would pass for that of the repeat. */
+  private void takeBackFromLastPoll(long offset) {
+    for (QueuedJob job : given) {
+      int loan = job.offset() < offset ? -1 : lastLoanAt(job.offset());
+      if (loan >= 0 || (job.offset() >= offset && job.offset() < newFrom)) {
+        giveAgain(job);
+      }
+      if (loan >= 0) {
+        lent.remove(loan);
+      }
+    }
+    seen = Math.min(seen, Math.max(offset, newFrom));
+    done = Math.min(done, seen);
+    dropInheritedIfRead();
+  }
+
+  private void giveAgain(QueuedJob job) {
+    Lane lane = park(job);
+    lane.state = lane.state == State.OPEN ? State.DUE : lane.state;
   }
 
   /** There is no record between the cursor and this offset that has yet to be judged. */
@@ -426,15 +475,19 @@ final class Backlog {
   }
 
   private Lane park(QueuedJob job) {
-    if (isEmpty()) {
-      apps.clear();
-      summary = new KeptSummary();
-    }
+    forgetIfEmpty();
     note(job);
     Lane lane = lanes.computeIfAbsent(job.lane(), key -> new Lane());
     lane.from = Math.min(lane.from, job.offset());
     lane.last = Math.max(lane.last, job.offset());
     return lane;
+  }
+
+  private void forgetIfEmpty() {
+    if (isEmpty()) {
+      apps.clear();
+      summary = new KeptSummary();
+    }
   }
 
   private void note(QueuedJob job) {

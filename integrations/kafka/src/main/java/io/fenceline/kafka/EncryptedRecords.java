@@ -142,7 +142,7 @@ public final class EncryptedRecords {
     return values.census();
   }
 
-  static byte[] contextOf(byte @Nullable [] key) {
+  private static byte[] contextOf(byte @Nullable [] key) {
     var context = ByteBuffer.allocate(CONTEXT.length + sizeOf(key)).put(CONTEXT);
     put(context, key);
     return context.array();

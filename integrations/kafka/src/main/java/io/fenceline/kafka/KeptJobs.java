@@ -134,6 +134,14 @@ public final class KeptJobs<K, V> {
     return backlogOf(partition).hasPassed(offset);
   }
 
+  /** As a commit, for an owner that leaves out a commit which is below an earlier one. */
+  public void finish(TopicPartition partition, long offset) {
+    Backlog backlog = backlogs.get(partition);
+    if (backlog != null && backlog.isInUse()) {
+      backlog.noteFinished(offset);
+    }
+  }
+
   boolean areWaiting() {
     return lanes > 0;
   }

@@ -69,7 +69,7 @@ public final class TopicCensus {
     Header mark = record.headers().lastHeader(EncryptedRecords.HEADER);
     byte[] stored = mark == null ? null : record.value() != null ? record.value() : mark.value();
     if (stored != null) {
-      census.count(stored, EncryptedRecords.contextOf(record.key()));
+      census.count(stored);
     }
   }
 }

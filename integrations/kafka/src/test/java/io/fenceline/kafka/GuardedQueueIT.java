@@ -1022,7 +1022,7 @@ class GuardedQueueIT {
   }
 
   @Test
-  void aCensusCountsTheLiveAndHeldRecordsOfEachKey() throws Exception {
+  void aCensusCountsRevokedRecordsTooSinceAReaderWouldWaitAtThem() throws Exception {
     for (String patient : List.of("live", "held", "dead")) {
       Ticket ticket = cluster.grant(patient, topic);
       producer.sendAll(
@@ -1032,7 +1032,12 @@ class GuardedQueueIT {
     cluster.revoke("dead", topic);
     var unused = hold("held");
     var config = Map.of("bootstrap.servers", kafka.address());
-    assertThat(TopicCensus.of(guard, config, topic).text()).endsWith(" 6\nend\n").hasLineCount(4);
+    assertThat(TopicCensus.of(guard, config, topic).text())
+        .endsWith(
+            " "
+                + Topics.raw(kafka, topic).stream().filter(each -> !Jobs.isDeletion(each)).count()
+                + "\nend\n")
+        .hasLineCount(4);
     assertThatThrownBy(() -> TopicCensus.of(guard, config, "mistyped"))
         .hasMessage("there is no topic mistyped");
   }

@@ -164,7 +164,7 @@ public final class GuardedValkey {
     KeyCensus census = values.census();
     var unused =
         sweep(page -> {
-          page.forEach(each -> census.count(each.value(), each.key()));
+          page.forEach(each -> census.count(each.value()));
           return page.size();
         });
     return census;

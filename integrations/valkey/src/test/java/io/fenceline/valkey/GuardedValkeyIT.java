@@ -172,6 +172,8 @@ class GuardedValkeyIT {
     assertThat(leased(() -> store.putAll(latest, Duration.ofHours(1)))).isEmpty();
     put(store, "dead", value("dead", "secret"));
     cluster.revoke("dead", prefix);
+    byte[] deadKey = (prefix + "dead").getBytes(ISO_8859_1);
+    byte[] backup = plain.get(deadKey);
     long hold = hold("held");
     var goesOn = new AtomicBoolean(true);
     var writers =
@@ -190,6 +192,7 @@ class GuardedValkeyIT {
       Path census = KeyStores.add(file, "valkey");
       KeyRingFile.addKey(file);
       ring.update(KeyRingFile.read(file));
+      assertThat(store.purge()).isOne();
       String onlyTheHeld = oldKey + " 1\n";
       Wait.until(
           "the rewrite",
@@ -215,6 +218,7 @@ class GuardedValkeyIT {
           .isEqualTo(new String(each.getValue().uncheckedValue(), ISO_8859_1));
     }
     assertThat(plain.ttl(prefix + "held")).isPositive();
+    plain.set(deadKey, backup);
     assertThatThrownBy(() -> read(store, "dead"))
         .hasMessageContaining("its key " + oldKey + " is not in");
   }

@@ -132,8 +132,14 @@ public final class HandOff {
       } catch (Refused refused) {
         // A thread that is inside an effect must not wait, as that effect's deadline is near too.
         boolean mayWait = !started.get() && Permit.current() == null && !isParentStuck();
-        if (!mayWait || refused.reason() == Refused.Reason.REVOKED || !awaitLease()) {
+        if (!mayWait
+            || refused.reason() == Refused.Reason.REVOKED
+            || isKeptBy(owner, refused)
+            || !awaitLease()) {
           tell(owner, refused);
+          if (!started.get() && owner instanceof TaskOwner answerable) {
+            answerable.taskNeverStarted();
+          }
           throw refused.unchecked();
         }
       }
@@ -148,6 +154,14 @@ public final class HandOff {
     return isTime && owner instanceof TaskOwner answerable
         ? answerable.enterTask(tickets)
         : () -> {};
+  }
+
+  /** A hold may last for days, so a task whose job will run again does not keep its thread. */
+  private boolean isKeptBy(@Nullable Object ofRun, Refused why) {
+    return why.isHeld()
+        && ofRun instanceof TaskOwner answerable
+        && answerable.equals(owner)
+        && answerable.answersForEveryTask();
   }
 
   private static void tell(@Nullable Object owner, @Nullable Refused why) {

@@ -5,6 +5,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.NestedPermit;
 import java.util.List;
+import java.util.concurrent.RunnableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,14 @@ public interface TaskOwner {
    *     keep it, so that it is collected along with a task that will never run.
    */
   Runnable taskGiven();
+
+  /** A future has been made of a task, whose refusal completes it if anything runs it. */
+  default void futureMade(RunnableFuture<?> future) {}
+
+  /**
+   * Follows {@link #taskRefused} for a task that has run nothing, and so no future that it wraps.
+   */
+  default void taskNeverStarted() {}
 
   /** Called on a task's thread, for as long as it runs under these tickets. */
   Permit.Scope enterTask(List<Ticket> tickets);

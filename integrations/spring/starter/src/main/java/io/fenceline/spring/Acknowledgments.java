@@ -99,6 +99,7 @@ final class Acknowledgments {
   /** Says that each job has run or is revoked. */
   void finish(Map<TopicPartition, Turn> newest) {
     if (container == null) {
+      call.ended();
       return;
     }
     if (hasRun()) {
@@ -135,6 +136,7 @@ final class Acknowledgments {
       return null;
     }
     call.acknowledging();
+    call.ended();
     // A revoked task's thread is being interrupted, and the container's queue would refuse it.
     try (Permit.Scope calm = Integration.uninterrupted()) {
       target().acknowledge();

@@ -243,6 +243,7 @@ final class HeldOffsets implements MethodInterceptor {
     membership.watch();
     commitDue();
     Map<TopicPartition, Long> waysBack = redeliveries.waysBack();
+    redeliveries.takeFinished(kept == null ? (partition, offset) -> {} : kept::finish);
     if (kept != null) {
       waysBack.forEach(kept::takeBack);
     }

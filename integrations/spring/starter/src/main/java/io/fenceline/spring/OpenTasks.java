@@ -1,6 +1,8 @@
 package io.fenceline.spring;
 
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OpenTasks {
   private final Set<End> open = Collections.newSetFromMap(new WeakHashMap<>(1));
+  private final Set<Runnable> futures = Collections.newSetFromMap(new WeakHashMap<>(1));
   private boolean abandoned;
   private boolean outliveCall;
 
@@ -42,6 +45,26 @@ final class OpenTasks {
     End end = new End();
     open.add(end);
     return end;
+  }
+
+  synchronized void addFuture(Runnable future) {
+    futures.add(future);
+  }
+
+  /**
+   * Ends with a refusal each future that has not started. A task that was refused may have been the
+   * wrapper of any of them, which nothing else would then run.
+   */
+  void refuseFutures() {
+    List<Runnable> waiting;
+    synchronized (this) {
+      waiting = new ArrayList<>(futures);
+      futures.clear();
+    }
+    if (!waiting.isEmpty()) {
+      abandon();
+      waiting.forEach(Runnable::run);
+    }
   }
 
   /** Says that the call has returned. From now on no task starts while this is in doubt. */

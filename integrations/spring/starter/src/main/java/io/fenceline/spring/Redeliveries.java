@@ -5,11 +5,13 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.commons.logging.Log;
@@ -60,7 +62,24 @@ final class Redeliveries {
     /** The highest offset that another thread has acknowledged, until the container commits it. */
     long queued = -1;
 
+    /** The offset after the highest job whose call has ended well, and how much of it was told. */
+    long ended = -1;
+
+    long told = -1;
+
+    /** The same for each call that ended below that, as one of kept jobs does. */
+    final Set<Long> endedBelow = new LinkedHashSet<>();
+
     volatile long backTo = NEVER;
+
+    /** The job before this offset runs again, so what its earlier call left must not finish it. */
+    void forgetEnd(long offset) {
+      endedBelow.remove(offset);
+      ended = ended == offset ? offset - 1 : ended;
+      if (wanted != null && wanted.offset() == offset) {
+        wanted = new OffsetAndMetadata(offset - 1, wanted.metadata());
+      }
+    }
 
     /**
      * The container queues other threads' acknowledgements, but may commit its own thread's at
@@ -139,6 +158,7 @@ final class Redeliveries {
       if (record.offset() <= progress.pass.highest) {
         // After a seek, what was committed before may be past jobs that are to run again.
         progress.pass.asked = null;
+        progress.pass.forgetEnd(record.offset() + 1);
       }
       progress.pass.highest = Math.max(progress.pass.highest, record.offset());
       call.places.put(partition, new Place(progress, progress.pass, record.offset()));
@@ -257,6 +277,28 @@ final class Redeliveries {
         .anyMatch(progress -> progress.limit() != NEVER || progress.pass.wanted != null);
   }
 
+  /**
+   * Tells of each offset before which a call and its tasks have finished. The container's commits
+   * do not, since it keeps only the highest.
+   */
+  synchronized void takeFinished(ObjLongConsumer<TopicPartition> finished) {
+    partitions.forEach((partition, progress) -> {
+      Pass pass = progress.pass;
+      long limit = progress.limit();
+      for (var ends = pass.endedBelow.iterator(); ends.hasNext(); ) {
+        long end = ends.next();
+        if (end <= limit) {
+          finished.accept(partition, end);
+          ends.remove();
+        }
+      }
+      if (Math.min(limit, pass.ended) > pass.told) {
+        pass.told = Math.min(limit, pass.ended);
+        finished.accept(partition, pass.told);
+      }
+    });
+  }
+
   /** Where each partition must go back to. */
   synchronized Map<TopicPartition, Long> waysBack() {
     Map<TopicPartition, Long> ways = new HashMap<>();
@@ -305,6 +347,20 @@ final class Redeliveries {
         synchronized (Redeliveries.this) {
           for (Place place : places.values()) {
             place.pass().queued = Math.max(place.pass().queued, place.last() + 1);
+          }
+        }
+      }
+    }
+
+    /** Says that it has returned, and has been acknowledged if its listener does that by hand. */
+    void ended() {
+      synchronized (Redeliveries.this) {
+        for (Place place : places.values()) {
+          if (place.last() < place.pass().ended) {
+            place.pass().endedBelow.add(place.last() + 1);
+          } else {
+            place.pass().ended = place.last() + 1;
+            place.pass().told = Math.min(place.pass().told, place.last());
           }
         }
       }

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RunnableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.aopalliance.intercept.MethodInvocation;
@@ -126,6 +127,20 @@ public final class Work {
     public void taskRefused(Refused why) {
       if (work.isForListener() && !recurs) {
         work.refused(why);
+      }
+    }
+
+    @Override
+    public void taskNeverStarted() {
+      if (!recurs && work.isPartOfJob() && work.outermost().spoiledBy != null) {
+        work.outermost().tasks.refuseFutures();
+      }
+    }
+
+    @Override
+    public void futureMade(RunnableFuture<?> future) {
+      if (!recurs && work.isPartOfJob()) {
+        work.outermost().tasks.addFuture(future);
       }
     }
 
@@ -564,6 +579,7 @@ public final class Work {
       Refused why = Refused.leaseExpired("the task's job will be delivered again");
       // A batch may have jobs of partitions that have not gone back yet.
       refused(why);
+      outermost().tasks.refuseFutures();
       throw why.unchecked();
     }
   }

@@ -190,7 +190,9 @@ record HookPoint(
               .onExit(ProcessHooks::started),
           tasks("java/lang/Thread", "<init>"),
           tasks("java/lang/VirtualThread", "<init>"),
-          tasks(CONCURRENT + "FutureTask", "<init>"),
+          at(CONCURRENT + "FutureTask", "<init>")
+              .onEnter(Operand.ARGUMENT, TaskHooks::makingFuture),
+          at(CONCURRENT + "FutureTask", "<init>").afterwards(TaskHooks::madeFuture),
           at(CONCURRENT + "AbstractExecutorService", "submit")
               .onEnter(Operand.ARGUMENT, TaskHooks::submitting),
           // Guava's, by the end of its name, since many libraries carry a renamed copy.

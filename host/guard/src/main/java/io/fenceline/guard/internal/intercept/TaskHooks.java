@@ -15,7 +15,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Delayed;
 import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.RunnableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.BaseStream;
@@ -58,6 +60,9 @@ final class TaskHooks {
         }
       };
 
+  /** The owner of the task of which this thread is making a future. */
+  private static final ThreadLocal<@Nullable TaskOwner> MAKING = new ThreadLocal<>();
+
   private TaskHooks() {}
 
   private static boolean isTask(Class<?> type) {
@@ -75,6 +80,24 @@ final class TaskHooks {
       return TaskWrapper.awaited(task, null);
     }
     return task != null && isHandedOff(task) ? TaskWrapper.of(task) : task;
+  }
+
+  static @Nullable Object makingFuture(@Nullable Object unused, @Nullable Object task) {
+    Object carried = handingOff(null, task);
+    if (carried != null && task != null && carried.getClass() != task.getClass()) {
+      MAKING.set(TaskOwner.of(Permit.current()));
+    }
+    return carried;
+  }
+
+  static void madeFuture(@Nullable Object made) {
+    TaskOwner owner = MAKING.get();
+    if (owner != null) {
+      MAKING.remove();
+      if (made instanceof RunnableFuture<?> future && !(made instanceof Delayed)) {
+        owner.futureMade(future);
+      }
+    }
   }
 
   /** A {@code HandOff} of a function cannot know how often it is to be called, but a stage does. */

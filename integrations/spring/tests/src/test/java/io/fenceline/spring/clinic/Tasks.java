@@ -5,6 +5,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.HandOff;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -122,6 +123,7 @@ class Tasks {
   @KafkaListener(id = "${topic}-wraps", topics = "${topic}-wraps", autoStartup = "false")
   @KafkaListener(id = "${topic}-hides", topics = "${topic}-hides", autoStartup = "false")
   @KafkaListener(id = "${topic}-buries", topics = "${topic}-buries", autoStartup = "false")
+  @KafkaListener(id = "${topic}-defers", topics = "${topic}-defers", autoStartup = "false")
   void queueWrapped(ConsumerRecord<String, String> job) {
     if (job.value() == null) {
       queue(job);
@@ -147,9 +149,12 @@ class Tasks {
       Clinic.say("took " + job.key());
       return;
     }
+    List<Runnable> later = new ArrayList<>();
+    Executor first = job.topic().endsWith("defers") ? later::add : outer;
     var unused =
-        CompletableFuture.runAsync(() -> Clinic.say("ran " + job.key()), outer)
+        CompletableFuture.runAsync(() -> Clinic.say("ran " + job.key()), first)
             .whenComplete((none, failure) -> Clinic.say("completed " + job.key()));
+    later.forEach(outer::execute);
     Clinic.say("took " + job.key());
   }
 

@@ -203,9 +203,14 @@ class OffsetsIT extends ClinicWithBroker {
   }
 
   @Test
-  @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
   void evenIfTheApplicationMadeTheFutureItself() throws Exception {
     assertRefusedFutureCompletes(Boot.BOOT4, "buries");
+  }
+
+  @Test
+  @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
+  void orAnExecutorPassesAStagesTaskOnLater() throws Exception {
+    assertRefusedFutureCompletes(Boot.BOOT4, "defers");
   }
 
   private static void assertRefusedFutureCompletes(Boot boot, String name) throws Exception {
@@ -467,6 +472,32 @@ class OffsetsIT extends ClinicWithBroker {
     site.lift(hold);
     app.child.await("the lift", () -> app.get(cached, viewer).statusCode() == 200);
     assertThat(app.get(cached, viewer).body()).isEqualTo("of-" + patient.id());
+  }
+
+  @Test
+  void aQueuedTaskWhoseJobIsHeldBlocksNoOtherAndLeavesNoLag() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    String topic = newTopic(Boot.BOOT4, "queues");
+    Patient held = site.patient();
+    Patient free = site.patient();
+    broker.send(topic, topic + "-first", null, null);
+    queue(topic, held, "job");
+    queue(topic, free, "job");
+    listen(Boot.BOOT4, topic);
+    try {
+      app.awaitSaid("took " + free.id());
+      long hold = site.hold(held);
+      site.open(topic + "-first");
+      app.awaitSaid("at " + free.id());
+      app.child.await("the other job's second turn", () -> app.said("took " + free.id()) > 1);
+      site.lift(hold);
+      app.child.await("the held job's second turn", () -> app.said("took " + held.id()) > 1);
+    } finally {
+      site.open(held.id());
+      site.open(free.id());
+    }
+    awaitCommitted(Boot.BOOT4, topic, 3);
+    assertThat(app.said("ran " + held.id())).isOne();
   }
 
   @Test

@@ -17,7 +17,7 @@ import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamWriter;
 import org.junit.jupiter.api.Test;
 
-/** What the guard should do and does not yet. Each is among the README's known issues. */
+/** What the guard should do and does not yet. Each is among the known issues. */
 class OpenBugsIT extends OnCluster {
   private static final String SECRET = "secret";
 

@@ -51,17 +51,11 @@ class OverloadIT {
     for (String other : List.of("grants", "lookups")) {
       assertThat(report.get(other).fieldNames())
           .toIterable()
-          .isSubsetOf(BareCaller.DONE, BareCaller.REFUSED);
-      assertThat(refusedShare(report.get(other)))
-          .as("%s give way to batches of revokes", other)
-          .isGreaterThanOrEqualTo(refusedShare(report.get("batches")));
+          .as("single %s keep their share beside batches of revokes", other)
+          .containsExactly(BareCaller.DONE);
+      assertThat(report.get(other).at("/done/calls").asInt()).isEqualTo(5 * 100);
     }
     assertThat(report.get("looks_without_lease").asInt()).isZero();
-  }
-
-  private static double refusedShare(JsonNode outcomes) {
-    double refused = outcomes.path(BareCaller.REFUSED).path("calls").asInt();
-    return refused / (refused + outcomes.path(BareCaller.DONE).path("calls").asInt());
   }
 
   private JsonNode run(int rate) throws Exception {

@@ -35,7 +35,8 @@ The walk that [frees numbers](reusing-numbers.md) then packs the rest.
 Three nodes of 0.4.0 with 400,000 grants were upgraded one by one under 200 revokes and 100 grants a second. All 15,440
 revokes and 7,720 grants were read back. The last step stalled acceptance for 2.5 s, of which 1 s is the known wait for
 an older node, and five gaps of 0.3 to 0.7 s followed. The walk had begun at once, in cold code, so I suspect it. It now waits
-30 s after an upgrade, and takes at most a fifth of the core's time. That run was not repeated.
+30 s after an upgrade, and takes at most a fifth of the core's time. In a second run, with the agents and guards of 0.4.0, the stall
+was 2.2 s and one gap followed. The upgrade cost no work, every request was read back, and receipts took 7 / 63 ms in the 45 s in which the walk was due.
 
 ## No disk on the core's thread
 Grants now read their patients ahead, as revokes did, and a lookup has another thread touch its rows first. The core

@@ -12,8 +12,13 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.shm.FdBundle;
 import io.fenceline.guard.sink.HandOff;
+import io.fenceline.protocol.pb.Report;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -162,6 +167,28 @@ class HostIT extends OnLiveHost {
     awaitOutcome(component, held, Outcome.ACKNOWLEDGED);
     assertThat(host.agent().status().generation()).isEqualTo(generation);
     assertThat(host.agent().status().incarnation()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aComponentThatExitsJustAfterItsBytesWereReadHoldsNoReceipt(boolean closesGuard)
+      throws Exception {
+    Worker worker = host.worker("w").leased();
+    Path path = scratch.resolve("reader");
+    try (var server =
+        ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+            .bind(UnixDomainSocketAddress.of(path))) {
+      worker.tell("last %s %s %b".formatted(log.ticket(1), path, closesGuard));
+      try (var reader = server.accept()) {
+        reader.read(ByteBuffer.allocate(1));
+
+        reader.write(ByteBuffer.allocate(1));
+        assertThat(worker.process.waitFor()).isZero();
+      }
+    }
+    long revoke = log.revoke(1);
+    Report report = await().until(log::report, each -> each.getThrough() == revoke);
+    assertThat(report.getLaggardsList()).isEmpty();
   }
 
   @Test

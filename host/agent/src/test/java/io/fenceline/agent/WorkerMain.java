@@ -8,15 +8,20 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Daemons;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.net.UnixDomainSocketAddress;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.example.Asker;
 
 /**
  * A component that does as it is told on standard input. A name that starts with "receiver" has no
@@ -70,6 +75,8 @@ public final class WorkerMain {
           permit =
               guard.begin(
                   Ticket.parse(words[1]), EffectOptions.receiverEnforced(Duration.ofSeconds(1)));
+      case "last" ->
+          sendAndExit(Ticket.parse(words[1]), Path.of(words[2]), Boolean.parseBoolean(words[3]));
       case "spin" -> spin(Ticket.parse(words[1]));
       case "end" -> permit.close();
       case "hang" -> guard.run(Ticket.parse(words[1]), _ -> hang());
@@ -87,6 +94,21 @@ public final class WorkerMain {
     for (int i = 0; i < 200_000; i++) {
       guard.run(ticket, _ -> {});
     }
+  }
+
+  /** Its one effect lasts until the reader has answered. */
+  @SuppressWarnings("SystemExitOutsideMain") // The exit is what is tested.
+  private void sendAndExit(Ticket ticket, Path reader, boolean closesGuard)
+      throws IOException, Refused {
+    // So that none of the guard's own looks at the socket comes before the exit.
+    Daemons.schedule(() -> new Semaphore(0).acquireUninterruptibly(), 0);
+    SocketChannel socket = SocketChannel.open(UnixDomainSocketAddress.of(reader));
+    guard.run(ticket, _ -> Asker.ask(socket));
+    if (closesGuard) {
+      guard.close();
+      Runtime.getRuntime().halt(0);
+    }
+    System.exit(0);
   }
 
   private static void hang() throws InterruptedException {

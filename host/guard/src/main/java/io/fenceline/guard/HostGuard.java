@@ -11,6 +11,7 @@ import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.gate.Mappings;
 import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Interception;
+import io.fenceline.guard.internal.intercept.UnreadBytes;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.spi.ApplicationCode;
@@ -395,6 +396,7 @@ final class HostGuard implements Guard {
     try {
       guardThread.abortUnlessSending();
       SocketSink.awaitSent(this);
+      UnreadBytes.endWaitsForWhatIsRead();
     } finally {
       guardThread.close();
     }

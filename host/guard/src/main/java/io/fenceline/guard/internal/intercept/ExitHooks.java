@@ -18,6 +18,7 @@ final class ExitHooks {
   static void ended(@Nullable Object result) {
     if (started) {
       SocketSink.drainAtExit();
+      UnreadBytes.endWaitsForWhatIsRead();
     }
   }
 }

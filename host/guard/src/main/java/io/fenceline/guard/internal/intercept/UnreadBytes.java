@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Makes receipts wait for the reader of one pipe or Unix socket. The bytes are already the reader's
  * and cannot be taken back, so the wait has a limit, kills nothing, and never refuses a write.
  */
-final class UnreadBytes {
+public final class UnreadBytes {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
   private static final Duration SHORTEST_WAIT = Duration.ofMillis(1_500);
   private static final EffectOptions WAITING =
@@ -48,6 +49,9 @@ final class UnreadBytes {
 
   private static final UnreadBytes NEVER_ANY = new UnreadBytes();
   private static final WeakIdentityMap<UnreadBytes> KNOWN = new WeakIdentityMap<>();
+
+  /** Those that have a {@link #queue}. */
+  private static final Set<UnreadBytes> WATCHED = ConcurrentHashMap.newKeySet();
 
   private record Owner(Guard guard, List<Ticket> tickets) {}
 
@@ -82,6 +86,13 @@ final class UnreadBytes {
     }
   }
 
+  /**
+   * A wait that is still shown when the process ends would hold its grant's receipt for a lease.
+   */
+  public static void endWaitsForWhatIsRead() {
+    WATCHED.forEach(each -> each.endWaits(false));
+  }
+
   /** A revoke kills a child, and so ends its reading. */
   private static boolean matters(FileDescriptor descriptor) {
     try {
@@ -99,6 +110,7 @@ final class UnreadBytes {
         return;
       }
       queue = copy;
+      WATCHED.add(this);
       lookAfter(stream, copy, FIRST_POLL_NANOS);
     }
     Owner owner = new Owner(writer.guard(), writer.tickets());
@@ -127,25 +139,36 @@ final class UnreadBytes {
 
   private synchronized void look(@Nullable Object stream, LocalQueue copy, long pauseNanos) {
     // The reader sees the end only once the copy is closed too.
-    boolean isClosed = Descriptors.beneath(stream) == null;
-    writers.keySet().removeIf(writer -> isClosed || writer.remaining().isZero());
+    if (Descriptors.beneath(stream) == null) {
+      writers.clear();
+    }
+    endWaits(true);
+    if (waits.isEmpty() && writers.isEmpty()) {
+      copy.close();
+      queue = null;
+      WATCHED.remove(this);
+    } else {
+      lookAfter(stream, copy, Math.min(2 * pauseNanos, LAST_POLL_NANOS));
+    }
+  }
+
+  private synchronized void endWaits(boolean renewsOthers) {
+    LocalQueue copy = queue;
+    if (copy == null) {
+      return;
+    }
+    writers.keySet().removeIf(writer -> writer.remaining().isZero());
     writers.values().removeIf(beganNanos -> System.nanoTime() - beganNanos > WRITE_NANOS);
     boolean isRead = copy.isEmpty();
     Set<Owner> writing = new HashSet<>();
     writers.keySet().forEach(writer -> writing.add(new Owner(writer.guard(), writer.tickets())));
     for (var each = waits.entrySet().iterator(); each.hasNext(); ) {
       var wait = each.next();
-      if ((isRead && !writing.contains(wait.getKey())) || !renew(wait)) {
+      if ((isRead && !writing.contains(wait.getKey())) || (renewsOthers && !renew(wait))) {
         wait.getValue().close();
         ROOM.release(wait.getKey().tickets.size());
         each.remove();
       }
-    }
-    if (waits.isEmpty() && writers.isEmpty()) {
-      copy.close();
-      queue = null;
-    } else {
-      lookAfter(stream, copy, Math.min(2 * pauseNanos, LAST_POLL_NANOS));
     }
   }
 

@@ -257,6 +257,7 @@ class FailoverTest {
       behind.settings = options -> options.snapshotInterval(Duration.ofDays(1));
       List<String> accepted = new ArrayList<>(cluster.start().commit(6_000));
       cluster.assertAgree(cluster.nodes, accepted);
+      await().until(() -> isFit(ready.viewOf(behind)));
       cluster.isolate(ready);
       accepted.addAll(cluster.commitAmong(cluster.others(ready), 1));
       cluster.nodes.get(2).stop();

@@ -291,8 +291,9 @@ class RestartMarkTest {
     await().until(() -> stopped.log.leader().isPresent());
   }
 
-  private static Mark markOf(Node node) throws IOException {
-    return Objects.requireNonNullElse(MarkFiles.read(node.memoryFile()), Mark.getDefaultInstance());
+  private static Mark markOf(Node node) {
+    // A read that meets a write fails its checksum.
+    return await().until(() -> MarkFiles.read(node.memoryFile()), Objects::nonNull);
   }
 
   @Test

@@ -38,7 +38,7 @@ public final class ServiceJudge {
 
   private static final int SETTLING_MILLIS = 5_000;
   private static final int TRIAL_PAUSE_MILLIS = 50;
-  private static final int LOST_TRIAL_PAUSE_MILLIS = 500;
+  private static final int LONG_TRIAL_PAUSE_MILLIS = 500;
 
   /** Longer than TCP takes to send a lost packet again. */
   private static final int CLOGGED_MILLIS = 300;
@@ -193,7 +193,8 @@ public final class ServiceJudge {
       }
     }
     boolean lost = !trial.grounds().isEmpty() && !winningSinceMillis.containsColumn(rival);
-    nextTrialMillis.put(rival, nowMillis + (lost ? LOST_TRIAL_PAUSE_MILLIS : TRIAL_PAUSE_MILLIS));
+    boolean unhurried = lost || trial.grounds().equals(Set.of(Ground.AWAY));
+    nextTrialMillis.put(rival, nowMillis + (unhurried ? LONG_TRIAL_PAUSE_MILLIS : TRIAL_PAUSE_MILLIS));
     return Optional.ofNullable(verdict);
   }
 

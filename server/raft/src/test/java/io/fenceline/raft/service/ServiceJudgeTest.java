@@ -168,7 +168,7 @@ class ServiceJudgeTest {
     rivals = _ -> new Result(150, 0);
     assertThat(run(TEN_MINUTES)).isEmpty();
     rivals = _ -> new Result(45, 0);
-    assertThat(assertGoes(Ground.AWAY, 10_000, 11_000).successors()).containsExactly(member(3));
+    assertThat(assertGoes(Ground.AWAY, 10_000, 11_100).successors()).containsExactly(member(3));
   }
 
   private Verdict assertGoes(Ground ground, long leastMillis, long mostMillis) {

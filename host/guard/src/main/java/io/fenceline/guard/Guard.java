@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * }
  *
  * <p>A ticket of another cluster is bad input, like a damaged one: starting an effect under it
- * throws {@link IllegalArgumentException}.
+ * throws {@link IllegalArgumentException}, once the guard has a lease.
  */
 public interface Guard extends AutoCloseable {
   /** How many tickets all of a guard's effects may have open at once. */

@@ -66,6 +66,9 @@ class RecoverIT extends OnSite {
     Receipt unheard = client.revoke(of("receipt")).await();
     Files.write(site.file("unheard.json"), client.receiptFile(unheard.id()).get());
     Instant tooEarly = Instant.now();
+    assertThat(job(guard, new Ticket(7, 0, 0, 0)))
+        .as("with no lease, a strange ticket may be a recovered log's")
+        .isEqualTo("LEASE_EXPIRED");
 
     recover(lost -> lost.resolve("n3"), guard, old.get("stands"));
     assertThat(job(guard, old.get("before"))).isEqualTo("REVOKED");
@@ -143,6 +146,7 @@ class RecoverIT extends OnSite {
         "the host to move over",
         Site.PATIENCE,
         () -> !guard.findHeld(List.of(recovered)).isEmpty());
+    assertThat(guard.awaitLease(Site.PATIENCE)).isTrue();
   }
 
   private String tables() throws IOException {

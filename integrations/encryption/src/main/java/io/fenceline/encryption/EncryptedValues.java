@@ -49,8 +49,9 @@ public final class EncryptedValues {
       int index = guard.findRevoked(own).nextSetBit(0);
       throw unopened(index < 0 ? refused : Refused.revoked(own.get(index)), Reason.REVOKED, own);
     } catch (IllegalArgumentException bad) {
-      if (own.stream().noneMatch(guard::isForeign)) {
-        throw bad;
+      // A host with no lease may have yet to follow its cluster through a recovery.
+      if (!guard.hasLease() || own.stream().noneMatch(guard::isForeign)) {
+        throw unopened(Refused.leaseExpired(String.valueOf(bad.getMessage())), Reason.REVOKED, own);
       }
       throw new Unopened(Reason.FOREIGN, "its ticket is from another cluster", own, null);
     }

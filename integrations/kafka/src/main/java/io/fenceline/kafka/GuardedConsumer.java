@@ -521,7 +521,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
    * The jobs before the next record that is no job, so that everything happens in order. If that
    * record comes first, it is reported and there are none. Those that are kept leave the poll.
    */
-  private List<Ticketed<ConsumerRecord<K, V>>> nextJobs() {
+  private List<Ticketed<ConsumerRecord<K, V>>> nextJobs() throws Refused {
     List<Ticketed<ConsumerRecord<K, V>>> jobs = new ArrayList<>(records.size() - finished);
     try {
       for (var left = records.listIterator(finished); left.hasNext(); ) {
@@ -549,7 +549,11 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     skipped.revoked(partitionOf(record), record.offset(), Refused.revoked(ticket));
   }
 
-  private void reportNoJob(ConsumerRecord<K, V> record, IllegalArgumentException cause) {
+  private void reportNoJob(ConsumerRecord<K, V> record, IllegalArgumentException cause)
+      throws Refused {
+    if (Jobs.awaitsLease(guard, record.headers())) {
+      throw Refused.leaseExpired("only a lease tells which cluster this host serves");
+    }
     if (Jobs.isDeletion(record)) {
       skipped.deleted(record);
     } else {

@@ -52,6 +52,27 @@ public final class Jobs {
     return tickets;
   }
 
+  /**
+   * Whether a record that {@link #of} has refused must wait for a lease, and not count as another
+   * cluster's. A host with no lease may have yet to follow its cluster through a recovery.
+   */
+  public static boolean awaitsLease(Guard guard, Headers headers) {
+    Header header = headers.lastHeader(Tickets.HEADER);
+    if (header == null
+        || header.value() == null
+        || headers.lastHeader(EncryptedRecords.HEADER) != null) {
+      return false;
+    }
+    try {
+      List<Ticket> tickets =
+          marked(Ticketed.of(Tickets.parse(header.value()), true), headers).tickets();
+      // The lease may have come since the refusal.
+      return !guard.hasLease() || tickets.stream().noneMatch(guard::isForeign);
+    } catch (IllegalArgumentException damaged) {
+      return false;
+    }
+  }
+
   /** Whether it is a deletion marker: a record with neither value nor tickets. */
   public static boolean isDeletion(ConsumerRecord<?, ?> record) {
     return record.value() == null && record.headers().lastHeader(Tickets.HEADER) == null;

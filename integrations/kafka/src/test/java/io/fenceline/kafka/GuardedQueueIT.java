@@ -1230,6 +1230,32 @@ class GuardedQueueIT {
     assertThat(events).containsExactly("0 its ticket is from another cluster", "a");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHostWithoutALeaseCallsNoJobAnotherClusters(boolean batch) throws Exception {
+    Ticket ticket = cluster.grant("recovered", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b")));
+    var hasMoved = new AtomicBoolean();
+    var behind =
+        (Guard)
+            Proxy.newProxyInstance(
+                Guard.class.getClassLoader(),
+                new Class<?>[] {Guard.class},
+                (unused, method, arguments) ->
+                    switch (method.getName()) {
+                      case "isForeign" -> !hasMoved.get();
+                      case "hasLease" -> hasMoved.get();
+                      default -> method.invoke(guard, arguments);
+                    });
+    passOver = true;
+    try (var consumer = consumer(behind)) {
+      pollUntil(consumer, guard, batch, () -> consumer.isPaused() || !events.isEmpty());
+      hasMoved.set(true);
+      pollUntil(consumer, guard, batch, () -> events.size() >= 2);
+    }
+    assertThat(events).containsExactly("a", "b");
+  }
+
   /** The job waits in its serializer, or for the broker. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -15,6 +15,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Counts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -237,7 +238,9 @@ public final class GuardedValkey {
         }
       }
     }
-    throw Refused.leaseExpired("each write reached the server after its deadline");
+    Refused tooLate = Refused.leaseExpired("each write reached the server after its deadline");
+    Counts.REFUSALS.add(tooLate);
+    throw tooLate;
   }
 
   private List<byte[]> run(Script script, List<byte[]> first, List<Entry> entries) {

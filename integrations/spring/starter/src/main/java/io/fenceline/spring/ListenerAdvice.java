@@ -104,7 +104,7 @@ final class ListenerAdvice implements MethodInterceptor {
     List<Job> jobs = new ArrayList<>();
     for (ConsumerRecord<?, ?> record : records) {
       try {
-        jobs.add(jobOf(record, jobs.size()));
+        jobs.add(jobOnceLeased(call, record, jobs.size()));
       } catch (IllegalArgumentException noTicket) {
         String why = "cannot run " + place(record) + ": " + noTicket.getMessage();
         // Spring's error handlers and retry topics do not try this kind of failure again.
@@ -134,6 +134,20 @@ final class ListenerAdvice implements MethodInterceptor {
     return listener instanceof DelegatingMessageListener<?> wrapper
         && (Proxies.has(wrapper.getDelegate(), ListenerAdvice.class)
             || isAdvisedWithin(wrapper.getDelegate()));
+  }
+
+  private Job jobOnceLeased(ListenerCall call, ConsumerRecord<?, ?> record, int place) {
+    while (true) {
+      try {
+        return jobOf(record, place);
+      } catch (IllegalArgumentException noTicket) {
+        if (!Jobs.awaitsLease(guard, record.headers())) {
+          throw noTicket;
+        }
+      }
+      LOG.warn("paused at " + place(record) + ": it needs a lease");
+      Pause.atJob(guard, container, call.argument(Consumer.class));
+    }
   }
 
   private Job jobOf(ConsumerRecord<?, ?> record, int place) {

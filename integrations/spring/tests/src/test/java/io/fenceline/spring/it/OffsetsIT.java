@@ -501,6 +501,23 @@ class OffsetsIT extends ClinicWithBroker {
   }
 
   @Test
+  void aHostWithoutALeaseDiscardsNoJobAsAnotherClusters() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    String topic = newTopic(Boot.BOOT4, "full");
+    broker.send(topic, "key", "job", new Ticket(1, 0, 0, 0).toString());
+    duringOutage(
+        app,
+        () -> {
+          listen(Boot.BOOT4, topic);
+          app.child.await(
+              "the job's turn",
+              () -> app.printed("paused at " + topic) + broker.committed(topic, 0) > 0);
+          assertThat(broker.committed(topic, 0)).as("the offset during the outage").isZero();
+        });
+    awaitCommitted(Boot.BOOT4, topic, 1);
+  }
+
+  @Test
   void noInterceptorIsShownARevokedJobAsADeletion() throws Exception {
     Patient revoked = site.patient();
     site.revoke(revoked);

@@ -59,7 +59,8 @@ Screening and raising are slower. The bench has one app, which flatters screenin
 ## The standby
 The plan was to check the table beforehand. But the running agent is doing that anyway, and a sum that is read under a
 writer proves little. So a standby that has just seen its predecessor checks 20 million cells, serves, and checks the rest
-at once in short steps. Any other start still checks everything first.
+at once in short steps. Any other start still checks everything first. In one run with a billion packed grants, a real agent and
+guard and a fake log, a hand-over refused none of 3,546 jobs, and the longest waited 371 ms.
 
 ## One image for many hosts
 Hosts that began to fetch a table more than 2 s apart shared the encoder's budget, but no pages. A cached image of a

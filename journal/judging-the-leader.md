@@ -38,6 +38,17 @@ From the verdict to a leader in office took 17 to 190 ms on quick links. Up to 4
 and 100 ms more where it could not catch the successor up. A cluster's first hand-over then took 145 ms, and later
 ones about 20. The core needed 4 ms at most. So what taking office costs is cold code in the election itself.
 
+Two drills ran once each on the same four cores, which they saturate. Neither had a violation.
+
+| Drill | A new leader after, s | Longest stall of acceptance, s | Slowest receipt, s | Lost work, s |
+| --- | --- | --- | --- | --- |
+| `small-half-leader` | 0.97 if it cannot be dialled, and 1.83 if it is slow | 1.9 | 2.3 | 0 |
+| `small-lost-site` | 1.5 after the split, and 2.1 after the power cut | 3.5 | 7.4 | 0.5 |
+
+**The second misses every target.** Its receipts took over 0.5 s before any fault, so it needs a run on more cores. The
+election after the power cut took three terms. Split votes are the likely cause, as a bare majority needs every vote, but
+the logs do not show that. Followers also gave up a sound leader once, after the load had ended.
+
 ## Mistakes
 - **The library's hand-over is not enough.** It waits for the successor to catch up, which a clogged link prevents, and
   refuses until the leader has replayed its log. The leader now sends the call to campaign itself after 100 ms.

@@ -194,7 +194,8 @@ public final class ServiceJudge {
     }
     boolean lost = !trial.grounds().isEmpty() && !winningSinceMillis.containsColumn(rival);
     boolean unhurried = lost || trial.grounds().equals(Set.of(Ground.AWAY));
-    nextTrialMillis.put(rival, nowMillis + (unhurried ? LONG_TRIAL_PAUSE_MILLIS : TRIAL_PAUSE_MILLIS));
+    nextTrialMillis.put(
+        rival, nowMillis + (unhurried ? LONG_TRIAL_PAUSE_MILLIS : TRIAL_PAUSE_MILLIS));
     return Optional.ofNullable(verdict);
   }
 

@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fenceline.client.FencelineClient.await;
 import static io.fenceline.fhir.Batches.untilDone;
 
@@ -473,18 +474,31 @@ final class Reconciler {
   }
 
   private void revoke(List<Step> steps, @Nullable String caseReference) {
-    List<Target> targets =
-        steps.stream().flatMap(step -> step.plan.revokes.keySet().stream()).toList();
-    for (List<Target> batch : Batches.ofTargets(targets)) {
-      Revocation<Accepted> revocation =
-          client.revokeBatch(batch, UUID.randomUUID().toString(), caseReference);
+    Map<Target, Plan> targets = new LinkedHashMap<>();
+ steps.forEach(step -> step.plan.revokes.keySet().forEach(target -> targets.put(target, step.plan)));
+ for (var batch : Batches.ofTargets(List.copyOf(targets.entrySet()))) {
+   Revocation<Accepted> revocation = client.revokeBatch(batch.stream().map(Map.Entry::getKey).toList(), keyOf(batch, caseReference), caseReference);
       await(revocation.accepted());
       outcome.accepted(revocation);
     }
     steps.forEach(step -> step.plan.revokes.forEach(outcome::revoked));
   }
 
-  /** Returns the patients who had a grant revoked since their plan was made. */
+  /**
+ * A slow request and the outbox may both send one withdrawal. They get the same key if they revoke the
+ * same epochs, so that the second ends no grant that was made in between.
+ */
+private static String keyOf(List<Map.Entry<Target, Plan>> revokes, @Nullable String caseReference) {
+ if (revokes.stream().anyMatch(one -> one.getKey().scope().isEmpty())) { return UUID.randomUUID().toString(); }
+ StringBuilder all = new StringBuilder().append(caseReference);
+ for (var one : revokes) {
+   Target grant = one.getKey();
+   all.append(String.join("\0", "", grant.patient(), grant.app(), grant.scope(), "" + one.getValue().held.state(grant).epoch()));
+ }
+ return UUID.nameUUIDFromBytes(all.toString().getBytes(UTF_8)).toString();
+}
+
+/** Returns the patients who had a grant revoked since their plan was made. */
   private Set<String> grant(List<Step> steps, boolean shortens) {
     record Request(Plan plan, Grant grant) {}
     List<Request> requests = new ArrayList<>();

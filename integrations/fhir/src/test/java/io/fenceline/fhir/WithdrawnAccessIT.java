@@ -294,6 +294,7 @@ class WithdrawnAccessIT extends OnePatient {
     GrantState newer = grant(diary);
     load(consent("a", written(3), INACTIVE, "/dateTime='2026-06-01T09:00:00Z'"));
     assertThat(butForHolds(state())).isEqualTo(newer);
+assertThat(usable()).isEmpty();
     load(consent("a", now(), written(4), INACTIVE));
     assertThat(live()).isEmpty();
   }
@@ -386,7 +387,7 @@ class WithdrawnAccessIT extends OnePatient {
             "/dateTime='" + Instant.now().plusSeconds(1) + "'",
             "/meta={'lastUpdated':'" + Instant.now().plusSeconds(1) + "'}");
     Instant after = Instant.now().plusSeconds(1);
-    Awaitility.await().until(() -> Instant.now().isAfter(after));
+    Awaitility.await().forever().until(() -> Instant.now().isAfter(after));
     JsonNode goals = consent("c", V1, "/provision/class/0/code='Goal'");
     assertThat(load(barred, consent("a", written(2), INACTIVE), goals).notes)
         .singleElement()

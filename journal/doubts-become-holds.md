@@ -46,6 +46,9 @@ A user who is missing from the directory is held, and never revoked. The plan ha
 - That every dispute should hold. A disputed end of 2039 would stop access today, and closing a Consent that ran out last year would stop this year's grant. Neither holds.
 - That a restored cluster takes no holds, and could stand in for an upgraded one in tests. It keeps its backup's stage.
 - That the oldest hold is the one to show in a lookup. An app's hold then hid a withdrawal, and a new consent got its ticket.
+- That one listing of the holds is enough. A hold that came between a run's listing and its write was left behind, and would have revoked a replaced grant a day later. The racing test met that once in
+  about 1,000 rounds. The model could not, since it lets a later run tidy up. A run that drops a hold which it has not seen now lists again. With both steps slowed down, the test
+  failed in round 3 without that, and passed all 200 with it.
 - That any grant request is a new consent. The tester, a model, lifted a hold by repeating an older request under its key.
 
 ## Measured

@@ -10,6 +10,7 @@ import io.fenceline.fhir.Pause.Stage;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -131,6 +132,21 @@ final class HoldKeeper {
     List<Pause> asked = List.copyOf(new Pauses(asStored.get(), doubts).all.keySet());
     List<Pause> kept = Stream.concat(before.pauses().stream(), asked.stream()).distinct().toList();
     return new Work(doubts.withPauses(kept), Map.of(), missing(asked, open), Map.of(), false);
+  }
+
+  /**
+   * Call once the record is written. Another run may have placed a hold that this one has dropped,
+   * after the listing and before the write. That run then saw no change, and so leaves the lift to
+   * this one.
+   */
+  Work afterWriting(Change change, Work work) {
+    Set<String> known = new HashSet<>(work.open.keySet());
+    work.doubts.pauses().stream().filter(Pause::stands).map(Pause::key).forEach(known::add);
+    boolean unseen =
+        change.before().doubts().pauses().stream()
+            .anyMatch(old -> old.stands() && !known.contains(old.key()));
+    Map<String, Long> open = unseen ? list(change.patient()) : null;
+    return open == null ? work : new Work(work.doubts, open, work.toPlace, work.places, work.again);
   }
 
   private static List<Pause> missing(List<Pause> pauses, Map<String, Long> open) {

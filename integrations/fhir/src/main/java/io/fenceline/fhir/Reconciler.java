@@ -1,8 +1,8 @@
 package io.fenceline.fhir;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static io.fenceline.client.FencelineClient.await;
 import static io.fenceline.fhir.Batches.untilDone;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
@@ -104,7 +104,7 @@ final class Reconciler {
   private final Map<String, Map<RefusedDenial, String>> refusedDenials = new HashMap<>();
 
   /** The patients whose holds it looks at, even if their records ask for none. */
-  private final Set<String> mayHaveHolds = new HashSet<>();
+  private final Set<String> mayHaveHolds = ConcurrentHashMap.newKeySet();
 
   /** The ids of open writes that are known to be rolled back. */
   private final Set<String> forgotten = new HashSet<>();
@@ -298,6 +298,16 @@ final class Reconciler {
     // What is not on record must not be taken for a Consent's own revoke, and undone.
     revoke(steps.stream().filter(Step::isTooLarge).toList(), null);
     steps.removeIf(Step::isTooLarge);
+    steps.replaceAll(step ->
+        new Step(
+            step.stored,
+            step.plan,
+            keeper.afterWriting(step.plan.change, step.holds),
+            step.update));
+    steps.stream()
+        .filter(step -> !step.holds.toPlace().isEmpty())
+        .map(Step::patient)
+        .forEach(mayHaveHolds::add);
     Map<Pause, Pause.Stage> reached = keeper.place(toPlace(steps, true));
     revoke(steps, RevokeHistory.CASE);
     again.addAll(grant(steps, true));
@@ -475,9 +485,14 @@ final class Reconciler {
 
   private void revoke(List<Step> steps, @Nullable String caseReference) {
     Map<Target, Plan> targets = new LinkedHashMap<>();
- steps.forEach(step -> step.plan.revokes.keySet().forEach(target -> targets.put(target, step.plan)));
- for (var batch : Batches.ofTargets(List.copyOf(targets.entrySet()))) {
-   Revocation<Accepted> revocation = client.revokeBatch(batch.stream().map(Map.Entry::getKey).toList(), keyOf(batch, caseReference), caseReference);
+    steps.forEach(
+        step -> step.plan.revokes.keySet().forEach(target -> targets.put(target, step.plan)));
+    for (var batch : Batches.ofTargets(List.copyOf(targets.entrySet()))) {
+      Revocation<Accepted> revocation =
+          client.revokeBatch(
+              batch.stream().map(Map.Entry::getKey).toList(),
+              keyOf(batch, caseReference),
+              caseReference);
       await(revocation.accepted());
       outcome.accepted(revocation);
     }
@@ -485,20 +500,30 @@ final class Reconciler {
   }
 
   /**
- * A slow request and the outbox may both send one withdrawal. They get the same key if they revoke the
- * same epochs, so that the second ends no grant that was made in between.
- */
-private static String keyOf(List<Map.Entry<Target, Plan>> revokes, @Nullable String caseReference) {
- if (revokes.stream().anyMatch(one -> one.getKey().scope().isEmpty())) { return UUID.randomUUID().toString(); }
- StringBuilder all = new StringBuilder().append(caseReference);
- for (var one : revokes) {
-   Target grant = one.getKey();
-   all.append(String.join("\0", "", grant.patient(), grant.app(), grant.scope(), "" + one.getValue().held.state(grant).epoch()));
- }
- return UUID.nameUUIDFromBytes(all.toString().getBytes(UTF_8)).toString();
-}
+   * A slow request and the outbox may both send one withdrawal. They get the same key if they
+   * revoke the same epochs, so that the second ends no grant that was made in between.
+   */
+  private static String keyOf(
+      List<Map.Entry<Target, Plan>> revokes, @Nullable String caseReference) {
+    if (revokes.stream().anyMatch(one -> one.getKey().scope().isEmpty())) {
+      return UUID.randomUUID().toString();
+    }
+    StringBuilder all = new StringBuilder().append(caseReference);
+    for (var one : revokes) {
+      Target grant = one.getKey();
+      all.append(
+          String.join(
+              "\0",
+              "",
+              grant.patient(),
+              grant.app(),
+              grant.scope(),
+              "" + one.getValue().held.state(grant).epoch()));
+    }
+    return UUID.nameUUIDFromBytes(all.toString().getBytes(UTF_8)).toString();
+  }
 
-/** Returns the patients who had a grant revoked since their plan was made. */
+  /** Returns the patients who had a grant revoked since their plan was made. */
   private Set<String> grant(List<Step> steps, boolean shortens) {
     record Request(Plan plan, Grant grant) {}
     List<Request> requests = new ArrayList<>();

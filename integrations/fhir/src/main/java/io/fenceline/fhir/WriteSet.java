@@ -305,13 +305,15 @@ final class WriteSet {
         new Outcome() {
           @Override
           public void unmet(Unmet unmet) {
-            onUnmet.accept(unmet); }
+            onUnmet.accept(unmet);
+          }
 
-@Override
-public void held(Held held) {
- String place = byId.containsKey(held.place()) ? held.place() : byId.keySet().iterator().next();
- unmet(new Unmet(place, Kind.DOUBTFUL, null, "a grant is held, since " + held.why()));
-}
+          @Override
+          public void held(Held held) {
+            String place =
+                byId.containsKey(held.place()) ? held.place() : byId.keySet().iterator().next();
+            unmet(new Unmet(place, Kind.DOUBTFUL, null, "a grant is held, since " + held.why()));
+          }
         };
     Standing standing =
         new Standing(

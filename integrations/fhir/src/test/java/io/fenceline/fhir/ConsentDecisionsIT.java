@@ -292,24 +292,26 @@ class ConsentDecisionsIT extends OnePatient {
   }
 
   @Test
-void aWithdrawalThatTwoRunsSendEndsNoGrantThatWasMadeBetweenThem() {
- load(consent("a", V1));
- List<String> newer = new ArrayList<>();
- Outcome interleaving = new Outcome() {
-   @Override
-   public void unmet(Unmet unmet) {
-     load(consent("a", V2, INACTIVE));
-     newer.add(await(client.grant(new Grant(diary, 1))));
-   }
- };
- ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), interleaving);
- batch.add("here", consent("a", V2, INACTIVE));
- batch.add("here", consent("a", V2));
- batch.apply(client, Set.of(ConsentBatch.Option.WHOLE), Runnable::run);
- assertThat(newer).containsExactly(state().ticket());
-}
+  void aWithdrawalThatTwoRunsSendEndsNoGrantThatWasMadeBetweenThem() {
+    load(consent("a", V1));
+    List<String> newer = new ArrayList<>();
+    Outcome interleaving =
+        new Outcome() {
+          @Override
+          public void unmet(Unmet unmet) {
+            load(consent("a", V2, INACTIVE));
+            newer.add(await(client.grant(new Grant(diary, 1))));
+          }
+        };
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), interleaving);
+    batch.add("here", consent("a", V2, INACTIVE));
+    batch.add("here", consent("a", V2));
+    batch.apply(client, Set.of(ConsentBatch.Option.WHOLE), Runnable::run);
+    assertThat(newer).containsExactly(state().ticket());
+  }
 
-@Test void anEntryThatTheServerRefusedGivesNothing() {
+  @Test
+  void anEntryThatTheServerRefusedGivesNothing() {
     ObjectNode bundle = JsonNodeFactory.instance.objectNode().put("resourceType", "Bundle");
     ObjectNode entry = bundle.putArray("entry").addObject().set("resource", consent("a"));
     entry.putObject("response").put("status", "422 Unprocessable Entity");

@@ -294,7 +294,7 @@ class WithdrawnAccessIT extends OnePatient {
     GrantState newer = grant(diary);
     load(consent("a", written(3), INACTIVE, "/dateTime='2026-06-01T09:00:00Z'"));
     assertThat(butForHolds(state())).isEqualTo(newer);
-assertThat(usable()).isEmpty();
+    assertThat(usable()).isEmpty();
     load(consent("a", now(), written(4), INACTIVE));
     assertThat(live()).isEmpty();
   }

@@ -82,7 +82,7 @@ final class MixedHistory {
   private Instant lastDecision = Instant.EPOCH;
   private Instant endedByWithdrawal = Instant.EPOCH;
   private @Nullable Instant madeInPortal;
-private boolean holdWasNamed;
+  private boolean holdWasNamed;
 
   /** The sample is a permit of that grant. */
   MixedHistory(
@@ -288,14 +288,16 @@ private boolean holdWasNamed;
   }
 
   private Answer send(Version version) throws IOException {
- boolean wasHeld = state().hold() != null;
- holdWasNamed = false;
- Answer answer = deliver(version);
- assertThat(wasHeld || holdWasNamed || state().hold() == null).as("no hold begins in silence: %s", trace).isTrue();
- return answer;
-}
+    boolean wasHeld = state().hold() != null;
+    holdWasNamed = false;
+    Answer answer = deliver(version);
+    assertThat(wasHeld || holdWasNamed || state().hold() == null)
+        .as("no hold begins in silence: %s", trace)
+        .isTrue();
+    return answer;
+  }
 
-private Answer deliver(Version version) throws IOException {
+  private Answer deliver(Version version) throws IOException {
     if (sources.get(version.consent) != Source.HAPI) {
       return load(version);
     }
@@ -312,8 +314,10 @@ private Answer deliver(Version version) throws IOException {
       return note(version, Answer.REFUSED);
     }
     boolean warned = request.getResponse().getHeaders().containsKey("Warning");
-    holdWasNamed = String.valueOf(request.getResponse().getHeaders().get("Warning")).contains("a grant is held");
-return note(version, warned ? Answer.NAMED : Answer.SILENT);
+    holdWasNamed =
+        String.valueOf(request.getResponse().getHeaders().get("Warning"))
+            .contains("a grant is held");
+    return note(version, warned ? Answer.NAMED : Answer.SILENT);
   }
 
   private Answer load(Version version) throws IOException {
@@ -330,10 +334,13 @@ return note(version, warned ? Answer.NAMED : Answer.SILENT);
         new Outcome() {
           @Override
           public void unmet(Unmet unmet) {
-            named.compareAndSet(false, !unmet.kind().isUsualInAHistory()); }
+            named.compareAndSet(false, !unmet.kind().isUsualInAHistory());
+          }
 
-@Override
-public void held(Held held) { holdWasNamed = true; }
+          @Override
+          public void held(Held held) {
+            holdWasNamed = true;
+          }
         };
     ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), outcome);
     String json = FhirContext.forR4Cached().newJsonParser().encodeResourceToString(resource);

@@ -65,4 +65,6 @@ So a batch shares one receipt, which counts its grants and does not name them.
 | All, against a target of 300 | 429 |
 
 Ten seconds of a profile showed half of the command's time, and more of the leader's than any other part, in the JDK's
-parser of times. `UtcTimes` now reads the plain form itself.
+parser of times. `UtcTimes` now reads the plain form itself. One more run with it, from a backup of the same size and on
+4 cores of an overloaded machine, took 35, 11, 4 and 347 s, or 397 s in all. The two runs do not show how much it saves.
+Nobody has run this with a machine for each node.

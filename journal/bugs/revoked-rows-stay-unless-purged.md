@@ -44,7 +44,7 @@ That is the limit that a receipt does not promise erasure.
 and `aPurgerThatKeepsFailingEndsWithItsGuard` failed before. `OwnersIT.aTableOfVersion3IsBroughtUpToDate` covers the
 upgrade. `PurgeIT.aTableThatNothingCanPurgeIsRefusedAtStartUp` failed before too.
 `aTableWhosePoliciesHideRowsFromEveryPurgerIsRefusedAtStartUp` replaces an expected failure, and asks for the refusal,
-and for the row to go once its remedy is followed. `BackfillIT` runs the command.
+and for the row to go once its remedy is followed. `BackfillIT` runs the command. It passed alone and failed after its neighbours, which had made the table's owner a component. A role that was granted only the view then counted as a purger, although every sweep was denied. It no longer counts, and the test now sets that case up itself.
 
 The tests' servers set `fenceline.purge` to off, since most tests need their revoked rows to stay, and a purge would
 hide a row that landed late.

@@ -41,9 +41,12 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION fenceline_guard.may_purge(role name, shown regclass) RETURNS boolean
+CREATE OR REPLACE FUNCTION fenceline_guard.may_purge(role name, stored regclass, shown regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   SELECT has_table_privilege(role, shown, 'DELETE') AND has_table_privilege(role, shown, 'SELECT')
+    AND (has_table_privilege(role, stored, 'DELETE') AND has_table_privilege(role, stored, 'SELECT')
+      OR NOT EXISTS (SELECT FROM pg_class, pg_options_to_table(reloptions)
+        WHERE oid = shown AND CASE option_name WHEN 'security_invoker' THEN option_value::boolean END))
     AND has_schema_privilege(role, (SELECT relnamespace FROM pg_class WHERE oid = shown), 'USAGE') $$;
 
 -- Whether the table's own policies plainly leave a role every row for each of these commands, as pg_policy writes them.
@@ -80,7 +83,7 @@ CREATE OR REPLACE FUNCTION fenceline_guard.is_purged_by_default(stored regclass,
 LANGUAGE sql STABLE AS $$
   SELECT coalesce(nullif(current_setting('fenceline.purge', true), '')::boolean, true)
     AND NOT pg_is_in_recovery() AND NOT current_setting('default_transaction_read_only')::boolean
-    AND fenceline_guard.may_purge(current_user, shown) AND fenceline_guard.expects_purge(stored) $$;
+    AND fenceline_guard.may_purge(current_user, stored, shown) AND fenceline_guard.expects_purge(stored) $$;
 
 -- Whether a table is to be purged by default, and no component's role may purge all of it. A role that has
 -- the setting off leaves that to the others. If it is off by any other means, nothing is to be purged.
@@ -92,7 +95,7 @@ LANGUAGE sql STABLE AS $$
   SELECT fenceline_guard.expects_purge(stored)
     AND NOT (fenceline_guard.is_purged_by_default(stored, shown) AND fenceline_guard.gets_every_row(current_user, stored, '{r}'))
     AND (nullif(current_setting('fenceline.purge', true), '')::boolean IS NOT FALSE OR EXISTS (SELECT FROM components WHERE rolname = session_user AND NOT purges))
-    AND NOT EXISTS (SELECT FROM components WHERE purges IS NOT FALSE AND fenceline_guard.may_purge(rolname, shown)
+    AND NOT EXISTS (SELECT FROM components WHERE purges IS NOT FALSE AND fenceline_guard.may_purge(rolname, stored, shown)
       AND fenceline_guard.gets_every_row(rolname, stored, '{r}')) $$;
 
 -- Deletes a hidden row and all that refer to it, in one statement, since rows that refer to each other

@@ -79,7 +79,7 @@ public final class PurgeCommand extends BaseCommand {
     List<String> tables = source.purgedTables();
     if (tables.isEmpty()) {
       throw new IllegalStateException(
-          "this role has no table to purge. It needs SELECT and DELETE on a protected table that is purged by default, and the setting fenceline.purge on");
+          "this role has no table to purge. It needs SELECT and DELETE on both names of a protected table that is purged by default, and the setting fenceline.purge on");
     }
     return tables;
   }

@@ -95,6 +95,8 @@ class BackfillIT extends OnLocalCluster {
         CREATE ROLE purger LOGIN; ALTER ROLE purger SET fenceline.purge = on;
         CREATE TABLE doses (patient text PRIMARY KEY); ALTER TABLE doses OWNER TO owner; INSERT INTO doses VALUES ('p771'), ('p772')
         """);
+    // With an owner that is a component, the view gives nobody the use of the stored table.
+    postgres.protect("owner");
     shell.ok(command("doses", "patient") + " --scope labs --finish");
     postgres.protect("purger");
     String purge =
@@ -103,6 +105,9 @@ class BackfillIT extends OnLocalCluster {
     assertThat(shell.fenceline(purge).expect(1).err()).contains("no table to purge");
 
     postgres.execute("GRANT SELECT, DELETE ON doses TO purger");
+    assertThat(shell.fenceline(purge).expect(1).err()).contains("both names");
+
+    postgres.execute("GRANT SELECT, DELETE ON doses_stored TO purger");
     Process purging = shell.start(purge);
     try {
       shell.ok("revoke --patient p771");

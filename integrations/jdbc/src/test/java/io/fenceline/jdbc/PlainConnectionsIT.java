@@ -421,6 +421,17 @@ class PlainConnectionsIT extends Patients {
     assertThat(count("plain")).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/* /* old */ set x */", "-- old\rSELECT 1 AS\nset; -- new\r"})
+  void norIsOneThatCommentsMakeLookLikeASetting(String start) throws Exception {
+    create("CREATE SEQUENCE numbers");
+    String sql = start + "SELECT setval('numbers', 888) AS\nset";
+    try (Connection plain = direct("").getConnection()) {
+      assertThatThrownBy(() -> guard.run(cy, permit -> run(plain, sql)))
+          .hasMessageContaining("may call setval");
+    }
+  }
+
   @Test
   void theSearchForSuchCallsLeavesTheIsolationLevelToBeSet() throws Exception {
     String set = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE";

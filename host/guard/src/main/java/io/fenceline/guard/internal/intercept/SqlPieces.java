@@ -23,10 +23,13 @@ final class SqlPieces {
       Pattern.compile("(?i)\\b(?:begin|start|commit|end|rollback|abort|prepare)\\b");
   private static final Pattern TOKEN = Pattern.compile("/\\*|\\*/|--|[\\r\\n]|[\\w$]+|\\S");
 
-  /** These call nothing, and some must come before a transaction's first query. */
+  /**
+   * These call nothing, and some must come before a transaction's first query. Nothing matches
+   * after a nested comment, which could hide the real first word.
+   */
   private static final Pattern CONTROL =
       Pattern.compile(
-          "(?is)(?:(?:\\s|--[^\\n]*+|(?>/\\*.*?\\*/))*+"
+          "(?is)(?:(?:\\s|--[^\\r\\n]*+|(?>/\\*.*?(?=/\\*|\\*/))\\*/)*+"
               + "(?:abort|begin|lock|release|reset|rollback|savepoint|set|show|start)\\b[^;]*+[;\\s]*+)++");
 
   /** As many as {@code COMMIT WORK AND CHAIN} has. */

@@ -29,5 +29,5 @@ These were thought through, and not built.
 | The next watchdog takes the sockets with `pidfd_getfd` | Components in another container or of another user, and it needs their deadlines |
 
 ## Test
-`StuckExporterIT.norIfTheWatchdogDiesMeanwhile` failed before. `norIfSomeoneAlsoKillsTheExporterBeforeItsDeadline` is an
+`StuckExporterIT.norIfTheWatchdogDiesMeanwhile` failed before. `norIfIoUringIsForbiddenToo` is an
 expected failure.

@@ -7,6 +7,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.internal.linux.Linux;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.KnownBug;
@@ -63,16 +64,24 @@ class StuckExporterIT {
 
   @Test
   void norIfTheWatchdogDiesMeanwhile() throws Exception {
-    assertNothingIsReadWithoutAWatchdog(false);
+    assertNothingIsReadWithoutAWatchdog(List.of());
   }
 
   @Test
   @KnownBug(name = "stuck-sender-outlives-its-watchdog", failsWith = "read after the receipt")
-  void norIfSomeoneAlsoKillsTheExporterBeforeItsDeadline() throws Exception {
-    assertNothingIsReadWithoutAWatchdog(true);
+  void norIfIoUringIsForbiddenToo() throws Exception {
+    // A seccomp filter answers io_uring_setup with EPERM, as a container's profile does.
+    String filter =
+        """
+        my $filter = pack '(SCCL)*', 0x20,0,0,0, 0x15,0,1,425, 6,0,0,0x50001, 6,0,0,0x7fff0000;
+        syscall(%1$d, 38, 1, 0, 0, 0);
+        syscall(%1$d, 22, 2, pack('S x6 P', 4, $filter), 0, 0) == 0 and exec @ARGV;
+        """
+            .formatted(Linux.PRCTL.number());
+    assertNothingIsReadWithoutAWatchdog(List.of("perl", "-e", filter));
   }
 
-  private void assertNothingIsReadWithoutAWatchdog(boolean isKilledEarly) throws Exception {
+  private void assertNothingIsReadWithoutAWatchdog(List<String> launcher) throws Exception {
     Path view = Files.createDirectory(directory.resolve("view"));
     try (var files = Files.newDirectoryStream(host)) {
       for (Path file : files) {
@@ -80,7 +89,8 @@ class StuckExporterIT {
       }
     }
     try (var stalled = new StalledDisk(directory);
-        Child exporter = startExporter(view, "-Xlog:gc*:file=" + stalled.path().resolve("gc.log"));
+        Child exporter =
+            startExporter(launcher, view, "-Xlog:gc*:file=" + stalled.path().resolve("gc.log"));
         AutoCloseable thaw = stalled::free;
         var reader = stalledReader("eve")) {
       // However long the exporter takes to get stuck, it finds no other watchdog meanwhile.
@@ -89,9 +99,6 @@ class StuckExporterIT {
       stalled.stall();
       exporter.tell("");
       exporter.await("a thread in state D", () -> stalled.holdsThreadOf(exporter));
-      if (isKilledEarly) {
-        exporter.signal("KILL");
-      }
 
       cluster.revoke("eve", "labs");
       int held = reader.held();
@@ -153,8 +160,14 @@ class StuckExporterIT {
   }
 
   private Child startExporter(Path seenHost, String... options) throws Exception {
+    return startExporter(List.of(), seenHost, options);
+  }
+
+  private Child startExporter(List<String> launcher, Path seenHost, String... options)
+      throws Exception {
     var command = new ArrayList<>(Child.javaCommand(Exporter.class.getName(), seenHost, port));
     command.addAll(1, List.of(options));
+    command.addAll(0, launcher);
     Child child = Child.start(directory.resolve("exporter"), command);
     child.awaitOutput("serving");
     return child;

@@ -89,3 +89,9 @@ This is arithmetic, and was not run.
 - **The registry holds 100,000 hosts,** counting each generation, so it would be full before the first restart.
 
 So even on paper this design ends at a few tens of thousands of hosts.
+
+## When all of a host's feeders die
+`small-feeders` once refused two valid jobs in a full test run, and its logs were lost. Three runs on four cores did not repeat that. They showed two moments that use much of a
+lease: the leader's death, and the death of all feeders, after which receipts took 1,107, 1,361 and 1,294 ms. I had written that such a host goes to the log at once. It first
+dialled its dead feeders again in turn, and then gave them the half second that is meant for a log's return. It now makes its first two attempts on the log, and does not wait if its
+feeders served it within the last 3 s. One run then took 675 ms. That this caused the refusals is a guess.

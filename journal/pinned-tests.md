@@ -36,6 +36,10 @@ which ten cores never are.
   limit of 1 s. It had passed once before on ten. It and `small-replace` have the whole machine again.
 - **That a job with a low mean may share with anyone.** `FrozenWorkerIT` allows a killed process half a second to exit, and neighbouring agents run at the highest priority
   ([killed-worker-exits-late](bugs/killed-worker-exits-late.md)). It has four cores of its own.
+- **That one passing run meant a steady suite.** The code of run 3 failed three other tests on its next run. Every class that gives some work only a few seconds now has cores of
+  its own, which cost no time that I could see.
+- **That the shared disk might stall syncs.** A probe beside run 6 saw none over 0.2 s.
+- **That crowding the tests would find the fragile ones cheaply.** With twice the load on four cores, ten jobs took ten minutes and showed nothing.
 - **That the idle scheduling class would keep other work out of the first run.** Linux shared the cores by session first, so it did nothing between sessions.
 
 ## Every full run
@@ -43,5 +47,9 @@ which ten cores never are.
 | --- | --- | --- | --- | --- |
 | 1, first schedule | load 100 to 160 | 28.9 min | 4,378 | The black-box check, which was starved on six cores and now has ten; `LateImportIT`; a long line in the runner |
 | 2 | quiet | 21.8 min | 4,578 | `small-rollout` and `FrozenWorkerIT`, as above; a changed message in `RestoreIT`, `PurgeIT` and `NewestServerIT`; an addition of a node that hung in `RestartMarkTest` |
+| 3 | quiet | 22.9 min | 4,584 | None |
+| 4 | quiet | 24.5 min | 4,589 | `EndDatesIT`, which must make 10,000 grants in 6 s, was starved on shared cores |
+| 5, the code of run 3 | another | 23.4 min | 4,581 | `EndDatesIT` again; `ConsoleReceiptsIT` entered a frame just as the roll call replaced it; [`small-feeders`](feeders.md#when-all-of-a-hosts-feeders-die) |
+| 6 | quiet | 23.6 min | 4,931 | `BackfillIT` and `OverloadIT`, from new changes; `small-rollout`, where a component that exited left a permit in its slot |
 
 Outside these runs, `StuckExporterIT` once got no reset in time, and a new case of `FileExportIT` lost its lease. Both ran in the idle class on busy cores, and passed without it.

@@ -15,12 +15,14 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [hidden-pauses](hidden-pauses.md): A receiver-enforced effect that cannot read its receiver's clock waits for the next lease.
 - [crowds](crowds.md): A component aborts 16,384 open effects before its kill timer fires.
 - [end-dates](end-dates.md): The log itself revokes a grant at its end, and renews no lease while that is overdue.
+- [clock-jumps](clock-jumps.md): After a jump of the clocks, an end holds at the earlier of the two times, and revokes at the later.
 - [leases-and-ends](leases-and-ends.md): A renewal is void while an overdue end is not in the feed, and hosts hear of a mass before its receipts are made.
 - [feedback-loops](feedback-loops.md): What does more work when the system is slow, and how soon each recovers.
 - [holds](holds.md): A hold is a counter in its cell's spare bits, so cells still only rise.
 - [holds-in-the-history](holds-in-the-history.md): A hold can never pass for a revoke.
 - [crowds-and-locks](crowds-and-locks.md): The guard's own threads never wait behind its workers.
 - [restore](restore.md): A restore makes a new cluster and ends every grant.
+- [recovery](recovery.md): A log is recovered without ending its grants. Keeping the cluster's id lost data.
 
 ## The replicated log
 
@@ -29,6 +31,13 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [lossy-links](lossy-links.md): On a slow, lossy path, frames go in pieces over the least busy of 16 connections.
 - [start-gate](start-gate.md): No node trusts its own disk after a start.
 - [restart-mark](restart-mark.md): A mark in memory lets a node restart beside a dead minority.
+- [lineage-by-hearsay](lineage-by-hearsay.md): Confirming the restart mark of a node that one has never met.
+- [judging-the-leader](judging-the-leader.md): A leader that speaks but cannot serve is told from a network that is slow everywhere.
+- [losing-a-region](losing-a-region.md): What the loss of a region, or of half a leader, costs.
+- [a-nodes-return](a-nodes-return.md): Retained entries, copies that resume, and a start that reads and replays little.
+- [small-rows](small-rows.md): A grant in about 50 bytes, and a migration that stops nothing.
+- [reusing-numbers](reusing-numbers.md): How an ended grant's number passes on.
+- [sharing-the-log](sharing-the-log.md): A share for single grants, batches bounded by time, and a record of each stall.
 - [fast-failover](fast-failover.md): Followers compare their logs first, and campaign in turns.
 - [cold-start](cold-start.md): A snapshot is loaded on every core, and replay keeps half of the starts above 4 s.
 - [log-loops](log-loops.md): Nothing in the replicated log feeds on its own delay after a stall of 10 s.
@@ -87,9 +96,12 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 ## The agent and the guard
 
 - [epoch-table](epoch-table.md): Four bytes a grant, in an encoding that shows damage.
+- [packed-table](packed-table.md): Seven cells in a word, packed in place under running guards.
 - [host-memory](host-memory.md): The table and the slots are anonymous memory, handed out over a socket.
 - [agent-restart](agent-restart.md): A standby starts first, and waits for the lock.
 - [leaving-hosts](leaving-hosts.md): An agent that stops gives its lease back, and two releases can run together.
+- [draining-hosts](draining-hosts.md): The drain, silent hosts, failed feeders and pools.
+- [kernel-resets](kernel-resets.md): The kernel resets a stuck sender's sockets with no help from the JVM or the watchdog.
 - [recalled-hosts](recalled-hosts.md): Its components stay in the registry for the next agent, and no receipt waits for them.
 - [agent-memory](agent-memory.md): The agent uses the serial collector with a small young generation.
 - [guard-lanes](guard-lanes.md): A busy guard gave its threads their own locks, timers and slot entries. That was removed.
@@ -116,6 +128,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [export-sockets](export-sockets.md): A permit stays open until the send queue is empty, and an abort resets the connection.
 - [file-exports](file-exports.md): An exported file gets its name only under a permit.
 - [held-offsets](held-offsets.md): A job's offset waits for the tasks that its listener has handed off.
+- [kept-jobs](kept-jobs.md): A held job waits in its topic while its neighbours run.
 - [spring-starter](spring-starter.md): A request collects the tickets of all that it touches, and the sinks check them.
 - [readers-tickets](readers-tickets.md): A reader's ticket stays off the rows that its request changes.
 - [oauth-tickets](oauth-tickets.md): The issuer signs tickets into access tokens.
@@ -127,7 +140,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [declared-tables](declared-tables.md): A commit's locks show which tables it wrote, and each must be protected or declared.
 - [jobs-and-refusals](jobs-and-refusals.md): One piece of code decides whether a refused job is skipped, waits or fails.
 - [exact-sources](exact-sources.md): A row's tickets change only by the application's word, or by sources that are known exactly.
-- [hapi-outbox](hapi-outbox.md): A revoke comes before HAPI's commit, and a table in its database settles what comes after.
+- [hapi-outbox](hapi-outbox.md): A table in HAPI's database settles what follows its commit.
+- [doubts-become-holds](doubts-become-holds.md): A connector holds a grant where it would have to guess, for as long as the cause lasts.
 - [timing-a-withdrawal](timing-a-withdrawal.md): A Consent's `lastUpdated` dates what that version changes, and nothing that it repeats.
 - [late-revokes](late-revokes.md): A revoke that rests on something old names the one ticket that it may end.
 - [who-may-grant-in-keycloak](who-may-grant-in-keycloak.md): A Yes grants only the scopes that the user was shown, in the epochs that stood then.

@@ -41,7 +41,8 @@ are named too. `BacklogTest` held every tenth of 100,000 jobs and crashed the ow
 - Asking Kafka for the position after a poll was dropped: a wake-up there would lose the poll's records.
 
 The random test passed at once, which proved little: three of four bugs planted in `Backlog` and `KeptSummary` survived
-it. Its storms soon named every app, and it planned before every poll. It now catches all four. `kept.pml` has the rules.
+it. Its storms soon named every app, and it planned before every poll. It now catches three. It was strengthened for the
+fourth, which was not planted again. `kept.pml` has the rules.
 
 Three more faults came after that. Spring commits only its highest offset, so with tasks no commit named a kept job,
 and the lag stayed at up to 833 of 2,600 jobs. The starter now reports each call's end itself. A lift waited as long as

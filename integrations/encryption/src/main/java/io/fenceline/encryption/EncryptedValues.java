@@ -99,7 +99,33 @@ public final class EncryptedValues {
 
   /** Begins a count of the keys that one store needs. */
   public KeyCensus census() {
-    return new KeyCensus(ring.newest().id());
+    return new KeyCensus(ring.all().stream().map(KeyRing.Key::id).toList());
+  }
+
+  /**
+   * The id of the key that a value names, for a store that refuses {@link KeyCensus#olderKeys}.
+   *
+   * @throws IllegalArgumentException if it is no encrypted value, or one of a later release
+   */
+  public static long keyOf(byte[] stored) {
+    try {
+      return Envelope.keyOf(stored);
+    } catch (Unopened namesNoKey) {
+      throw new IllegalArgumentException(namesNoKey.getMessage(), namesNoKey);
+    }
+  }
+
+  /**
+   * For a writer whose store has refused this key. If it returns, encrypt the value again.
+   *
+   * @throws IllegalStateException if new values still get that key
+   */
+  public void requireKeyOtherThan(long retired) {
+    if (ring.newest().id() == retired) {
+      throw new IllegalStateException(
+          "a census has retired the key %016x, which may be destroyed. Bring %s up to date."
+              .formatted(retired, ring));
+    }
   }
 
   private static Unopened unopened(Refused why, Reason ifRevoked, List<Ticket> own) {

@@ -72,12 +72,18 @@ public final class KeyRing {
   }
 
   Key newest() {
+    List<Key> now = all();
+    return now.get(now.size() - 1);
+  }
+
+  /** There is at least one, and the oldest comes first. */
+  List<Key> all() {
     List<Key> now = current();
     if (now.isEmpty()) {
       throw new IllegalStateException(
           "there is no key in " + this + ". 'fenceline keyring create' makes a ring.");
     }
-    return now.get(now.size() - 1);
+    return now;
   }
 
   @Nullable Key find(long id) {

@@ -13,12 +13,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.KeyRingFile;
+import io.fenceline.base.KeyStores;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.BlindGuard;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -176,6 +178,33 @@ class EncryptedValuesIT {
         assertThat(each.open(old, ROW).uncheckedValue()).isEqualTo(SECRET);
         assertThat(each.open(fresh, ROW).uncheckedValue()).isEqualTo(SECRET);
       }
+    }
+  }
+
+  @Test
+  @KnownBug(name = "late-writer-uses-destroyed-key", failsWith = "why the late value stays closed")
+  void aLateWriteToTheApplicationsOwnStoreIsRefusedOrKeepsItsKey(@TempDir Path directory)
+      throws Exception {
+    Path file = directory.resolve("ring");
+    Guard blind = BlindGuard.create();
+    var value = Ticketed.of(cluster.grant("hal", "labs"), SECRET);
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(file);
+      String first = KeyRingFile.read(file);
+      KeyRingFile.addKey(file);
+      var counter = new EncryptedValues(blind, KeyRing.following(file));
+      Files.writeString(KeyStores.add(file, "own"), counter.census().text());
+      byte[] late;
+      try {
+        late = new EncryptedValues(blind, KeyRing.of(first)).encrypt(value, ROW).uncheckedValue();
+        KeyRingFile.destroyKey(file, KeyRingFile.parse(first).get(0).toString());
+      } catch (IllegalStateException | IllegalArgumentException refused) {
+        assertThat(refused).hasMessageContaining("the key " + KeyRingFile.parse(first).get(0));
+        return;
+      }
+      assertThat(answer(new EncryptedValues(blind, KeyRing.following(file)), late, ROW))
+          .as("why the late value stays closed")
+          .isNull();
     }
   }
 

@@ -4,6 +4,7 @@ import static org.apache.kafka.clients.producer.ProducerConfig.DELIVERY_TIMEOUT_
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.ReceiverClock;
+import io.fenceline.encryption.EncryptedValues;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
@@ -65,6 +66,7 @@ final class Delivery implements AutoCloseable {
   private final TopicRules rules;
   private final EncryptedTopics encryptedTopics;
   private final EncryptedRecords encryption;
+  private final RetiredKeys retiredKeys;
   private final Map<Integer, BrokerClock> clocks = new ConcurrentHashMap<>();
   private final long timeoutNanos;
   private PinnedProducer current;
@@ -82,6 +84,7 @@ final class Delivery implements AutoCloseable {
     admin = Admins.beside(settings);
     rules = new TopicRules(admin);
     encryptedTopics = new EncryptedTopics(admin, settings);
+    retiredKeys = new RetiredKeys(admin, encryption);
   }
 
   private long millis(String name) {
@@ -135,7 +138,8 @@ final class Delivery implements AutoCloseable {
   }
 
   /** Where a record goes, and in what form. */
-  private record Route(TopicPartition partition, BrokerClock clock, Encoded record) {}
+  private record Route(
+      TopicPartition partition, BrokerClock clock, Encoded record, boolean isEncrypted) {}
 
   /** One call's records, over all attempts. */
   private final class Call {
@@ -177,6 +181,10 @@ final class Delivery implements AutoCloseable {
       long version = producer.version();
       List<Route> routes = route(producer, version);
       readClocks(producer, routes);
+      if (confirmKeys(routes)) {
+        readClocks(producer, routes);
+        var unused = confirmKeys(routes);
+      }
       List<ProducerRecord<byte[], byte[]>> stamped = new ArrayList<>(routes.size());
       for (int i = 0; i < routes.size(); i++) {
         Route route = routes.get(i);
@@ -217,18 +225,19 @@ final class Delivery implements AutoCloseable {
           clock = leadersClock(producer, chosen, partitions);
           known.put(chosen, clock);
         }
-        routes.add(new Route(chosen, clock, asStored(record, version)));
+        // This comes before the clocks are read, so it takes none of the time that a send has.
+        boolean encrypts = mustEncrypt(record, version);
+        routes.add(
+            new Route(chosen, clock, encrypts ? record.encrypted(encryption) : record, encrypts));
       }
       return routes;
     }
 
-    /** This comes before the clocks are read, so it takes none of the time that a send has. */
-    private Encoded asStored(Encoded record, long version)
-        throws Refused, ExecutionException, InterruptedException {
+    private boolean mustEncrypt(Encoded record, long version)
+        throws ExecutionException, InterruptedException {
       // It asks for a deletion marker too, after which the topic would no longer count as new.
       boolean isMarked = encryptedTopics.include(record.topic(), version);
-      boolean encrypts = record.isPlainJob() && (isMarked || record.asksForEncryption());
-      return encrypts ? record.encrypted(encryption) : record;
+      return record.isPlainJob() && (isMarked || record.asksForEncryption());
     }
 
     private BrokerClock leadersClock(
@@ -268,6 +277,20 @@ final class Delivery implements AutoCloseable {
         ReceiverClock.requireWithinTimeout(sinceNanos);
         Thread.sleep(ReceiverClock.RETRY.toMillis());
       }
+    }
+
+    /** Throws if a record's key is retired, and returns whether the brokers had to be asked. */
+    private boolean confirmKeys(List<Route> routes)
+        throws ExecutionException, InterruptedException {
+      boolean hasAsked = false;
+      for (Route route : routes) {
+        byte[] value = EncryptedRecords.storedIn(route.record().value, route.record().headers);
+        if (route.isEncrypted() && value != null) {
+          long key = EncryptedValues.keyOf(value);
+          hasAsked |= retiredKeys.confirm(key, route.clock().broker, timestamp(route.clock()));
+        }
+      }
+      return hasAsked;
     }
 
     private boolean isCovered(BrokerClock clock) {

@@ -142,6 +142,21 @@ public final class EncryptedRecords {
     return values.census();
   }
 
+  void requireKeyOtherThan(long retired) {
+    values.requireKeyOtherThan(retired);
+  }
+
+  /** The encrypted value in a record as a topic holds it, or null if it has none. */
+  static byte @Nullable [] storedIn(byte @Nullable [] value, Iterable<Header> headers) {
+    byte[] stored = null;
+    for (Header header : headers) {
+      if (header.key().equals(HEADER)) {
+        stored = value != null ? value : header.value();
+      }
+    }
+    return stored;
+  }
+
   private static byte[] contextOf(byte @Nullable [] key) {
     var context = ByteBuffer.allocate(CONTEXT.length + sizeOf(key)).put(CONTEXT);
     put(context, key);

@@ -12,16 +12,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Decides which topics get encrypted records, in a way that all producers agree on.
@@ -32,7 +28,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  */
 final class EncryptedTopics {
   private static final System.Logger LOG = System.getLogger(GuardedProducer.class.getName());
-  private static final String PREFIX = "fenceline-encrypted-";
+  static final String PREFIX = "fenceline-encrypted-";
   private static final int LONGEST_NAME = 249;
   private static final long RECHECK_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -71,7 +67,7 @@ final class EncryptedTopics {
     if (last != null && last.version() == version && nowNanos - last.atNanos() < RECHECK_NANOS) {
       return false;
     }
-    TopicDescription found = describe(topic);
+    TopicDescription found = Admins.describe(admin, topic);
     boolean isKnown = last != null && last.id().equals(found.topicId());
     if (hasOrGetsMark(found, isKnown)) {
       marked.add(topic);
@@ -93,30 +89,14 @@ final class EncryptedTopics {
       throws ExecutionException, InterruptedException {
     String mark = markOf(topic.name());
     try {
-      return exists(mark)
-          || (!isKnown && askController(mark, !leftPlain.contains(topic.name()) && isNew(topic)));
+      return Admins.exists(admin, mark)
+          || (!isKnown
+              && Admins.askController(
+                  admin, mark, !leftPlain.contains(topic.name()) && isNew(topic)));
     } catch (ExecutionException e) {
       if (e.getCause() instanceof AuthorizationException) {
         throw new IllegalStateException(
             "the producer needs the rights Describe and Create on the topic " + mark, e);
-      }
-      throw e;
-    }
-  }
-
-  /**
-   * Returns whether the mark is there afterwards. A broker may not yet know of one that another
-   * producer made just before the topic's first record, but the controller does.
-   */
-  private boolean askController(String mark, boolean create)
-      throws ExecutionException, InterruptedException {
-    try {
-      var options = new CreateTopicsOptions().validateOnly(!create);
-      admin.createTopics(List.of(new NewTopic(mark, 1, (short) 1)), options).all().get();
-      return create;
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof TopicExistsException) {
-        return true;
       }
       throw e;
     }
@@ -137,22 +117,6 @@ final class EncryptedTopics {
       throw new PinnedProducer.Moved("a partition of " + topic.name() + " has no leader");
     }
     return true;
-  }
-
-  private boolean exists(String topic) throws ExecutionException, InterruptedException {
-    try {
-      var unused = describe(topic);
-      return true;
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof UnknownTopicOrPartitionException) {
-        return false;
-      }
-      throw e;
-    }
-  }
-
-  private TopicDescription describe(String topic) throws ExecutionException, InterruptedException {
-    return admin.describeTopics(List.of(topic)).allTopicNames().get().values().iterator().next();
   }
 
   private static String markOf(String topic) {

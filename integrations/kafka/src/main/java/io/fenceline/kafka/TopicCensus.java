@@ -15,7 +15,6 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -28,7 +27,8 @@ public final class TopicCensus {
   private TopicCensus() {}
 
   /**
-   * Reads all that the topic holds now, in no group.
+   * Reads all that the topic holds, in no group. First it stops, for good, all sends to these
+   * brokers under any but the ring's newest key, which takes 10 s.
    *
    * @param config a consumer's settings
    * @throws IllegalArgumentException if there is no such topic
@@ -41,6 +41,7 @@ public final class TopicCensus {
         .removeAll(List.of(GROUP_ID_CONFIG, ENABLE_AUTO_COMMIT_CONFIG, INTERCEPTOR_CLASSES_CONFIG));
     settings.put(AUTO_OFFSET_RESET_CONFIG, "earliest");
     settings.put(ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    RetiredKeys.retire(settings, census.olderKeys());
     try (var reader =
         new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       var partitions =
@@ -66,8 +67,7 @@ public final class TopicCensus {
   }
 
   private static void count(KeyCensus census, ConsumerRecord<byte[], byte[]> record) {
-    Header mark = record.headers().lastHeader(EncryptedRecords.HEADER);
-    byte[] stored = mark == null ? null : record.value() != null ? record.value() : mark.value();
+    byte[] stored = EncryptedRecords.storedIn(record.value(), record.headers());
     if (stored != null) {
       census.count(stored);
     }

@@ -17,6 +17,7 @@ import io.fenceline.client.Targets;
 import io.fenceline.data.Batches;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
+import io.fenceline.encryption.KeyRing;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
@@ -1040,6 +1041,35 @@ class GuardedQueueIT {
         .hasLineCount(4);
     assertThatThrownBy(() -> TopicCensus.of(guard, config, "mistyped"))
         .hasMessage("there is no topic mistyped");
+  }
+
+  @Test
+  void aCensusMissesNoRecordOfAProducerThatKeepsItsOldRing(@TempDir Path directory)
+      throws Exception {
+    Path file = directory.resolve("ring");
+    KeyRing stale;
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(file);
+      stale = KeyRing.of(KeyRingFile.read(file));
+      KeyRingFile.addKey(file);
+    }
+    var job = job(cluster.grant("late", topic), "value");
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", kafka.address(), KEY_RING_CONFIG, stale);
+    var text = new StringSerializer();
+    try (var late = new GuardedProducer<>(guard, config, text, text)) {
+      var leased = await().atMost(Duration.ofMinutes(1)).ignoreException(Refused.class);
+      leased.until(() -> late.send(job).hasOffset());
+      var counting = Map.of("bootstrap.servers", kafka.address(), KEY_RING_CONFIG, file.toString());
+      var census = Threads.submit(() -> TopicCensus.of(guard, counting, topic).text());
+      leased.untilAsserted(() ->
+          assertThatThrownBy(() -> late.send(job))
+              .hasMessageContaining("a census has retired the key"));
+      assertThat(census.get()).endsWith(" " + Topics.raw(kafka, topic).size() + "\nend\n");
+
+      stale.update(KeyRingFile.read(file));
+      leased.until(() -> late.send(job).hasOffset());
+    }
   }
 
   /** Returns its id, once its receipt is complete. */

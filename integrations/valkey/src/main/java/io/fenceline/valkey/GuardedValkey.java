@@ -16,6 +16,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Counts;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -41,6 +42,9 @@ public final class GuardedValkey {
       EffectOptions.receiverEnforced(Duration.ofMillis(WINDOW_MILLIS + 400)).withAbort(() -> {});
 
   private static final int MAX_LATE_WRITES = 10;
+
+  /** The set of retired keys is the whole server's, since one prefix may contain another. */
+  private static final byte[] RETIRED = "{fenceline}retired-keys".getBytes(UTF_8);
 
   private final Guard guard;
   private final EncryptedValues values;
@@ -160,9 +164,17 @@ public final class GuardedValkey {
     });
   }
 
-  /** Counts the values that need each of the ring's keys. */
+  /**
+   * Counts the values that need each of the ring's keys. First it has the server refuse, for good,
+   * new values under any but the newest.
+   */
   public KeyCensus census() {
     KeyCensus census = values.census();
+    List<byte[]> older =
+        census.olderKeys().stream()
+            .map(id -> ByteBuffer.allocate(Long.BYTES).putLong(id).array())
+            .toList();
+    var unusedAnswer = Script.RETIRE.run(server, List.of(RETIRED), older);
     var unused =
         sweep(page -> {
           page.forEach(each -> census.count(each.value()));
@@ -216,6 +228,7 @@ public final class GuardedValkey {
   private long write(Script script, List<byte[]> arguments, List<Ticketed<Entry>> entries)
       throws Refused {
     List<Ticket> tickets = Tickets.withCurrent(Tickets.of(entries));
+    List<Entry> sent = entries.stream().map(Ticketed::uncheckedValue).toList();
     for (int late = 0; late < MAX_LATE_WRITES; late++) {
       var readMillis = new AtomicLong();
       ReceiverClock.Countdown<RuntimeException> countdown =
@@ -223,19 +236,22 @@ public final class GuardedValkey {
             readMillis.set(number(Script.TIME.run(server, List.of(), List.of())));
             return readMillis.get();
           };
+      List<byte[]> answer;
       try (Permit permit = clock.begin(tickets, OPTIONS, countdown)) {
         List<byte[]> all = new ArrayList<>(arguments);
         all.add(0, bytes(Long.toString(readMillis.get() + WINDOW_MILLIS)));
         try {
-          List<byte[]> answer =
-              run(script, all, entries.stream().map(Ticketed::uncheckedValue).toList());
-          if (!answer.isEmpty()) {
-            return number(answer);
-          }
+          answer = run(script, all, sent, RETIRED);
         } catch (RuntimeException | Error mayStillLand) {
           permit.outcomeUnknown();
           throw mayStillLand;
         }
+      }
+      if (answer.size() == 1) {
+        return number(answer);
+      } else if (!answer.isEmpty()) {
+        values.requireKeyOtherThan(ByteBuffer.wrap(answer.get(1)).getLong());
+        sent = underNewestKey(sent);
       }
     }
     Refused tooLate = Refused.leaseExpired("each write reached the server after its deadline");
@@ -243,10 +259,31 @@ public final class GuardedValkey {
     throw tooLate;
   }
 
-  private List<byte[]> run(Script script, List<byte[]> first, List<Entry> entries) {
+  /** For a write that a rotation and its census have overtaken. */
+  private List<Entry> underNewestKey(List<Entry> entries) throws Refused {
+    List<Entry> fresh = new ArrayList<>();
+    for (Entry entry : entries) {
+      List<byte[]> all = new ArrayList<>(entry.values());
+      byte[] unsent = all.remove(all.size() - 1);
+      try {
+        all.add(values.rewrite(unsent, entry.key()).map(Ticketed::uncheckedValue).orElse(unsent));
+      } catch (Unopened why) {
+        if (why.getCause() instanceof Refused refused) {
+          throw refused;
+        }
+        throw new IllegalStateException("a value was not stored: " + why.getMessage(), why);
+      }
+      fresh.add(new Entry(entry.key(), all));
+    }
+    return fresh;
+  }
+
+  private List<byte[]> run(
+      Script script, List<byte[]> first, List<Entry> entries, byte[]... lastKeys) {
     List<byte[]> arguments = new ArrayList<>(first);
     entries.forEach(entry -> arguments.addAll(entry.values()));
-    return script.run(server, entries.stream().map(Entry::key).toList(), arguments);
+    var keys = Stream.concat(entries.stream().map(Entry::key), Stream.of(lastKeys)).toList();
+    return script.run(server, keys, arguments);
   }
 
   /** Shows the step each key that is there throughout, at least once, and adds up its answers. */

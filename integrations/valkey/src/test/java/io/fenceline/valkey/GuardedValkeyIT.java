@@ -158,6 +158,34 @@ class GuardedValkeyIT {
     assertThat(read(store, "key")).isEqualTo("third");
   }
 
+  @Test
+  void aCountedServerTakesNoValueUnderAnOlderKey() throws Exception {
+    Path file = newRing();
+    var stale = KeyRing.of(KeyRingFile.read(file));
+    KeyRingFile.addKey(file);
+    String rotated = KeyRingFile.read(file);
+    var counter = new GuardedValkey(guard, KeyRing.of(rotated), jedis, prefix);
+    var late = new GuardedValkey(guard, stale, lettuce, prefix + ":");
+    put(late, "key", value("live", "first"));
+    String counted = counter.census().text();
+    assertThatThrownBy(() -> put(late, "more", value("live", "second")))
+        .hasMessageContaining("a census has retired the key");
+    assertThat(counter.census().text()).isEqualTo(counted);
+
+    // The new ring comes after the value was encrypted.
+    var overtaken =
+        before(
+            "'PX'",
+            () -> {
+              stale.update(rotated);
+              return true;
+            });
+    put(new GuardedValkey(guard, stale, overtaken, prefix), ":key", value("live", "third"));
+    assertThat(read(counter, ":key")).isEqualTo("third");
+    assertThat(counter.census().text())
+        .doesNotContain(KeyRingFile.parse(rotated).get(0).toString());
+  }
+
   /** The writers share one connection, on which Lettuce pipelines their commands. */
   @Test
   void aRotationUnderLoadErasesRevokedValuesAndLosesNoOther() throws Exception {

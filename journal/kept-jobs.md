@@ -62,6 +62,18 @@ refused for good once its unit has such a mark. Consumers and works now hear eac
 Leaving held records out by default was rejected. Older readers take the count for revokes, and a download that is
 resumed after a lift would lack records that nobody counted. So the reader asks, and such a download cannot be resumed.
 
+## Leads that were no bugs
+A second reader and a tester, both models, gave these, and they were settled by reading.
+- `GuardedValkey.putAll` cannot take the revoke of the effect around it for a value's. `encrypt` checks only the value's
+  tickets, and `Batches` passes on a refusal that names none of its items.
+- An export finds held records without being refused. Only a hold that comes during a write raises a refusal, and the
+  job around it then runs once more after the lift, as any job may.
+- A listener whose task was refused for good may be unable to keep the job. It then runs the job afresh.
+- With acknowledgements in tasks, a run's offset ended one job behind. Spring commits another thread's acknowledgement
+  only after its current poll, which takes 5 s on an idle topic, and the run read the offset after about 3 s. That is the
+  likely cause.
+
 ## What is left
-Retention and compaction know nothing of holds. A consumer could raise them, but it should not have that right. A new
+[Retention and compaction](bugs/retention-removes-kept-job.md) know nothing of holds, and Spring keeps no
+[job without a usable ticket](bugs/listener-discards-ticketless-job.md). A new
 owner reads from the first kept job before it takes new ones; naming the held tickets in the metadata would spare that.

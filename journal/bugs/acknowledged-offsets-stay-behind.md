@@ -24,6 +24,10 @@ never lowers the offset that the container last asked for. Any other lower commi
 A first version lost that acknowledgement whenever the guard had interrupted the task, since Spring's queue then refuses
 it. The interrupt is now held back meanwhile, and the test's task waits for it.
 
+A third cause was found later, by reading. An open call remembered only the newest skipped call behind it. That one
+covers no other if it is of another partition, or is a kept job with a lower offset. Now only a covered call is
+forgotten, which `AcknowledgmentsTest` shows.
+
 ## Test
 
 `JobsIT.aJobThatIsRevokedInItsTaskIsAcknowledgedAfterThoseBeforeIt` and `aTasksAcknowledgementDoesNotTakeTheOffsetBack`

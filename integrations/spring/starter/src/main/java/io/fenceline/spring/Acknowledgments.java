@@ -3,6 +3,7 @@ package io.fenceline.spring;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.spi.Integration;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,8 +38,10 @@ final class Acknowledgments {
     private final Redeliveries.Call call;
     private boolean isOver;
 
-    /** The newest later call whose jobs were skipped, and which waits for this one. */
-    private @Nullable Acknowledgments follower;
+    /**
+     * The later calls whose jobs were skipped, unless the acknowledgement of another covers them.
+     */
+    private final List<Acknowledgments> followers = new ArrayList<>();
 
     private Turn(Redeliveries.Call call) {
       this.call = call;
@@ -50,14 +53,17 @@ final class Acknowledgments {
 
     /** Returns false if it has been acknowledged already. */
     private synchronized boolean lead(Acknowledgments later) {
-      follower = isOver ? null : later;
+      if (!isOver) {
+        followers.removeIf(other -> later.call.covers(other.call));
+        followers.add(later);
+      }
       return !isOver;
     }
 
-    /** Returns the follower. */
-    private synchronized @Nullable Acknowledgments end() {
-      Acknowledgments next = follower;
-      follower = null;
+    /** Returns the followers. */
+    private synchronized List<Acknowledgments> end() {
+      List<Acknowledgments> next = List.copyOf(followers);
+      followers.clear();
       isOver = true;
       return next;
     }
@@ -124,16 +130,16 @@ final class Acknowledgments {
 
   /** Says that an attempt has been acknowledged, or that the call is over. */
   void countDown() {
-    Acknowledgments next = this;
-    while (next != null) {
-      next = next.countDownAlone();
+    var waiting = new ArrayDeque<>(countDownAlone());
+    while (!waiting.isEmpty()) {
+      waiting.addAll(waiting.remove().countDownAlone());
     }
   }
 
-  /** Returns the call that was waiting for this one, if this one is now acknowledged. */
-  private synchronized @Nullable Acknowledgments countDownAlone() {
+  /** Returns the calls that were waiting for this one, if this one is now acknowledged. */
+  private synchronized List<Acknowledgments> countDownAlone() {
     if (--missing != 0 || call.isOvertaken()) {
-      return null;
+      return List.of();
     }
     call.acknowledging();
     call.ended();

@@ -341,6 +341,13 @@ final class Redeliveries {
       return places.keySet();
     }
 
+    /** Whether it ends no earlier than the other, in each of the other's partitions. */
+    boolean covers(Call other) {
+      return partitions().containsAll(other.partitions())
+          && other.partitions().stream()
+              .allMatch(each -> placeIn(each).last() >= other.placeIn(each).last());
+    }
+
     /** Called before the container is given its acknowledgement. */
     void acknowledging() {
       if (!consumer.equals(Thread.currentThread())) {

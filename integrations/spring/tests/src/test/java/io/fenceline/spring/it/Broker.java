@@ -138,7 +138,11 @@ final class Broker implements AutoCloseable {
 
   /** The offset of the group that has the topic's name, or 0. */
   long committed(String topic, int partition) throws Exception {
-    var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    return committed(topic, topic, partition);
+  }
+
+  long committed(String group, String topic, int partition) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
     var offset = offsets.get(new TopicPartition(topic, partition));
     return offset == null ? 0 : offset.offset();
   }

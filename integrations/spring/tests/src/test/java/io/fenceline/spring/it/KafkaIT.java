@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.spring.it.Site.Patient;
 import java.io.IOException;
@@ -210,6 +211,26 @@ class KafkaIT {
     }
     assertThat(site.rows("note", revoked.id())).isZero();
     assertThat(site.app(Boot.BOOT3).child.output()).doesNotContain("poll timeout has expired");
+  }
+
+  @Test
+  @KnownBug(
+      name = "listener-discards-ticketless-job",
+      failsWith = "the offset at a job with no ticket")
+  void theDefaultErrorHandlerLetsNoOffsetPassAJobWithNoTicket() throws Exception {
+    String topic = Boot.BOOT3.id();
+    Patient after = site.patient();
+    broker.send(topic, "forgotten", "no ticket", null);
+    queue(topic, after);
+    awaitStored(after);
+    var job =
+        broker.readRaw(topic).stream().filter(each -> "forgotten".equals(each.key())).toList();
+    for (int looks = 0; looks < PATIENCE.toSeconds(); looks++) {
+      assertThat(broker.committed("importer-" + topic, topic, 0))
+          .as("the offset at a job with no ticket")
+          .isLessThanOrEqualTo(job.get(0).offset());
+      Thread.sleep(1_000);
+    }
   }
 
   private static void queue(String topic, Patient patient) {

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -89,13 +90,27 @@ final class GapSimulation {
         case 8, 9 -> lift();
         case 10, 11, 12 -> confirm(anyGrant());
         case 13 -> sealAndRestart();
-        case 14 -> saved.add(new Saved(store.copy(), lineage.copy()));
+        case 14 -> save();
         case 15 -> jumpAheadAndBack();
         default -> recover();
       }
       expire();
       judge();
     }
+  }
+
+  void save() {
+    saved.add(new Saved(store.copy(), lineage.copy()));
+  }
+
+  /** Only for a live grant. */
+  Ticket ticketOf(Target grant) {
+    return Objects.requireNonNull(lineage.live.get(grant)).ticket();
+  }
+
+  Verdict verdict(Ticket ticket) {
+    table = FedTable.upToDate(table, ledger);
+    return table.table().verdict(ticket);
   }
 
   private Target anyGrant() {
@@ -136,7 +151,7 @@ final class GapSimulation {
     return ledger.read(lookup.build()).getGrants(0).getEpoch();
   }
 
-  private void grant(Target target) {
+  void grant(Target target) {
     long endsMicros = anyEnd();
     String ticket = ask(granting(target, epochOf(target), endsMicros)).getGrants(0).getTicket();
     Life life = lineage.live.get(target);
@@ -166,7 +181,7 @@ final class GapSimulation {
     return Request.newBuilder().setRevoke(RevokeRequest.newBuilder().addTargets(target));
   }
 
-  private void revoke(Target target) {
+  void revoke(Target target) {
     ask(revoking(target));
     revoked(target);
   }
@@ -249,7 +264,7 @@ final class GapSimulation {
   }
 
   /** Sealing lets the numbers of dead grants be used again. */
-  private void sealAndRestart() {
+  void sealAndRestart() {
     Sealed.Builder sealed = Sealed.newBuilder().setAt(now());
     ledger
         .open()
@@ -266,7 +281,7 @@ final class GapSimulation {
     ledger = open(store);
   }
 
-  private void recover() {
+  void recover() {
     if (saved.isEmpty()) {
       return;
     }
@@ -304,7 +319,7 @@ final class GapSimulation {
     tally.add("recoveries");
   }
 
-  private void found() {
+  void found() {
     byte[] secret = new byte[32];
     random.nextBytes(secret);
     apply(

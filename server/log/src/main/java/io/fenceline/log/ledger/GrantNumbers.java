@@ -21,8 +21,8 @@ import java.util.List;
  * revoke of a whole app leaves that cell alone, so the numbers of such an app first wait to be
  * raised.
  *
- * <p>Invariant: each number below the count of grants is in one patient's row, or else in one
- * queue.
+ * <p>Invariant: each number below the count of grants is in one patient's row or in one queue, or
+ * else is {@linkplain #retireWaiting retired}.
  */
 final class GrantNumbers {
   /** A cell that has counted more would leave its next owner little room for holds. */
@@ -30,6 +30,8 @@ final class GrantNumbers {
 
   /** So many cells are raised with each revoke. Every host hears of each. */
   private static final int RAISED_PER_REVOKE = 4;
+
+  private static final int RETIRED_PER_COMMIT = 100_000;
 
   private final Epochs epochs;
   private final RecentRevokes recent;
@@ -45,7 +47,8 @@ final class GrantNumbers {
   }
 
   int inUse() {
-    return epochs.head().getGrantCount() - free.size() - unraised.size();
+    int idle = free.size() + unraised.size() + epochs.head().getRetiredNumbers();
+    return epochs.head().getGrantCount() - idle;
   }
 
   /** How many can be given out now. */
@@ -102,6 +105,22 @@ final class GrantNumbers {
       raised.add(number);
     }
     free.add(raised);
+  }
+
+  /**
+   * For a recovery, outside any entry. The lost log gave the waiting numbers to the grants of its
+   * gap, whose data is kept. Another owner's revoke would make that data count as revoked, so these
+   * numbers get none. The oldest go first, and they may cost half of the numbers never yet used.
+   */
+  void retireWaiting(Runnable commit) {
+    int most = (Limits.GRANTS - epochs.head().getGrantCount()) / 2;
+    for (int left = Math.min(most, free.size() + unraised.size()); left > 0; left--) {
+      var _ = (free.size() > 0 ? free : unraised).take();
+      epochs.head().setRetiredNumbers(epochs.head().getRetiredNumbers() + 1);
+      if (left % RETIRED_PER_COMMIT == 0) {
+        commit.run();
+      }
+    }
   }
 
   private int take() {

@@ -151,7 +151,7 @@ public final class Ledger {
     holds = new OpenHolds(rows, head);
     revokeRequests = new RevokeRequests(keys, revokes, recent, holds, this::revoked);
     ends = new EndDates(rows, epochs, costs, revokeRequests, readers);
-    recoveries = new Recoveries(rows, epochs, () -> commit(appliedIndex()));
+    recoveries = new Recoveries(rows, epochs, numbers, () -> commit(appliedIndex()));
     confirmations = new Confirmations(rows, epochs, recoveries, holds, ends, revokeRequests);
 
     tidying = new Tidying(rows, epochs, numbers, ends, readers, retention.idleNumbers());

@@ -47,12 +47,14 @@ public final class Recoveries {
 
   private final Rows rows;
   private final Epochs epochs;
+  private final GrantNumbers numbers;
   private final HeadRow.Builder head;
   private final Runnable commit;
 
-  Recoveries(Rows rows, Epochs epochs, Runnable commit) {
+  Recoveries(Rows rows, Epochs epochs, GrantNumbers numbers, Runnable commit) {
     this.rows = rows;
     this.epochs = epochs;
+    this.numbers = numbers;
     this.head = epochs.head();
     this.commit = commit;
   }
@@ -94,6 +96,7 @@ public final class Recoveries {
                     : CarriedCells.leftBehind(cell, present),
             commit);
     carryApps(present);
+    numbers.retireWaiting(commit);
 
     List<Request> owed =
         new ArrayList<>(unsettled.stream().filter(Recoveries::onlyTakesAway).toList());

@@ -1,0 +1,83 @@
+package io.fenceline.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.internal.shm.Table.Verdict;
+import io.fenceline.harness.KnownBug;
+import io.fenceline.protocol.pb.Target;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Bob gets Ada's number in a gap. Nobody revokes his grant, so no purger may delete his data. */
+class LostTicketsTest {
+  private static final Target ADA = grant("ada", "diary");
+  private static final Target BOB = grant("bob", "coach");
+  private static final Target CARL = grant("carl", "coach");
+
+  private final GapSimulation log = new GapSimulation(0, null);
+  private int number;
+
+  @BeforeEach
+  void grantAda() {
+    log.found();
+    // The ticket of an app that is new in the gap is never taken for revoked.
+    log.grant(grant("dora", "coach"));
+    log.grant(ADA);
+    number = log.ticketOf(ADA).grant();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hisTicketIsKeptIfTheNumberWasWaitingBeforeTheGap(boolean endedWithItsApp) {
+    log.revoke(endedWithItsApp ? Target.newBuilder().setApp(ADA.getApp()).build() : ADA);
+    log.sealAndRestart();
+    log.save();
+    Ticket lost = grantBobAndRecover();
+
+    anotherGrantComesAndGoes();
+
+    assertThat(log.verdict(lost)).isEqualTo(Verdict.FOREIGN);
+  }
+
+  @Test
+  @KnownBug(name = "lost-ticket-can-count-as-revoked", failsWith = "after a stranger's revoke")
+  void hisTicketIsKeptIfTheNumberWasFreedInTheGap() {
+    log.save();
+    log.revoke(ADA);
+    log.sealAndRestart();
+    Ticket lost = grantBobAndRecover();
+    log.revoke(ADA);
+    log.sealAndRestart();
+    assertThat(log.verdict(lost)).isEqualTo(Verdict.FOREIGN);
+
+    anotherGrantComesAndGoes();
+
+    assertThat(log.verdict(lost)).as("after a stranger's revoke").isEqualTo(Verdict.FOREIGN);
+  }
+
+  private Ticket grantBobAndRecover() {
+    raiseWaitingNumbers();
+    log.grant(BOB);
+    Ticket lost = log.ticketOf(BOB);
+    assertThat(lost.grant()).isEqualTo(number);
+    log.recover();
+    return lost;
+  }
+
+  private void anotherGrantComesAndGoes() {
+    raiseWaitingNumbers();
+    log.grant(CARL);
+    log.revoke(CARL);
+  }
+
+  private void raiseWaitingNumbers() {
+    log.revoke(grant("nobody", "coach"));
+  }
+
+  private static Target grant(String patient, String app) {
+    return Target.newBuilder().setPatient(patient).setApp(app).setScope("labs").build();
+  }
+}

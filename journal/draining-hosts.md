@@ -23,9 +23,8 @@ ends. And revokes that the agent knew exactly were given cells too, so a leader 
 simulator found that with seed 1500000130. Seed 507 then showed a receipt waiting 5.2 s, for the lease of a host that had
 joined after its revoke.
 
-Of seeds 1,000 to 5,499, only 5307 still fails. Its host's reports are delayed until it is evicted, and the receipt shows the
-component as lease expired without naming its work. The manual allows that for a host that was not heard. The judge seems to count a
-report that came between the eviction and the seal, but I did not trace its arrival, and left the judge as it is.
+Of seeds 1,000 to 5,499, only 5307 then failed. I took that for the judge's mistake, but it was
+[the product's](bugs/evicted-host-passes-for-heard.md).
 
 ## The drain
 A signal would reach one agent, and its standby would then serve again. So the request is a file in the host directory. It adds

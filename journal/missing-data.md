@@ -45,7 +45,8 @@ before the seal, since a twin had replaced it. The seal therefore did not list t
 sign that the judge took for a host that had not been heard. An earlier proposal, to excuse every component whose lease
 had expired, would have hidden a host that reported and left its work out. The judge now takes from the simulated
 network which reports reached a log node, and excuses such a host only if none on that revoke did. The seed passes on
-the commit on which it failed, and so did 1,500 new ones.
+the commit on which it failed, and so did 1,500 new ones. That verdict was mistaken, and
+[the product was wrong](bugs/evicted-host-passes-for-heard.md).
 
 ## A second reading of the changed tests
 A reader who wrote none of the product, and none of this check, read every change to an existing test, model or rule of

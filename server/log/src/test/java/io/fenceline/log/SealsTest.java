@@ -366,6 +366,44 @@ class SealsTest extends OnOneNode {
   }
 
   @Test
+  void aSilentHostStaysExpiredAsAWholeIfItIsEvictedBeforeTheSeal() {
+    host("a", 1);
+    var slow = host("slow", 2);
+    host("a", 3);
+    node.pass(3_000);
+    renew(slow, 0, 0);
+    node.revoke(LABS);
+    node.pass(3_000);
+    assertThat(node.ledger.registry().table(1)).isNull();
+    assertThat(node.sealOf(1)).isEmpty();
+
+    node.pass(FENCE_WAIT_MILLIS);
+
+    assertThat(node.sealOf(1).orElseThrow().getExpiredTablesList()).contains(1);
+    assertThat(fenced(1)).isEmpty();
+  }
+
+  @Test
+  void theWorkThatARecallNamedOutlastsItsHostsEviction() {
+    var a = host("a", 1);
+    var slow = host("slow", 2);
+    node.revoke(LABS);
+    var work = OpenWork.newBuilder().setComponent(1).setFirst(1).setLast(1);
+    amend(a, Amend.newBuilder().setLeave(true).addOpenWork(work));
+    host("a", 3);
+    node.pass(1_500);
+    assertThat(node.ledger.registry().table(1)).isNull();
+
+    report(slow, 1);
+
+    assertThat(node.sealOf(1).orElseThrow().getOpenWorkList())
+        .extracting(StoppedWork::getComponent)
+        .containsExactly(1);
+    assertThat(node.sealOf(1).orElseThrow().getExpiredTablesList()).isEmpty();
+    assertThat(fenced(1)).containsExactly(fenced(1, Cause.CAUSE_LEASE_EXPIRED));
+  }
+
+  @Test
   void aLateRenewalOfARebootedHostsOldTableOnlyDelaysItsLeaving() {
     var old = host("a", 1);
     var rebooted = host("a", 2);

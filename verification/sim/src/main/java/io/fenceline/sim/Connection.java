@@ -75,9 +75,6 @@ final class Connection implements AgentConnection, FeederCore.Child {
 
   void sendUp(FromAgent message) {
     world.time.trace(() -> child.program() + " to " + parent.program() + ": " + message);
-    if (child instanceof AgentRun agent) {
-      world.judge.reports.sent(agent.host, message);
-    }
     if (!childClosed) {
       up.send(() -> parent.received(this, message, () -> !parentClosed));
     }

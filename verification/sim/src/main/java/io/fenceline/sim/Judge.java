@@ -44,7 +44,6 @@ final class Judge {
   boolean receiptsMustBePrompt;
 
   final Tally tally = new Tally();
-  final Reports reports = new Reports();
   private final World world;
   private final List<Effect> effects = new ArrayList<>();
   private final Map<String, Attachment> attachments = new HashMap<>();
@@ -213,8 +212,7 @@ final class Judge {
           landed <= tookNanos
               || effect.by.worker.host.wasDamagedBy(receipt.sealedNanos)
               || effect.by.worker.host.lostItsAgentBetween(effect.beganNanos, receipt.sealedNanos)
-              || receipt.lacksReportOn(member)
-              || expiredUnheard(effect.by.worker.host, revoke, receipt, member),
+              || receipt.lacksReportOn(member),
           FALSE_RECEIPT,
           () ->
               "%s, was open at %s; %s does not name it".formatted(effect, format(landed), revoke));
@@ -225,12 +223,6 @@ final class Judge {
           FALSE_RECEIPT,
           () -> "%s, could land at %s; %s has %s".formatted(effect, format(landed), revoke, work));
     }
-  }
-
-  /** A seal does not list the table of such a host as expired once the log has evicted it. */
-  private boolean expiredUnheard(Host host, Revoke revoke, Receipt receipt, Member member) {
-    return receipt.cause(member) == Cause.CAUSE_LEASE_EXPIRED
-        && !reports.heardOf(host).reachedBy(revoke.position(), receipt.sealedNanos);
   }
 
   private void judgeKill(Revoke revoke, Member member, StoppedWork work) {

@@ -84,7 +84,6 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
   public void received(Connection from, FromAgent message, BooleanSupplier wanted) {
     input(running -> {
       if (wanted.getAsBoolean()) {
-        world.judge.reports.arrived(message, time.now());
         running.received(from, message);
       }
     });

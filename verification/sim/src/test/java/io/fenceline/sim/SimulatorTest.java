@@ -86,6 +86,11 @@ class SimulatorTest {
   }
 
   @Test
+  void aReceiptAdmitsThatItKnowsNothingOfAnEvictedHostsWork() {
+    assertThat(Simulator.run(5307, 1, new Tally())).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactlyWithOrWithoutATrace() {
     for (long seed = 0; seed < 5; seed++) {
       List<String> first = new ArrayList<>();

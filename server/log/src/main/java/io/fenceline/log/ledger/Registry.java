@@ -132,11 +132,21 @@ public final class Registry {
   /** Removes a table whose every lease has run out. */
   void evict(TableRow table) {
     RegistryChanged.Builder change = RegistryChanged.newBuilder();
-    for (MemberRow row : table.getMembersList()) {
-      Departure.Builder departure = Departure.newBuilder().setCause(Cause.CAUSE_LEASE_EXPIRED);
-      depart(table, departure.setComponent(row.getMember().getComponent()).build(), change);
+    boolean unheard = !leftNothingOpen(table);
+    for (MemberRow member : table.getMembersList()) {
+      int component = member.getMember().getComponent();
+      DepartedRow.Builder row = DepartedRow.newBuilder().setUnheard(unheard);
+      row.getDepartureBuilder().setComponent(component).setCause(Cause.CAUSE_LEASE_EXPIRED);
+      table.getOpenWorkList().stream()
+          .filter(work -> work.getComponent() == component)
+          .forEach(row.getDepartureBuilder()::addOpenWork);
+      depart(table, row, change);
     }
     remove(table, change);
+  }
+
+  private static boolean leftNothingOpen(TableRow table) {
+    return table.getRecalled() && table.getStillOpenCount() == 0;
   }
 
   private void remove(TableRow table, RegistryChanged.Builder change) {
@@ -173,7 +183,7 @@ public final class Registry {
       next = TableRow.newBuilder().setNumber(head.getLastTable());
       next.setHost(message.getHost()).setGeneration(message.getGeneration());
     } else if (table != null && message.getIncarnation() > table.getIncarnation()) {
-      boolean leftNothing = table.getRecalled() && table.getStillOpenCount() == 0;
+      boolean leftNothing = leftNothingOpen(table);
       next = table.toBuilder().setFollowsRecall(leftNothing).clearRecalled().clearStillOpen();
     } else {
       return;
@@ -192,7 +202,7 @@ public final class Registry {
     }
     for (Departure departure : amend.getDepartList()) {
       if (members.remove(departure.getComponent()) != null) {
-        depart(table, departure, change);
+        depart(table, DepartedRow.newBuilder().setDeparture(departure), change);
       }
     }
     for (Enrolment enrolment : amend.getEnrolList()) {
@@ -218,16 +228,12 @@ public final class Registry {
     put(next, change);
   }
 
-  private void depart(TableRow table, Departure departure, RegistryChanged.Builder change) {
-    DepartedRow row =
-        DepartedRow.newBuilder()
-            .setTable(table.getNumber())
-            .setDeparture(departure)
-            .setLeftAt(head.getPosition())
-            .build();
-    departed.put(departure.getComponent(), row);
-    rows.put(Rows.key(Rows.DEPARTED, departure.getComponent()), row);
-    change.addLeft(departure.getComponent());
+  private void depart(TableRow table, DepartedRow.Builder leaver, RegistryChanged.Builder change) {
+    DepartedRow row = leaver.setTable(table.getNumber()).setLeftAt(head.getPosition()).build();
+    int component = row.getDeparture().getComponent();
+    departed.put(component, row);
+    rows.put(Rows.key(Rows.DEPARTED, component), row);
+    change.addLeft(component);
   }
 
   private void put(TableRow.Builder changed, RegistryChanged.Builder change) {

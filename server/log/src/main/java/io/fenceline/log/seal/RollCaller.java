@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.pacing.DelayedPosition;
 import io.fenceline.protocol.pb.RollCall;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +56,7 @@ public final class RollCaller {
     proposed = true;
     RollCall.Builder call = RollCall.newBuilder().setFirst(first).setLast(last);
     hosts.all().forEach(host -> host.addToRollCall(call));
-    return call.addAllSilent(Sealer.departures(ledger, first, last));
+    return call.addAllSilent(Sealer.departures(ledger, first, last, Set.of()));
   }
 
   public void settled() {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.Cause;
 import io.fenceline.protocol.pb.DepartedRow;
 import io.fenceline.protocol.pb.Departure;
 import io.fenceline.protocol.pb.Fenced;
@@ -114,7 +115,9 @@ public final class Sealer {
         progress.addAwaitedLiveTables(host.row().getNumber());
       }
     }
-    departures(ledger, position, position)
+    Set<Integer> unheard = unheardLeavers(position);
+    progress.addAllExpiredTables(unheard);
+    departures(ledger, position, position, unheard)
         .forEach(f -> progress.putComponents(f.getComponent(), f.getCause()));
     return progress.build();
   }
@@ -131,10 +134,9 @@ public final class Sealer {
         Seal.Builder seal =
             Seal.newBuilder().setFirst(first).setLast(end - 1).setBlockedAtHost(true);
         hosts.all().forEach(host -> host.addToSeal(seal));
-        seal.addAllExpiredTables(
-            Maps.filterValues(hosts.unexplainedByLeavers(), each -> each.contains(seal.getFirst()))
-                .keySet());
-        seal.addAllFenced(departures(ledger, first, end - 1));
+        Set<Integer> unheard = unheardLeavers(first);
+        seal.addAllExpiredTables(unheard);
+        seal.addAllFenced(departures(ledger, first, end - 1, unheard));
         hosts.work().explain(seal);
         exceptions +=
             1 + seal.getFencedCount() + seal.getExpiredTablesCount() + seal.getOpenWorkCount();
@@ -145,12 +147,36 @@ public final class Sealer {
     return seals;
   }
 
-  /** The components that left without having acknowledged all of those revokes that list them. */
-  static List<Fenced> departures(Ledger ledger, long first, long last) {
+  /**
+   * The tables that have left, and whose open work under this revoke is not known. A receipt says
+   * so only of a table that is expired as a whole, so their members must not be listed one by one.
+   */
+  private Set<Integer> unheardLeavers(long position) {
+    Set<Integer> tables =
+        new TreeSet<>(
+            Maps.filterValues(hosts.unexplainedByLeavers(), each -> each.contains(position))
+                .keySet());
+    for (DepartedRow row : ledger.registry().departed()) {
+      if (row.getUnheard() && row.getLeftAt() >= position) {
+        tables.add(row.getTable());
+      }
+    }
+    return tables;
+  }
+
+  /**
+   * The components that left without having acknowledged all of those revokes that list them, but
+   * for those of which an expired table says the same.
+   */
+  static List<Fenced> departures(Ledger ledger, long first, long last, Set<Integer> expiredTables) {
     List<Fenced> left = new ArrayList<>();
     for (DepartedRow row : ledger.registry().departed()) {
       Departure departure = row.getDeparture();
-      if (row.getLeftAt() >= first
+      boolean implied =
+          departure.getCause() == Cause.CAUSE_LEASE_EXPIRED
+              && expiredTables.contains(row.getTable());
+      if (!implied
+          && row.getLeftAt() >= first
           && departure.getAcknowledgedThrough() < Math.min(row.getLeftAt(), last)) {
         left.add(
             Fenced.newBuilder()

@@ -24,3 +24,7 @@ and says which leaders still stay.
 ## Test
 
 `FailoverTest.aLeaderThatMostNodesCannotDialHandsOverAndSaysWhy`, which failed before the fix.
+
+`ServiceJudgeTest` has the expected failure, on a fake clock: a leader that takes 0.9 s over every proposal stays for ten
+minutes. It covers only the judge. A fix must also time the core's queue, which `ServiceWatch` leaves out. On real nodes
+the test would pass whenever a busy machine caused an election.

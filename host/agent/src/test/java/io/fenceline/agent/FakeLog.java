@@ -18,6 +18,7 @@ import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Silence;
+import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,6 +64,7 @@ public final class FakeLog {
   private boolean clockAtFault;
   private boolean needsHolds;
   private boolean guardsUpgraded;
+  private boolean sendsTicketKey;
   private List<Integer> stillOpen = List.of();
 
   public FakeLog(Clock clock, int leaseMillis, int grants) {
@@ -72,7 +74,11 @@ public final class FakeLog {
   }
 
   public synchronized NodeState.Builder state() {
-    return NodeState.newBuilder()
+    NodeState.Builder state = NodeState.newBuilder();
+    if (sendsTicketKey) {
+      state.setTicketKey(TicketKey.newBuilder().setKey0(1).setUntaggedBelow(Integer.MAX_VALUE));
+    }
+    return state
         .setNode("n1")
         .setCluster(cluster)
         .setLeaseMillis(leaseMillis)
@@ -162,6 +168,10 @@ public final class FakeLog {
 
   public synchronized long lift(int... held) {
     return change(CellValues::freed, held);
+  }
+
+  public synchronized void sendTicketKey() {
+    sendsTicketKey = true;
   }
 
   public synchronized void allowPacking() {

@@ -2,6 +2,7 @@ package io.fenceline.raft.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.service.ServiceJudge.Follower;
 import io.fenceline.raft.service.ServiceJudge.Ground;
@@ -130,6 +131,14 @@ class ServiceJudgeTest {
     assertThat(run(TEN_MINUTES)).isEmpty();
     rivals = _ -> new Result(1, 0);
     assertGoes(Ground.STARVED, 700, 1_300);
+  }
+
+  /** Its links and its timers are prompt, so only the time that proposals take shows the fault. */
+  @Test
+  @KnownBug(name = "unreachable-leader-keeps-the-lead", failsWith = "a leader that only crawls")
+  void aLeaderThatTakesNearlyASecondOverEveryProposalGoes() {
+    proposals = () -> new Wait(now % 900, 100);
+    assertThat(run(TEN_MINUTES)).as("the verdict on a leader that only crawls").isPresent();
   }
 
   @Test

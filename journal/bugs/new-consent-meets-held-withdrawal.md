@@ -1,0 +1,32 @@
+# Open: a new consent meets a held withdrawal
+
+## How it shows
+
+A withdrawal that is loaded without `--whole` is [a hold for a day](../doubts-become-holds.md). If the patient consents again
+meanwhile, the portal looks up epoch 0 and asks for it. That request turns the hold into a revoke, and so gets 409.
+
+## Cause
+
+A request that was delayed from before the withdrawal also names epoch 0, and must be refused. The two can be the same byte
+for byte, and arrive at the same state. So no rule for grant requests alone can be right: the lookup must give, or change,
+something.
+
+## Designs
+
+These were weighed on paper, and none was built.
+
+| Design | Obstacle |
+| --- | --- |
+| The request makes the revoke, and is then granted in the next epoch | The delayed request undoes the withdrawal. |
+| A lookup reports the next epoch while the hold is open | The epoch falls at a lift. A request that names it then passes after a later revoke. |
+| A lookup makes the revoke | Any reader between two files of one export would end a grant whose replacement is in the second, and its data would be purged. |
+| The request names the hold that its lookup showed | It is sound if the log revokes and grants in one entry. But portals that send only the epoch, as the manual tells them to, still get 409. |
+| Placing the hold raises the epoch and keeps the ticket, and turning it into a revoke raises only the cell | No epoch falls, and portals need no change. But an epoch no longer counts revokes, as the API defines it, and one ticket spans two epochs. The record of the epochs in which a grant was live rests on both. A caller that kept its live grant's epoch gets 409 after a lift. |
+
+Only the last fixes the whole kind. It changes what a released number means, so it needs `withdrawal.pml` and the simulator's
+rule for epochs changed first.
+
+## Test
+
+`WithdrawnAccessIT.aPortalsConsentSoonAfterAWithdrawalIsGrantedAtItsFirstTry` is the expected failure. `HoldCallsTest` checks
+that the delayed request is refused.

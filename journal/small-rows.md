@@ -42,3 +42,15 @@ was 2.2 s and one gap followed. The upgrade cost no work, every request was read
 Grants now read their patients ahead, as revokes did, and a lookup has another thread touch its rows first. The core
 still reads large patients' rows, holds, Consents' records, early revokes and the queue of free numbers itself. The run with a
 dropped page cache was not repeated.
+
+## What it costs at the highest rates
+Release 0.4.0 and ba28850b ran in turn on 32 cores, with `bench fenceline-peak` on 10 million grants and `bench fenceline-singles --every-ms 0 --clients 2`. The second build has many
+other changes too, such as frequent snapshots, so this does not isolate the rows. Only the third pair had its processors to itself. In the others they waited 130 to 1,229 s.
+
+| thousands a second | 0.4.0 | ba28850b |
+| --- | --- | --- |
+| Grants loaded | 285; 276; **398** | 185; 296; **370** |
+| Revokes in batches | 195; 182; **299** | 121; 200; **265** |
+| Single revokes | 33; 79; **102** | 55; 94; **90** |
+
+So revokes are about a tenth slower, and single ones have fallen below the target of 100,000. Each whole run took 11 to 26% more processor time. The cause has not been traced.

@@ -172,6 +172,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [users-stacks](users-stacks.md): Spring, Java and Python components, timed at their destinations.
 - [one-harness](one-harness.md): Tests, the drill and the demo share one proxy and one child process.
 - [pinned-tests](pinned-tests.md): Each test is pinned to a few cores, which it shares by its measured use.
+- [known-bugs-counted](known-bugs-counted.md): Which known bugs were fixed, moved to the limits, or remain.
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.
 - [three-failures-in-ci](three-failures-in-ci.md): Tests that failed once in CI had found a slow redial and a deadlock in the product.
 - [release](release.md): The archive keeps the checkout's paths, so that the manual's links work.

@@ -7,6 +7,7 @@ import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Addresses;
 import io.fenceline.client.ConfigFile;
 import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,19 +26,26 @@ import java.util.Map;
  * @param logs the agent-link addresses of the log's nodes
  * @param credential the directory with the host's credential
  * @param feeders the addresses of the feeders that it may use, or none
+ * @param site where the host stands, or empty
  */
 public record AgentConfig(
-    Path directory, List<String> logs, Path credential, Pace pace, List<String> feeders) {
+    Path directory,
+    List<String> logs,
+    Path credential,
+    Pace pace,
+    List<String> feeders,
+    String site) {
   public static final String USUAL_DIRECTORY = "/run/fenceline";
 
   private static final List<String> KEYS =
-      List.of("directory", "logs", "credential", "feeders", "round_spacing_millis");
+      List.of("directory", "logs", "credential", "feeders", "site", "round_spacing_millis");
 
   public AgentConfig {
     logs = List.copyOf(logs);
     logs.forEach(Addresses::parse);
     feeders = List.copyOf(feeders);
     feeders.forEach(Addresses::parse);
+    Identity.checkSite(site);
   }
 
   /** Where a host's file is kept, beside its credential. */
@@ -47,12 +55,19 @@ public record AgentConfig(
 
   /** For a host that has every log node and feeder that the cluster's directory knows. */
   public static AgentConfig of(ClusterFiles files, String host, Path directory) throws IOException {
+    return of(files, host, directory, "");
+  }
+
+  /** The same for a host in a site, which has no feeder of another site. */
+  public static AgentConfig of(ClusterFiles files, String host, Path directory, String site)
+      throws IOException {
     return new AgentConfig(
         directory,
         logsOf(files),
         files.hostDirectory(host),
         Pace.DEFAULT,
-        FeederConfig.addressesIn(files));
+        FeederConfig.addressesIn(files, site),
+        site);
   }
 
   static List<String> logsOf(ClusterFiles files) throws IOException {
@@ -69,7 +84,8 @@ public record AgentConfig(
                 keys.texts("logs"),
                 keys.path("credential"),
                 new Pace(millis(keys, "round_spacing_millis", Pace.DEFAULT.roundSpacing())),
-                keys.has("feeders") ? keys.texts("feeders") : List.of()));
+                keys.has("feeders") ? keys.texts("feeders") : List.of(),
+                keys.has("site") ? keys.text("site") : ""));
   }
 
   private static Duration millis(ConfigFile keys, String key, Duration otherwise) {
@@ -77,7 +93,7 @@ public record AgentConfig(
   }
 
   public AgentConfig withLogs(List<String> logs) {
-    return new AgentConfig(directory, logs, credential, pace, feeders);
+    return new AgentConfig(directory, logs, credential, pace, feeders, site);
   }
 
   /** Leaves the usual pace out, so that the file follows a later release's. */
@@ -88,6 +104,9 @@ public record AgentConfig(
     values.put("credential", credential);
     if (!feeders.isEmpty()) {
       values.put("feeders", feeders);
+    }
+    if (!site.isEmpty()) {
+      values.put("site", site);
     }
     if (!pace.equals(Pace.DEFAULT)) {
       values.put("round_spacing_millis", pace.roundSpacing().toMillis());

@@ -143,7 +143,7 @@ final class EnrolCommands {
           Credential.of(root, HostCertificates.readChain(chain), keys.getPrivate());
       credential.save(out);
       Path config = out.resolve("agent.json");
-      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, feeders).write(config);
+      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, feeders, "").write(config);
       Files.delete(pending);
       print(
           Map.of("id", credential.id(), "name", credential.name(), "config", config.toString()),

@@ -17,6 +17,13 @@ import org.bouncycastle.asn1.x500.style.BCStyle;
 public record Identity(Credential.Role role, String name, String id) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
+  /** A site is a name, or empty. */
+  public static void checkSite(String site) {
+    if (!site.isEmpty()) {
+      checkName(site);
+    }
+  }
+
   /**
    * Returns {@code name} if a log node or a host may have it.
    *

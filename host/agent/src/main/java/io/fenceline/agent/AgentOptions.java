@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.fenceline.base.Addresses;
 import io.fenceline.base.Clock;
 import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.Identity;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param logs the agent-link addresses of the log's nodes
  * @param threads an event loop shared with other agents, or null for one of its own
  * @param feeders the feeders that stand between it and the log, or none. It uses three of them
+ * @param site where the host stands, as the log's nodes there name it, or empty
  */
 public record AgentOptions(
     Path directory,
@@ -27,13 +29,15 @@ public record AgentOptions(
     Pace pace,
     Clock clock,
     @Nullable AgentThreads threads,
-    List<InetSocketAddress> feeders) {
+    List<InetSocketAddress> feeders,
+    String site) {
   /** A primary, a backup and a spare. */
   private static final int FEEDERS_IN_USE = 3;
 
   public AgentOptions {
     logs = List.copyOf(logs);
     feeders = List.copyOf(feeders);
+    Identity.checkSite(site);
     if (logs.isEmpty()) {
       throw new IllegalArgumentException("an agent needs the address of at least one log node");
     }
@@ -45,23 +49,27 @@ public record AgentOptions(
   public static AgentOptions of(
       Path directory, List<InetSocketAddress> logs, Credential credential) {
     return new AgentOptions(
-        directory, logs, credential, Pace.DEFAULT, Clock.system(), null, List.of());
+        directory, logs, credential, Pace.DEFAULT, Clock.system(), null, List.of(), "");
   }
 
   public AgentOptions withPace(Pace value) {
-    return new AgentOptions(directory, logs, credential, value, clock, threads, feeders);
+    return new AgentOptions(directory, logs, credential, value, clock, threads, feeders, site);
   }
 
   public AgentOptions withClock(Clock value) {
-    return new AgentOptions(directory, logs, credential, pace, value, threads, feeders);
+    return new AgentOptions(directory, logs, credential, pace, value, threads, feeders, site);
   }
 
   public AgentOptions withThreads(AgentThreads value) {
-    return new AgentOptions(directory, logs, credential, pace, clock, value, feeders);
+    return new AgentOptions(directory, logs, credential, pace, clock, value, feeders, site);
   }
 
   public AgentOptions withFeeders(List<InetSocketAddress> value) {
-    return new AgentOptions(directory, logs, credential, pace, clock, threads, value);
+    return new AgentOptions(directory, logs, credential, pace, clock, threads, value, site);
+  }
+
+  public AgentOptions withSite(String value) {
+    return new AgentOptions(directory, logs, credential, pace, clock, threads, feeders, value);
   }
 
   /** By rendezvous hashing, so that hosts spread evenly, and a change to the list moves few. */

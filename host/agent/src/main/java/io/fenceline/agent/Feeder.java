@@ -9,6 +9,7 @@ import io.fenceline.base.Clock;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
+import io.fenceline.protocol.Identity;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.NodeIds;
@@ -59,10 +60,22 @@ public final class Feeder implements AutoCloseable {
   private long bytesToAgents;
   private String lastRefusal = "";
 
-  /** Listens for agents, and connects to the log's nodes in the background. */
-  @SuppressWarnings("this-escape") // Nothing runs on the loop until the end.
+  /** A feeder that names no site. */
   public Feeder(InetSocketAddress listen, List<InetSocketAddress> logs, Credential credential)
       throws IOException {
+    this(listen, logs, credential, "");
+  }
+
+  /**
+   * Listens for agents, and connects to the log's nodes in the background.
+   *
+   * @param site where it stands, as the log's nodes there name it, or empty
+   */
+  @SuppressWarnings("this-escape") // Nothing runs on the loop until the end.
+  public Feeder(
+      InetSocketAddress listen, List<InetSocketAddress> logs, Credential credential, String site)
+      throws IOException {
+    Identity.checkSite(site);
     if (credential.role() != Credential.Role.FEEDER || logs.isEmpty()) {
       close();
       throw new IllegalArgumentException(
@@ -72,7 +85,7 @@ public final class Feeder implements AutoCloseable {
     }
     links = new Links(List.of(), 0, logs, new CredentialKeeper(credential), loop, new FromLog());
     long generation = Hashing.murmur3_128().hashString(credential.name(), UTF_8).asLong();
-    core = new FeederCore(links, logs.size(), generation, Clock.system());
+    core = new FeederCore(links, logs.size(), generation, site, Clock.system());
     ChannelFuture bound =
         AgentLink.server(threads)
             .childHandler(

@@ -65,7 +65,8 @@ final class Incarnation implements Links.Listener, AutoCloseable {
             feeders.size(),
             options.logs().size(),
             options.clock(),
-            options.pace());
+            options.pace(),
+            options.site());
   }
 
   void tick() {

@@ -58,7 +58,8 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
             world.feeders.size(),
             world.consensus.nodes.size(),
             program,
-            Pace.DEFAULT);
+            Pace.DEFAULT,
+            "");
     connections = new Connections(world, this, world.parentsOf(host));
   }
 

@@ -46,6 +46,7 @@ public final class AgentCore {
   private final Slots slots;
   private final Outbox outbox;
   private final Clock clock;
+  private final String site;
   private final Nodes nodes;
   private final AgentLease lease;
   private final GuardSet guards;
@@ -75,7 +76,9 @@ public final class AgentCore {
       int feeders,
       int logNodes,
       Clock clock,
-      Pace pace) {
+      Pace pace,
+      String site) {
+    this.site = site;
     this.table = table;
     this.slots = slots;
     this.outbox = outbox;
@@ -97,6 +100,7 @@ public final class AgentCore {
             .setGeneration(table.table().generation())
             .setIncarnation(table.incarnation())
             .setFurthest(nodes.furthest())
+            .setSite(site)
             .setCluster(table.hasCluster() ? table.table().cluster() : 0);
     return FromAgent.newBuilder().setHello(hello).build();
   }

@@ -66,6 +66,7 @@ public final class FeederCore {
   private final Outbox outbox;
   private final Clock clock;
   private final long generation;
+  private final String site;
   private final Nodes nodes;
   private final List<Uplink> uplinks;
   private final Map<Child, Link> links = new LinkedHashMap<>();
@@ -75,7 +76,8 @@ public final class FeederCore {
   private long heartbeatAtNanos = LONG_AGO;
 
   /** The generation decides which nodes it is advised to use. */
-  public FeederCore(Outbox outbox, int logNodes, long generation, Clock clock) {
+  public FeederCore(Outbox outbox, int logNodes, long generation, String site, Clock clock) {
+    this.site = site;
     this.outbox = outbox;
     this.clock = clock;
     this.generation = generation;
@@ -88,7 +90,7 @@ public final class FeederCore {
     Hello.Builder hello =
         Hello.newBuilder().setVersion(AgentLink.VERSION).setGeneration(generation);
     return FromAgent.newBuilder()
-        .setHello(hello.setIncarnation(1).setFurthest(nodes.furthest()))
+        .setHello(hello.setIncarnation(1).setSite(site).setFurthest(nodes.furthest()))
         .build();
   }
 

@@ -24,7 +24,7 @@ class FeederCoreTest implements FeederCore.Child {
   private final List<ToAgent> heard = new ArrayList<>();
   private long nanos;
   private final FeederCore core =
-      new FeederCore((_, _) -> {}, 1, 1, OnMemoryHost.clockOf(() -> nanos));
+      new FeederCore((_, _) -> {}, 1, 1, "", OnMemoryHost.clockOf(() -> nanos));
 
   @Test
   void aCatchUpThatDelaysTheNodesHeartbeatsGoesOnUntilTheNodeIsReallySilent() {

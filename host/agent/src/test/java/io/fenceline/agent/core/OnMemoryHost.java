@@ -91,7 +91,8 @@ abstract class OnMemoryHost {
     discovered = 0;
     arriving.clear();
     agent =
-        new AgentCore(table, new MemorySlots(), new MemoryLinks(), 0, NODES, clock, Pace.DEFAULT);
+        new AgentCore(
+            table, new MemorySlots(), new MemoryLinks(), 0, NODES, clock, Pace.DEFAULT, "");
   }
 
   void deliver(int node, ToAgent message) {

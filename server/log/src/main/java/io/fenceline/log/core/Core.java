@@ -5,43 +5,29 @@ import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.feed.AgentConnection;
-import io.fenceline.log.feed.AgentSessions;
-import io.fenceline.log.feed.Forwarder;
-import io.fenceline.log.feed.Placement;
 import io.fenceline.log.intake.Reads;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
-import io.fenceline.log.ledger.Registry;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
-import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.seal.Sealer;
 import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.EndTime;
-import io.fenceline.log.time.HostClockPoller;
 import io.fenceline.log.time.HostClockSamples;
-import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.FromAgent;
-import io.fenceline.protocol.pb.HoldsStage;
-import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
-import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
-import io.fenceline.protocol.pb.PeerMessageOrBuilder;
 import io.fenceline.protocol.pb.Rejection;
-import io.fenceline.protocol.pb.Renewals;
 import io.fenceline.protocol.pb.Reply;
-import io.fenceline.protocol.pb.TableReport;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.raft.ReplicatedLog;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -93,18 +79,14 @@ public final class Core {
   private final Ledger ledger;
   private final HostStates hosts;
   private final ForeignTables foreignTables;
-  private final HostClockPoller clocks;
-  private final AgentSessions agents;
-  private final Forwarder forwarder;
+  private final Fleet fleet;
   private final Calls calls;
   private final StageTimers stages;
-  private final long clockId;
   private final PeerVersions versions;
   private final ClockJumps jumps = new ClockJumps();
   private @Nullable Election election;
   private @Nullable Leader leader;
   private String knownLeader = "";
-  private List<String> followers = List.of();
   private long knownTerm;
   private long lastChoresNanos;
 
@@ -116,14 +98,9 @@ public final class Core {
     long nowNanos = clock.bootNanos();
     hosts = new HostStates(ledger, setting.time(), nowNanos);
     foreignTables = new ForeignTables(hosts);
-    clockId = setting.random().nextLong();
-    clocks =
-        new HostClockPoller(
-            setting.hostClocks(), clockId, setting.random(), this::toPeers, nowNanos);
-    forwarder = new Forwarder(ledger, this::toLeader, nowNanos);
-    agents = new AgentSessions(ledger, forwarder, clocks, nowNanos);
-    calls = new Calls(setting.random().nextLong());
     versions = new PeerVersions(setting.node(), log);
+    fleet = new Fleet(setting, ledger, hosts, foreignTables, versions, () -> leader);
+    calls = new Calls(setting.random().nextLong());
     stages = new StageTimers(clock, setting.meters());
     lastChoresNanos = nowNanos;
   }
@@ -170,6 +147,7 @@ public final class Core {
             ledger,
             hosts,
             stages,
+            fleet::isFedByFollowers,
             new Reads(log, ledger, setting.thread()),
             clock.bootNanos());
     if (!ledger.founded()) {
@@ -208,31 +186,25 @@ public final class Core {
   /** A message from another log node. */
   public void received(String node, PeerMessage sent) {
     PeerMessage message = versions.received(node, sent);
-    fromAgents(message);
+    fleet.received(node, message);
     if (message.hasReply()) {
       calls.complete(message.getReply().getId(), message.getReply());
-    }
-    if (message.hasClockQuestion()) {
-      var samples = clocks.answer(message.getClockQuestion(), clock.bootNanos());
-      send(node, PeerMessage.newBuilder().setClockSamples(samples));
-    }
-    if (message.hasClockSamples()) {
-      clocks.answered(message.getClockSamples(), clock.bootNanos());
     }
     if (message.hasCall()) {
       long id = message.getCall().getId();
       serve(
           message.getCall(),
-          reply -> send(node, PeerMessage.newBuilder().setReply(Calls.forPeer(id, reply))));
+          reply ->
+              versions.send(node, PeerMessage.newBuilder().setReply(Calls.forPeer(id, reply))));
     }
   }
 
   public void received(AgentConnection link, FromAgent message) {
-    agents.received(link, message, clock.bootNanos());
+    fleet.received(link, message);
   }
 
   public void closed(AgentConnection link) {
-    agents.closed(link);
+    fleet.closed(link);
   }
 
   /** Has the leader serve a call whose request has passed {@code Limits.check}. Replies once. */
@@ -266,7 +238,7 @@ public final class Core {
       if (atLeader) {
         serve(numbered, result -> calls.complete(id, result));
       } else {
-        send(knownLeader, PeerMessage.newBuilder().setCall(numbered));
+        versions.send(knownLeader, PeerMessage.newBuilder().setCall(numbered));
       }
     }
   }
@@ -275,21 +247,15 @@ public final class Core {
   public void step() {
     long nowNanos = clock.bootNanos();
     noticeLeader(nowNanos);
-    if (nanosUntilForward(nowNanos) <= 0) {
-      forwarder.flush(nowNanos);
-    }
+    fleet.step(nowNanos);
     if (ledger.founded()) {
       ledger.endDates().readAhead(clock.wallMicros());
-      agents.feeds().step(nowNanos);
-      agents.flush();
     }
     if (leader != null) {
       leader.step(nowNanos);
     }
-    clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
-      clocks.follow(ledger.registry());
       if (election != null && versions.mayRaise(nowNanos - election.nanos())) {
         lead(election.term());
       }
@@ -297,22 +263,19 @@ public final class Core {
         var _ = jumpMicros();
       }
       calls.expire(nowNanos);
-      announce(false, nowNanos);
     }
-    agents.flush();
   }
 
   /** How soon after a step the next one has something to send, even if nothing else happens. */
   public long nanosUntilDue() {
     long nowNanos = clock.bootNanos();
-    long untilFeed = ledger.founded() ? agents.feeds().nanosUntilDue(nowNanos) : Long.MAX_VALUE;
     long untilSeal = leader == null ? Long.MAX_VALUE : leader.nanosUntilDue(nowNanos);
-    return Math.min(Math.min(untilFeed, untilSeal), nanosUntilForward(nowNanos));
+    return Math.min(fleet.nanosUntilDue(nowNanos), untilSeal);
   }
 
   /** Lets go of agents and callers, who then try again. */
   public void retire(String reason) {
-    agents.closeAll();
+    fleet.closeAll();
     calls.failAll(reason);
   }
 
@@ -339,15 +302,15 @@ public final class Core {
     // Read after the entry was committed, and so after every lease in it was asked for.
     long nowNanos = clock.bootNanos();
     if (entry.hasFound() || entry.getRequest().getRequest().hasFleetUpgraded()) {
-      agents.refuseOutdated();
+      fleet.refuseOutdated();
     }
     if (entry.hasRenewals()
         && entry.getRenewals().getOverdueMicros() <= ledger.endDates().fedBeforeMicros()) {
-      renewed(entry.getRenewals(), nowNanos);
+      fleet.renewed(entry.getRenewals(), nowNanos);
     } else if (entry.hasRegistry()) {
-      rosterChanged(TableKey.of(entry.getRegistry()), nowNanos);
+      fleet.rosterChanged(TableKey.of(entry.getRegistry()), nowNanos);
     } else if (evicted != null) {
-      rosterChanged(TableKey.of(evicted), nowNanos);
+      fleet.rosterChanged(TableKey.of(evicted), nowNanos);
     } else if (entry.hasRequest() || entry.hasExpiry()) {
       if (ledger.position() > positionBefore) {
         stages.applied(positionBefore + 1, nowNanos);
@@ -357,81 +320,6 @@ public final class Core {
       hosts.sealed();
     }
     return answer;
-  }
-
-  private void renewed(Renewals renewals, long nowNanos) {
-    for (int i = 0; i < renewals.getTablesCount(); i++) {
-      HostState table = hosts.get(renewals.getTables(i));
-      if (table != null && Registry.isServedBy(table.row(), renewals.getIncarnations(i))) {
-        table.renewed(ledger.position(), nowNanos);
-        agents.sendLease(
-            TableKey.of(table.row()),
-            Lease.newBuilder()
-                .setIncarnation(renewals.getIncarnations(i))
-                .setRequest(renewals.getRequests(i))
-                .setPosition(ledger.position())
-                .setRosterVersion(table.row().getVersion())
-                .setNeedsHolds(ledger.holds().mustBeKnown())
-                .setClockId(clockId)
-                .setClockNanos(nowNanos)
-                .setClockAtFault(log.isClockAtFault()));
-      }
-    }
-  }
-
-  private void rosterChanged(TableKey table, long nowNanos) {
-    hosts.refresh(table, nowNanos);
-    agents.sendRoster(table);
-  }
-
-  private void toLeader(PeerMessage.Builder gathered) {
-    if (knownLeader.equals(setting.node())) {
-      fromAgents(gathered);
-    } else if (hasLeaderOfThisRelease()) {
-      send(knownLeader, gathered);
-    }
-  }
-
-  private long nanosUntilForward(long nowNanos) {
-    if (forwarder.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    return knownLeader.equals(setting.node())
-        ? 0
-        : forwarder.nanosUntilDue(agents.feeds().isAnswered(), nowNanos);
-  }
-
-  /** An older leader would take a report of blocked components for their acknowledgement. */
-  private boolean hasLeaderOfThisRelease() {
-    return !knownLeader.isEmpty() && !versions.isOlder(knownLeader);
-  }
-
-  /** A node that lags behind a withdrawal may have admitted whoever was withdrawn. */
-  private void fromAgents(PeerMessageOrBuilder gathered) {
-    if (gathered.getWithdrawals() < ledger.withdrawals()) {
-      return;
-    }
-    for (TableReport each : gathered.getReportsList()) {
-      HostState table = hosts.get(each.getTable());
-      if (table != null) {
-        hosts.reported(table, each.getIncarnation(), each.getReport());
-      }
-    }
-    gathered.getFromAgentsList().forEach(this::fromAgent);
-  }
-
-  private void fromAgent(AgentMessage from) {
-    FromAgent message = from.getMessage();
-    HostState table = hosts.get(TableKey.of(from));
-    if (message.hasRenew() && table != null && leader != null) {
-      leader.renew(table, from.getIncarnation(), message.getRenew());
-      hosts.noteKills(message.getRenew(), clock.bootNanos());
-    } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
-      foreignTables.joined(from.getHost());
-      leader.amend(from);
-    } else if (message.hasHello()) {
-      foreignTables.heard(TableKey.of(from), clock.bootNanos());
-    }
   }
 
   private void serve(Call call, Consumer<Reply> reply) {
@@ -501,43 +389,7 @@ public final class Core {
       knownLeader = current;
       knownTerm = term;
       calls.leaderChanged();
-      announce(true, nowNanos);
+      fleet.leaderChanged(current, term, nowNanos);
     }
-  }
-
-  private void announce(boolean changed, long nowNanos) {
-    if (ledger.founded()) {
-      NodeState.Builder state =
-          NodeState.newBuilder()
-              .setNode(setting.node())
-              .setCluster(ledger.cluster())
-              .setLeaseMillis(ledger.terms().leaseMillis())
-              .setPosition(ledger.position())
-              .setSealedThrough(ledger.firstOpen() - 1)
-              .setGuardsUpgraded(ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON)
-              .setAppliedIndex(ledger.appliedIndex())
-              .setInTouch(hasLeaderOfThisRelease())
-              .setTerm(knownTerm);
-      ledger.ticketKey().ifPresent(state::setTicketKey);
-      ledger.recoveries().last().ifPresent(last -> state.setRecovery(last.getStatement()));
-      // In a cold start the agents are connected long before they are in the registry.
-      int size = Math.max(hosts.all().size(), agents.links().size());
-      List<String> before = followers;
-      followers = Placement.liveFollowers(knownLeader, log.nodes());
-      var placement = Placement.on(setting.node(), knownLeader, followers, size);
-      agents.announce(state.build(), changed || !followers.equals(before), placement, nowNanos);
-    }
-  }
-
-  private void toPeers(PeerMessage.Builder message) {
-    for (ReplicatedLog.NodeView node : log.nodes()) {
-      if (!node.name().equals(setting.node())) {
-        send(node.name(), message);
-      }
-    }
-  }
-
-  private void send(String node, PeerMessage.Builder message) {
-    log.send(node, versions.addressed(node, message).toByteArray());
   }
 }

@@ -35,11 +35,11 @@ final class PeerVersions {
         : message.toBuilder().clearReports().clearFromAgents().clearCall().build();
   }
 
-  PeerMessage addressed(String node, PeerMessage.Builder message) {
+  void send(String node, PeerMessage.Builder message) {
     int version = isOlder(node) ? versions.getOrDefault(node, 0) : Ledger.FORMAT_VERSION;
     // An older node drops a newer sender's calls, and is only sent those that it reads alike.
     int sender = message.hasCall() ? version : Ledger.FORMAT_VERSION;
-    return message.setVersion(version).setSenderVersion(sender).build();
+    log.send(node, message.setVersion(version).setSenderVersion(sender).build().toByteArray());
   }
 
   /**

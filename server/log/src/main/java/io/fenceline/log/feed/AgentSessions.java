@@ -23,7 +23,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongFunction;
 
 /** The agents and feeders that are connected to this node, and the agents behind those feeders. */
 public final class AgentSessions {
@@ -138,13 +137,8 @@ public final class AgentSessions {
     }
   }
 
-  /**
-   * Sends this node's state: to all agents if it has changed, else to those due a heartbeat.
-   *
-   * @param placement what this node should be to the agent of a generation
-   */
-  public void announce(
-      NodeState state, boolean changed, LongFunction<Placement.Role> placement, long nowNanos) {
+  /** Sends this node's state: to all agents if it has changed, else to those due a heartbeat. */
+  public void announce(NodeState state, boolean changed, Placement placement, long nowNanos) {
     feeders.values().forEach(feeder -> feeder.review(nowNanos));
     Map<Heartbeat, byte[]> frames = new HashMap<>();
     for (Session session : sessions.values()) {
@@ -158,7 +152,7 @@ public final class AgentSessions {
         Placement.Role role =
             link instanceof ChildLink
                 ? Placement.Role.NONE
-                : placement.apply(session.table.generation());
+                : placement.roleOf(state.getNode(), session.table.generation(), session.site);
         tell(
             session,
             frames.computeIfAbsent(new Heartbeat(role, quiet), kind -> frame(state, kind)),

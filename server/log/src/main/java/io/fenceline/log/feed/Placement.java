@@ -2,13 +2,21 @@ package io.fenceline.log.feed;
 
 import com.google.common.hash.Hashing;
 import io.fenceline.raft.ReplicatedLog.NodeView;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongFunction;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Which nodes should be an agent's or a feeder's parents. It is advice: any node serves any. */
-public final class Placement {
+/**
+ * Which nodes should be an agent's or a feeder's parents. It is advice: any node serves any.
+ *
+ * <p>The nodes of its own site come first, so that a revoke crosses between sites once for each
+ * node. Next come those of the leader's site, since a path through a third site is never shorter.
+ * Followers share by rendezvous hashing, so that an election moves only the agents that it must.
+ *
+ * @param sites the site of each node that can feed, which is empty if it has none
+ */
+public record Placement(String leader, Map<String, String> sites, int hosts) {
   /** What a node should be to one of them. */
   public enum Role {
     PRIMARY,
@@ -22,37 +30,44 @@ public final class Placement {
    */
   private static final int HOSTS_FED_BY_LEADER = 16;
 
-  private Placement() {}
-
-  public static boolean usesFollowers(int hosts) {
-    return hosts > HOSTS_FED_BY_LEADER;
+  public static Placement of(String leader, List<NodeView> nodes, int hosts) {
+    Map<String, String> sites = new TreeMap<>();
+    for (NodeView node : nodes) {
+      if (node.reachable() || node.name().equals(leader)) {
+        sites.put(node.name(), node.site());
+      }
+    }
+    return new Placement(leader, sites, hosts);
   }
 
-  public static List<String> liveFollowers(String leader, List<NodeView> nodes) {
-    return nodes.stream()
-        .filter(NodeView::reachable)
-        .map(NodeView::name)
-        .filter(name -> !name.equals(leader))
-        .toList();
+  /** Whether receipts may wait for a follower's feeds. */
+  public boolean usesFollowers() {
+    return hosts > HOSTS_FED_BY_LEADER || sites.values().stream().distinct().count() > 1;
   }
 
-  /**
-   * What {@code self} should be to each generation. The followers share them by rendezvous hashing,
-   * so that an election moves only the agents that it must.
-   */
-  public static LongFunction<Role> on(
-      String self, String leader, List<String> followers, int hosts) {
-    return generation -> {
-      List<String> ranked = new ArrayList<>(followers);
-      ranked.sort(Comparator.comparingLong((String name) -> score(generation, name)).reversed());
-      int lastSizeAtLeader = HOSTS_FED_BY_LEADER + Math.floorMod(generation, HOSTS_FED_BY_LEADER);
-      ranked.add(hosts <= lastSizeAtLeader ? 0 : ranked.size(), leader);
-      return switch (ranked.indexOf(self)) {
-        case 0 -> Role.PRIMARY;
-        case 1 -> Role.BACKUP;
-        default -> Role.NONE;
-      };
+  Role roleOf(String node, long generation, String site) {
+    boolean leaderFirst =
+        hosts <= HOSTS_FED_BY_LEADER + Math.floorMod(generation, HOSTS_FED_BY_LEADER);
+    List<String> ranked =
+        sites.keySet().stream()
+            .sorted(
+                Comparator.comparingInt((String name) -> remoteness(name, site))
+                    .thenComparing(name -> name.equals(leader) != leaderFirst)
+                    .thenComparing(name -> score(generation, name), Comparator.reverseOrder()))
+            .toList();
+    return switch (ranked.indexOf(node)) {
+      case 0 -> Role.PRIMARY;
+      case 1 -> Role.BACKUP;
+      default -> Role.NONE;
     };
+  }
+
+  private int remoteness(String node, String site) {
+    String own = sites.getOrDefault(node, "");
+    if (site.isEmpty() || site.equals(own)) {
+      return 0;
+    }
+    return own.equals(sites.get(leader)) ? 1 : 2;
   }
 
   private static long score(long generation, String node) {

@@ -13,6 +13,7 @@ final class Session {
   final TableKey table;
   final int incarnation;
   final int version;
+  final String site;
   long announcedNanos;
   @Nullable Subscriber subscriber;
   boolean toldQuiet;
@@ -30,6 +31,7 @@ final class Session {
     this.table = new TableKey(link.host(), hello.getGeneration());
     this.incarnation = hello.getIncarnation();
     this.version = hello.getVersion();
+    this.site = hello.getSite();
     this.announcedNanos = nowNanos - AgentLinkTimings.heartbeatNanos(false);
   }
 

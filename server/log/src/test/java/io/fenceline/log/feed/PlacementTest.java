@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.fenceline.log.feed.Placement.Role;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,14 +65,38 @@ class PlacementTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "east, 3, n1, n4",
+    "east, 1000, n4, n1",
+    "central, 3, n2|n5, n2|n5",
+    "west, 3, n3, n1",
+    "west, 1000, n3, n4",
+    "south, 1000, n4, n1"
+  })
+  void aHostIsFedFromItsOwnSiteOrElseFromTheLeaders(
+      String site, int hosts, String primary, String backup) {
+    var sites = Map.of("n1", "east", "n2", "central", "n3", "west", "n4", "east", "n5", "central");
+    Placement placement = new Placement("n1", sites, hosts);
+    for (long each : generations) {
+      assertThat(nodeOf(placement, each, site, Role.PRIMARY)).matches(primary);
+      assertThat(nodeOf(placement, each, site, Role.BACKUP)).matches(backup);
+    }
+  }
+
   private static String nodeOf(long generation, int hosts) {
     return nodeOf(generation, hosts, FOLLOWERS, Role.PRIMARY);
   }
 
   private static String nodeOf(long generation, int hosts, List<String> followers, Role role) {
+    List<String> nodes = Stream.concat(Stream.of("n1"), followers.stream()).toList();
+    return nodeOf(new Placement("n1", Maps.toMap(nodes, _ -> ""), hosts), generation, "", role);
+  }
+
+  private static String nodeOf(Placement placement, long generation, String site, Role role) {
     List<String> preferring =
-        Stream.concat(Stream.of("n1"), followers.stream())
-            .filter(node -> Placement.on(node, "n1", followers, hosts).apply(generation) == role)
+        placement.sites().keySet().stream()
+            .filter(node -> placement.roleOf(node, generation, site) == role)
             .toList();
     assertThat(preferring).hasSize(1);
     return preferring.getFirst();

@@ -10,7 +10,7 @@ import java.time.Instant;
 
 /**
  * A feeder that ends with its part, and prints its counts each second: {@code LISTEN LOGS
- * CREDENTIAL}.
+ * CREDENTIAL SITE}.
  */
 public final class FeederMain {
   private FeederMain() {}
@@ -21,7 +21,8 @@ public final class FeederMain {
         new Feeder(
             Routes.parse(args[0]).getFirst(),
             Routes.parse(args[1]),
-            Credential.load(Path.of(args[2])));
+            Credential.load(Path.of(args[2])),
+            args[3]);
     Runtime.getRuntime().addShutdownHook(new Thread(feeder::close));
     while (true) {
       Thread.sleep(1_000);

@@ -46,7 +46,8 @@ public final class FeederPart implements Part {
             .command(
                 site.listening(site.feeders().get(index)),
                 routes.toLogs(Place.feeder(index)),
-                site.secrets().feederKeys(index));
+                site.secrets().feederKeys(index),
+                stage.workload().sites().nameOf(index));
     feeder = new Supervised(stage, "the feeder", () -> command, ending -> {});
   }
 

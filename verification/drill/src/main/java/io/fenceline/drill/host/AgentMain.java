@@ -15,7 +15,8 @@ import java.time.Duration;
 import java.util.Optional;
 
 /**
- * An agent on its host's clock: {@code HOST_DIRECTORY SKEW_FILE CREDENTIAL LOGS SPACING FEEDERS}.
+ * An agent on its host's clock: {@code HOST_DIRECTORY SKEW_FILE CREDENTIAL LOGS SPACING FEEDERS
+ * SITE}.
  */
 public final class AgentMain {
   private AgentMain() {}
@@ -26,6 +27,7 @@ public final class AgentMain {
     AgentOptions options =
         AgentOptions.of(Path.of(args[0]), Routes.parse(args[3]), Credential.load(Path.of(args[2])))
             .withFeeders(Routes.parse(args[5]))
+            .withSite(args[6])
             .withPace(new Pace(Duration.parse(args[4])))
             .withClock(SkewFile.clockAt(Path.of(args[1])));
     Optional<ProcessHandle> predecessor =

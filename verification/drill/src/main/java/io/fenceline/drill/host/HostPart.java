@@ -60,7 +60,8 @@ public final class HostPart implements Part {
                 stage.site().secrets().hostKeys(host),
                 routes.toLogs(Place.agent(host)),
                 tuning.pace().roundSpacing(),
-                routes.toFeeders(Place.agent(host)));
+                routes.toFeeders(Place.agent(host)),
+                stage.workload().sites().nameOf(host));
     command.environment().put("MALLOC_ARENA_MAX", "2");
     agent = new Supervised(stage, "the agent", () -> command, ending -> {});
   }

@@ -1,0 +1,90 @@
+package io.fenceline.log.core;
+
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.ledger.Registry;
+import io.fenceline.log.pacing.DelayedPosition;
+import io.fenceline.log.seal.HostState;
+import io.fenceline.protocol.pb.LogEntry;
+import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Renewals;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Gathers the hosts' requests for leases, and has the leader log them together. */
+final class Renewer {
+  private static final long RENEWAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Asked(int incarnation, long request) {}
+
+  private final Ledger ledger;
+  private final Proposer log;
+  private final Map<HostState, Asked> renewals = new LinkedHashMap<>();
+  private final DelayedPosition dueAtAgents = new DelayedPosition();
+  private long lastRenewalsNanos;
+
+  /** How long the last renewals took. News of a commit, and a request, can take as long each. */
+  private long commitNanos;
+
+  Renewer(Ledger ledger, Proposer log, long nowNanos) {
+    this.ledger = ledger;
+    this.log = log;
+    lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
+  }
+
+  /** An agent that can send but not hear falls behind, is turned down, and so gets fenced. */
+  void renew(HostState table, int incarnation, Renew renew) {
+    if (!Registry.isServedBy(table.row(), incarnation)) {
+      return;
+    }
+    boolean contradicts = ledger.recent().contradicts(renew.getPosition(), renew.getDigest());
+    if (contradicts) {
+      table.trouble("its table holds another history");
+    } else if (renew.getPosition() < dueAtAgents.get()) {
+      table.trouble("its table is more than a second behind the log");
+    } else {
+      table.trouble(renew.getTrouble());
+      table.deadlineKills(renew.getDeadlineKills());
+      renewals.put(table, new Asked(incarnation, renew.getRequest()));
+    }
+  }
+
+  /** Whether it is time for {@link #propose}. If so, the next turn is counted from now. */
+  boolean takeTurn(long nowNanos) {
+    if (nowNanos - lastRenewalsNanos < RENEWAL_SPACING_NANOS) {
+      return false;
+    }
+    lastRenewalsNanos = nowNanos;
+    dueAtAgents.advance(ledger.position(), ALLOWED_LAG_NANOS + 2 * commitNanos, nowNanos);
+    return true;
+  }
+
+  long nanosUntilDue(long nowNanos) {
+    return renewals.isEmpty()
+        ? Long.MAX_VALUE
+        : lastRenewalsNanos + RENEWAL_SPACING_NANOS - nowNanos;
+  }
+
+  void propose(long overdueMicros) {
+    if (renewals.isEmpty()) {
+      return;
+    }
+    Renewals.Builder batch = Renewals.newBuilder().setOverdueMicros(overdueMicros);
+    renewals.forEach((table, asked) -> {
+      table.renewalProposed();
+      batch.addTables(table.row().getNumber());
+      batch.addIncarnations(asked.incarnation()).addRequests(asked.request());
+    });
+    List<HostState> tables = List.copyOf(renewals.keySet());
+    renewals.clear();
+    long proposedNanos = lastRenewalsNanos;
+    log.propose(
+        LogEntry.newBuilder().setRenewals(batch),
+        _ -> {
+          commitNanos = lastRenewalsNanos - proposedNanos;
+          tables.forEach(HostState::renewalSettled);
+        });
+  }
+}

@@ -52,5 +52,7 @@ which ten cores never are.
 | 5, the code of run 3 | another | 23.4 min | 4,581 | `EndDatesIT` again; `ConsoleReceiptsIT` entered a frame just as the roll call replaced it; [`small-feeders`](feeders.md#when-all-of-a-hosts-feeders-die) |
 | 6 | quiet | 23.6 min | 4,931 | `BackfillIT` and `OverloadIT`, from new changes; `small-rollout`, where a component that exited left a permit in its slot |
 | 7 | quiet | 27.9 min | 4,944 | None. The same jobs took 28,000 core-seconds against 23,000 in run 6, and the build took a third longer, so the machine itself was probably slower |
+| 8 | quiet | 29.0 min | 4,960 | None, in 29,000 core-seconds |
+| 9, the code of run 8 | another | 25.3 min | | None |
 
 Outside these runs, `StuckExporterIT` once got no reset in time, and a new case of `FileExportIT` lost its lease. Both ran in the idle class on busy cores, and passed without it.

@@ -20,6 +20,24 @@ These were weighed on paper, and only the last was built.
 of another hold could not free the grant. The turns modulo 4 say that instead, so a confirmation writes no row unless it
 moves an end. The price is eight recoveries between restores, and about 100 holds of a recovered grant.
 
+## Keeping a lost ticket from counting as revoked
+The bands stop a lost ticket from working. But a host called it revoked once its cell had passed its stamp, and purgers
+then deleted data that the manual said was kept. The gap may have given a recovered number to a stranger, so two
+revokes of Ada's grant could purge Bob's rows. The simulator had been told to excuse that.
+
+| Design, of which the last two were built | Verdict |
+| --- | --- |
+| Old tickets never count as revoked | Revoked data from before the gap would never be purged. |
+| A cell's count jumps, to a value that also says what it was at the recovery | Each further recovery multiplies the count, and a cell that can be held has 18 bits. |
+| Recovered numbers get no other owner | The first owner's own revokes and grants still raise the cell. |
+| Retire the numbers that were waiting to be used again | It missed every number that the gap itself had freed. |
+| **Pin every recovered number** | Its cell rises only to end the recovered grant. The row counts later revokes, and a new grant takes a new number. Hosts and tickets do not change. |
+
+A receipt waits for open work by way of the cells that its revoke feeds. So a pinned cell is fed even when it stays as
+it is, and a row remembers the number that it left. Pinning stops all reuse of numbers, which at a billion grants and
+the peak would last three days. So `recover forget-gap` ends it, and a cluster that runs out refuses new grants and names
+that command. The simulator now excuses a lost ticket only if its own app has been revoked since.
+
 ## The cluster's id
 The plan was to keep it. But hosts, the start gate, witnesses and progress files all take an equal id for an equal
 history, and two checkpoints that contradict each other would have had one origin. So the first version kept only the 32
@@ -51,7 +69,7 @@ So a batch shares one receipt, which counts its grants and does not name them.
 - Reading found that a second recovery must date each grant against the first gap that its ticket crossed. One date for
   all either frees a grant that was withdrawn in the first gap, or never frees those made since.
 
-`verification/sim/plant` catches the nine `recovery-*` bugs.
+`verification/sim/plant` catches the `recovery-*` bugs.
 
 ## How long it takes
 `verification/time-recovery 30000000` ran once, with three nodes, one agent and the command on four cores of a busy machine.

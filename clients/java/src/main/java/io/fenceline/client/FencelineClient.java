@@ -551,6 +551,13 @@ public final class FencelineClient implements AutoCloseable {
         .thenApply(reply -> Optional.ofNullable(reply.last()));
   }
 
+  /** States that no data from a recovery's gap is needed any more, so that it may be purged. */
+  public CompletableFuture<Optional<Recovered>> forgetGap() {
+    Exchange exchange = Exchange.of(HttpMethod.POST, "/v1/recovery/forgetting");
+    return quick(query(exchange, Recovered.Last.class))
+        .thenApply(reply -> Optional.ofNullable(reply.last()));
+  }
+
   /** Frees up to {@link ApiProtocol#MAX_BATCH} recovered grants, on the word of an export. */
   public CompletableFuture<List<Recovered.Outcome>> confirm(
       List<Recovered.Standing> grants, Instant exported, boolean preview) {

@@ -35,7 +35,8 @@ import picocli.CommandLine.Parameters;
       RecoverCommands.Confirm.class,
       RecoverCommands.Progress.class,
       RecoverCommands.Finish.class,
-      LostRowsCommand.class
+      LostRowsCommand.class,
+      RecoverCommands.ForgetGap.class
     })
 public final class RecoverCommands {
   private RecoverCommands() {}
@@ -62,9 +63,39 @@ public final class RecoverCommands {
                       state.recovery().until(),
                       state.recovered(),
                       state.unconfirmed(),
-                      state.open()
-                          ? ""
-                          : "\nNothing is granted or confirmed until 'fenceline recover apply' has run."));
+                      nextStep(state)));
+      return Exit.DONE;
+    }
+
+    private static String nextStep(Recovered state) {
+      if (!state.open()) {
+        return "\nNothing is granted or confirmed until 'fenceline recover apply' has run.";
+      }
+      return state.keepsGap()
+          ? "\nData from the gap is kept until 'fenceline recover forget-gap' has run."
+          : "";
+    }
+  }
+
+  @Command(
+      name = "forget-gap",
+      description = {
+        "Lets the numbers of ended grants be used again, so that hosts' tables stop growing.",
+        "Any data that still has a ticket from the gap may then be purged."
+      })
+  static final class ForgetGap extends Step {
+    @Option(
+        names = "--imported",
+        required = true,
+        description =
+            "Your word that the data which you need from the gap has been imported again.")
+    boolean imported;
+
+    @Override
+    protected Exit run() throws IOException {
+      var _ = state();
+      print(
+          await(client().forgetGap()).orElseThrow(), () -> "Data from the gap may now be purged.");
       return Exit.DONE;
     }
   }

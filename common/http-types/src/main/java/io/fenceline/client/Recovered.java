@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *     granted.
  * @param recovered how many grants were live
  * @param unconfirmed how many of those are still held by the recovery
+ * @param keepsGap whether data from the gap is kept from purgers
  */
 public record Recovered(
     Recovery recovery,
@@ -25,7 +26,8 @@ public record Recovered(
     long keptThrough,
     boolean open,
     int recovered,
-    int unconfirmed) {
+    int unconfirmed,
+    boolean keepsGap) {
   /** The reply that may hold one. */
   public record Last(@Nullable Recovered last) {}
 

@@ -1088,6 +1088,15 @@ paths:
       responses:
         "200": { $ref: "#/components/responses/LastRecovery" }
         default: { $ref: "#/components/responses/Problem" }
+  /v1/recovery/forgetting:
+    post:
+      operationId: forgetGap
+      summary: State that no data from the recovery's gap is needed any more
+      description: That data may then be purged, and the numbers of ended grants are used again.
+      security: [token: [admin]]
+      responses:
+        "200": { $ref: "#/components/responses/LastRecovery" }
+        default: { $ref: "#/components/responses/Problem" }
   /v1/recovery/confirmations:
     post:
       operationId: confirm
@@ -1262,7 +1271,7 @@ components:
             properties:
               last:
                 type: object
-                required: [recovery, lost_clusters, kept_through, open, recovered, unconfirmed]
+                required: [recovery, lost_clusters, kept_through, open, recovered, unconfirmed, keeps_gap]
                 properties:
                   recovery: { $ref: "#/components/schemas/Recovery" }
                   lost_clusters: { type: array, items: { type: string }, description: Oldest first. }
@@ -1270,6 +1279,7 @@ components:
                   open: { type: boolean }
                   recovered: { type: integer }
                   unconfirmed: { type: integer }
+                  keeps_gap: { type: boolean, description: Whether data from the gap is kept from purgers. }
     HoldReceipt:
       description: Accepted. The status is 200 if the receipt is complete, and 202 if it is pending.
       content:

@@ -313,6 +313,7 @@ class ApiTest extends OnThreeNodes {
     fresh.get("/v1/restores");
     fresh.get("/v1/recovery");
     fresh.post("/v1/recovery/opening", "");
+    fresh.post("/v1/recovery/forgetting", "");
     fresh.post("/v1/recovery/grants", "{}");
     fresh.post(
         "/v1/recovery/confirmations?exported=2020-01-01T00:00:00Z",

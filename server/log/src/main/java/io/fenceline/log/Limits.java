@@ -118,7 +118,7 @@ public final class Limits {
         Texts.check("the requester", request.getConfirm().getRequester());
         targets(Requests.targets(request), false);
       }
-      case SYNC, FLEET_UPGRADED, OPEN_RECOVERY, LIST_RECOVERED -> {}
+      case SYNC, FLEET_UPGRADED, OPEN_RECOVERY, FORGET_GAP, LIST_RECOVERED -> {}
       case KIND_NOT_SET -> throw new IllegalArgumentException("the request is empty");
     }
   }

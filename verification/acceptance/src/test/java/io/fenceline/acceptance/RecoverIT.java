@@ -113,6 +113,11 @@ class RecoverIT extends OnSite {
     awaitWorking(guard, old.get("stands"));
     assertTakenAway(guard, old, ofBarred);
     assertLost(guard, afterBackup, ofGap, givenAgain, wasDead, renewed);
+    client.revoke(of("before")).await();
+    assertLost(guard, wasDead);
+    assertThat(site.run(0, "recover forget-gap --imported")).contains("may now be purged");
+    client.revoke(of("before")).await();
+    assertThat(job(guard, wasDead)).isEqualTo("REVOKED");
   }
 
   private static String consent(String patient, String written) {

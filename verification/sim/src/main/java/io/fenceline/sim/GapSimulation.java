@@ -69,7 +69,6 @@ final class GapSimulation {
 
   private int knownToLateTable;
   private long nowMicros = STEP_MICROS;
-  private boolean revokedSinceRecovery;
 
   GapSimulation(long seed, @Nullable Consumer<String> trace) {
     random = new SplittableRandom(seed);
@@ -94,6 +93,9 @@ final class GapSimulation {
         case 15 -> jumpAheadAndBack();
         default -> recover();
       }
+      if (step == STEPS * 2 / 3) {
+        forgetGap();
+      }
       expire();
       judge();
     }
@@ -101,6 +103,19 @@ final class GapSimulation {
 
   void save() {
     saved.add(new Saved(store.copy(), lineage.copy()));
+  }
+
+  void forgetGap() {
+    if (ask(Request.newBuilder().setForgetGap(true)).hasRecovery()) {
+      lineage.mayBePurged.addAll(issued.values());
+    }
+  }
+
+  /** The cells for whose open work the last receipt waits. */
+  List<Integer> lastFed() {
+    List<Integer> cells = new ArrayList<>();
+    ledger.recent().forEachCellOf(ledger.position(), cells::add);
+    return cells;
   }
 
   /** Only for a live grant. */
@@ -189,10 +204,14 @@ final class GapSimulation {
   private void revoked(Target target) {
     lineage.revoke(target);
     standing.keySet().removeIf(grant -> Lineage.covers(target, grant));
-    revokedSinceRecovery = true;
+    if (target.getPatient().isEmpty()) {
+      issued.values().stream()
+          .filter(life -> Lineage.covers(target, life.target()))
+          .forEach(lineage.mayBePurged::add);
+    }
   }
 
-  private void hold(Target target) {
+  void hold(Target target) {
     Answer answer = ask(Request.newBuilder().setHold(HoldRequest.newBuilder().addTargets(target)));
     lineage.holds.put(answer.getFirstPosition(), target);
   }
@@ -295,7 +314,6 @@ final class GapSimulation {
     ledger = open(store);
     lineage = from.lineage().copy();
     lineage.unconfirmed.addAll(lineage.live.keySet());
-    revokedSinceRecovery = false;
 
     // The survivor's last entries are ones that the lost majority replaced by others.
     Target phantom = anyGrant();
@@ -368,11 +386,10 @@ final class GapSimulation {
       Verdict verdict = table.table().verdict(life.ticket());
       boolean purged = !table.table().findRevoked(List.of(life.ticket())).isEmpty();
       Verdict due = due(life);
-      // The revoke of its grant, or of the next owner of its number, may overtake a lost ticket.
       boolean overtaken =
           due == Verdict.FOREIGN
               && verdict == Verdict.REVOKED
-              && (revokedSinceRecovery || ledger.restores() > 1);
+              && lineage.mayBePurged.contains(life);
       Violation.unless(
           (verdict == due || overtaken) && purged == (verdict == Verdict.REVOKED),
           verdict == Verdict.CURRENT ? Kind.LATE_EFFECT : Kind.WRONG_REFUSAL,

@@ -22,8 +22,12 @@ final class Lineage {
   /** Held by a recovery. The revoke of a whole app leaves its grants here. */
   final Set<Target> unconfirmed = new HashSet<>();
 
+  /** Of any history: since they began, this one has revoked their whole app, or forgotten a gap. */
+  final Set<Life> mayBePurged = new HashSet<>();
+
   Lineage copy() {
     Lineage copy = new Lineage();
+    copy.mayBePurged.addAll(mayBePurged);
     copy.known.addAll(known);
     copy.live.putAll(live);
     copy.endsMicros.putAll(endsMicros);

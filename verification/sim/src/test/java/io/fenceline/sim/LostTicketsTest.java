@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.Table.Verdict;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Target;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +42,6 @@ class LostTicketsTest {
   }
 
   @Test
-  @KnownBug(name = "lost-ticket-can-count-as-revoked", failsWith = "after a stranger's revoke")
   void hisTicketIsKeptIfTheNumberWasFreedInTheGap() {
     log.save();
     log.revoke(ADA);
@@ -56,6 +54,50 @@ class LostTicketsTest {
     anotherGrantComesAndGoes();
 
     assertThat(log.verdict(lost)).as("after a stranger's revoke").isEqualTo(Verdict.FOREIGN);
+  }
+
+  @Test
+  void hisTicketIsKeptWhateverBecomesOfAdasGrant() {
+    log.save();
+    log.revoke(ADA);
+    log.sealAndRestart();
+    Ticket lost = grantBobAndRecover();
+
+    log.revoke(ADA);
+    log.revoke(ADA);
+    log.grant(ADA);
+    log.revoke(ADA);
+
+    assertThat(log.verdict(lost)).isEqualTo(Verdict.FOREIGN);
+  }
+
+  @Test
+  void receiptsStillWaitForWorkUnderHerRecoveredTicket() {
+    log.save();
+    log.recover();
+    log.revoke(ADA);
+    log.revoke(ADA);
+    assertThat(log.lastFed()).containsExactly(number);
+
+    log.grant(ADA);
+    int next = log.ticketOf(ADA).grant();
+    log.revoke(ADA);
+    assertThat(log.lastFed()).containsExactlyInAnyOrder(number, next);
+    log.hold(ADA);
+    assertThat(log.lastFed()).containsExactlyInAnyOrder(number, next);
+  }
+
+  @Test
+  void herNumberIsUsedAgainOnceTheGapIsForgotten() {
+    log.revoke(ADA);
+    log.sealAndRestart();
+    log.save();
+    log.recover();
+    log.forgetGap();
+
+    log.grant(CARL);
+
+    assertThat(log.ticketOf(CARL).grant()).isEqualTo(number);
   }
 
   private Ticket grantBobAndRecover() {

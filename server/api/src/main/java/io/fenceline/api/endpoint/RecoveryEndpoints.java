@@ -39,6 +39,7 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
     return List.of(
         Endpoint.of("GET /v1/recovery", Role.ORDINARY, RequestKind.RECEIPT, this::state),
         Endpoint.of("POST /v1/recovery/opening", admin, RequestKind.ADMIN, this::open),
+        Endpoint.of("POST /v1/recovery/forgetting", admin, RequestKind.ADMIN, this::forgetGap),
         Endpoint.of(
             "POST /v1/recovery/confirmations?exported&preview",
             admin,
@@ -67,6 +68,12 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
         });
   }
 
+  private Future<Reply> forgetGap(ApiCall call) {
+    return log.submit(call, Request.newBuilder().setForgetGap(true))
+        .onSuccess(_ -> AdminEndpoints.note(call, "gave up the data of the recovery's gap"))
+        .map(RecoveryEndpoints::describe);
+  }
+
   private static Reply describe(Answer answer) {
     if (!answer.hasRecovery()) {
       return Reply.json(new Recovered.Last(null));
@@ -88,7 +95,8 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
                 state.getKeptThrough(),
                 state.getOpen(),
                 state.getRecovered(),
-                state.getUnconfirmed())));
+                state.getUnconfirmed(),
+                state.getPinnedNumbers() > 0)));
   }
 
   private Future<Reply> confirm(ApiCall call) {

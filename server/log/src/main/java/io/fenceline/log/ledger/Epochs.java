@@ -60,6 +60,16 @@ record Epochs(
     return grant.hasGrantedIn() && grant.getGrantedIn() == of(grant);
   }
 
+  /** Feeds each cell on which work of this grant may be open, so that the receipt waits for it. */
+  void feed(GrantRow grant, RecentRevokes recent) {
+    if (hasNumber(grant)) {
+      recent.change(grant.getNumber(), cells.get(grant.getNumber()));
+    }
+    if (grant.hasFormerNumber()) {
+      recent.change(grant.getFormerNumber(), cells.get(grant.getFormerNumber()));
+    }
+  }
+
   /** Only for a live grant. */
   String ticket(GrantRow grant) {
     int own = cells.get(grant.getNumber());

@@ -2,6 +2,7 @@ package io.fenceline.log.ledger;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.log.Limits;
 import io.fenceline.protocol.pb.GrantRow;
@@ -21,8 +22,14 @@ import java.util.List;
  * revoke of a whole app leaves that cell alone, so the numbers of such an app first wait to be
  * raised.
  *
- * <p>Invariant: each number below the count of grants is in one patient's row or in one queue, or
- * else is {@linkplain #retireWaiting retired}.
+ * <p>After a recovery, every recovered number is <em>pinned</em>. The lost log may have given it to
+ * anyone, at any higher stamp, and a cell that passed that stamp would have their data purged. So a
+ * pinned cell rises only to end the grant that was recovered in it, and no new ticket has its
+ * number. That lasts until the operator {@linkplain Recoveries#forgetGap forgets the gap}.
+ * verification/models/pinned.pml checks this.
+ *
+ * <p>Invariant: each number below the count of grants is that of one patient's grant, or is in one
+ * queue, or else is counted as retired.
  */
 final class GrantNumbers {
   /** A cell that has counted more would leave its next owner little room for holds. */
@@ -30,8 +37,6 @@ final class GrantNumbers {
 
   /** So many cells are raised with each revoke. Every host hears of each. */
   private static final int RAISED_PER_REVOKE = 4;
-
-  private static final int RETIRED_PER_COMMIT = 100_000;
 
   private final Epochs epochs;
   private final RecentRevokes recent;
@@ -53,12 +58,38 @@ final class GrantNumbers {
 
   /** How many can be given out now. */
   int left() {
-    return Limits.GRANTS - epochs.head().getGrantCount() + free.size();
+    return Limits.GRANTS - epochs.head().getGrantCount() + (pinned() > 0 ? 0 : free.size());
   }
 
-  /** The row of a grant that has no number, once it has one. Its epoch stays as it is. */
+  /** The numbers below this are pinned. */
+  int pinned() {
+    return epochs.head().getRecoveryOrBuilder().getPinnedNumbers();
+  }
+
+  boolean isPinned(GrantRow grant) {
+    return Epochs.hasNumber(grant) && grant.getNumber() < pinned();
+  }
+
+  /** Whether a revoke of this grant must leave its cell as it is, and be counted in its row. */
+  boolean isSpent(GrantRow grant) {
+    return isPinned(grant)
+        && !epochs.isLive(grant)
+        && !CarriedCells.isCarried(
+            epochs.cells().get(grant.getNumber()), epochs.head().getEarlierKeysCount());
+  }
+
+  /** Whether it would take a number if it were granted now. */
+  boolean needsNumber(GrantRow grant) {
+    return !Epochs.hasNumber(grant) || (isPinned(grant) && !epochs.isLive(grant));
+  }
+
+  /** The row of a grant that {@link #needsNumber}, once it has one. Its epoch stays as it is. */
   GrantRow numbered(GrantRow grant) {
-    checkState(!Epochs.hasNumber(grant), "a grant would get a second number");
+    checkState(needsNumber(grant), "a grant would get a second number");
+    if (isPinned(grant)) {
+      epochs.head().setRetiredNumbers(epochs.head().getRetiredNumbers() + 1);
+      return numbered(released(grant)).toBuilder().setFormerNumber(grant.getNumber()).build();
+    }
     int number = take();
     return grant.toBuilder()
         .setNumber(number)
@@ -81,6 +112,7 @@ final class GrantNumbers {
         .setOffset(grant.getOffset() + revokes(grant.getNumber()))
         .clearEndsMicros()
         .clearGrantedMillis()
+        .clearFormerNumber()
         .build();
   }
 
@@ -99,7 +131,8 @@ final class GrantNumbers {
   /** Call just before so many revokes, since the feed carries a change only with a revoke. */
   void raiseWith(int revokes) {
     List<Integer> raised = new ArrayList<>();
-    while (unraised.size() > 0 && raised.size() < RAISED_PER_REVOKE * Math.min(revokes, 1_000)) {
+    int most = pinned() > 0 ? 0 : RAISED_PER_REVOKE * Math.min(revokes, 1_000);
+    while (unraised.size() > 0 && raised.size() < most) {
       int number = unraised.take();
       recent.carry(number, epochs.cells().raise(number));
       raised.add(number);
@@ -107,24 +140,8 @@ final class GrantNumbers {
     free.add(raised);
   }
 
-  /**
-   * For a recovery, outside any entry. The lost log gave the waiting numbers to the grants of its
-   * gap, whose data is kept. Another owner's revoke would make that data count as revoked, so these
-   * numbers get none. The oldest go first, and they may cost half of the numbers never yet used.
-   */
-  void retireWaiting(Runnable commit) {
-    int most = (Limits.GRANTS - epochs.head().getGrantCount()) / 2;
-    for (int left = Math.min(most, free.size() + unraised.size()); left > 0; left--) {
-      var _ = (free.size() > 0 ? free : unraised).take();
-      epochs.head().setRetiredNumbers(epochs.head().getRetiredNumbers() + 1);
-      if (left % RETIRED_PER_COMMIT == 0) {
-        commit.run();
-      }
-    }
-  }
-
   private int take() {
-    if (free.size() > 0) {
+    if (free.size() > 0 && pinned() == 0) {
       return free.take();
     }
     int unused = epochs.head().getGrantCount();

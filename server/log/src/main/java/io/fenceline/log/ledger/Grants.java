@@ -244,7 +244,7 @@ final class Grants {
   }
 
   private void makeLive(Patient patient, int place, int epoch, long nowMicros) {
-    if (!Epochs.hasNumber(patient.get(place))) {
+    if (numbers.needsNumber(patient.get(place))) {
       patient.replace(place, numbers.numbered(patient.get(place)));
     }
     if (isRecording()) {
@@ -301,11 +301,13 @@ final class Grants {
       Patient patient = patients.of(i);
       List<Integer> places = epochs.find(patient, target);
       boolean numbered =
-          !places.isEmpty() && places.stream().map(patient::get).allMatch(Epochs::hasNumber);
+          !places.isEmpty() && places.stream().map(patient::get).noneMatch(numbers::needsNumber);
       if (!numbered && ++newGrants > numbers.left()) {
+        String remedy = numbers.pinned() > 0 ? "; see 'fenceline recover forget-gap'" : "";
         throw full(
             i,
-            "a cluster can have " + Limits.GRANTS + " grants that are live or have ended lately");
+            "a cluster can have %d grants that are live or have ended lately%s"
+                .formatted(Limits.GRANTS, remedy));
       }
       if (!places.isEmpty()) {
         continue;

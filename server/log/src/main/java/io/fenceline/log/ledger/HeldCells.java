@@ -61,7 +61,7 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
     boolean covered = recovered || patient.holdOver(app, grant.getScope()) != null;
     int cell = next(before, covered, live);
     epochs.cells().raiseTo(grant.getNumber(), cell);
-    recent.change(grant.getNumber(), cell);
+    epochs.feed(grant, recent);
     item.setCovered(item.getCovered() + (live ? 1 : 0));
   }
 

@@ -94,6 +94,7 @@ public final class Ledger {
   private final Epochs epochs;
   private final EndDates ends;
   private final Grants grants;
+  private final GrantNumbers numbers;
   private final Tidying tidying;
   private final Revokes revokes;
   private final Migration migration;
@@ -142,7 +143,7 @@ public final class Ledger {
     apps = new Apps(rows, stamps);
     costs = new RequestCosts(rows);
     epochs = new Epochs(head, apps, cells, new EarlyRevokes(rows), stamps);
-    GrantNumbers numbers = new GrantNumbers(rows, epochs, recent);
+    numbers = new GrantNumbers(rows, epochs, recent);
     revokes = new Revokes(rows, epochs, apps, epochs.early(), recent, numbers);
 
     keys = new IdempotencyKeys(rows, head, retention.idempotencyKeys());
@@ -151,7 +152,7 @@ public final class Ledger {
     holds = new OpenHolds(rows, head);
     revokeRequests = new RevokeRequests(keys, revokes, recent, holds, this::revoked);
     ends = new EndDates(rows, epochs, costs, revokeRequests, readers);
-    recoveries = new Recoveries(rows, epochs, numbers, () -> commit(appliedIndex()));
+    recoveries = new Recoveries(rows, epochs, () -> commit(appliedIndex()));
     confirmations = new Confirmations(rows, epochs, recoveries, holds, ends, revokeRequests);
 
     tidying = new Tidying(rows, epochs, numbers, ends, readers, retention.idleNumbers());
@@ -266,7 +267,7 @@ public final class Ledger {
       }
       case RENEWALS -> {}
       case TIDY -> {
-        ahead.confirm(asOf(), epochs::isLive);
+        ahead.confirm(asOf(), epochs::isLive, numbers.pinned());
         tidying.apply(entry.getTidy(), ahead, firstOpen());
       }
       case BEGIN_HOLDS -> holds.reach(HoldsStage.HOLDS_STAGE_ON);
@@ -549,7 +550,7 @@ public final class Ledger {
     if (Requests.revokes(request)) {
       ends.revokeAnnouncedBefore(Requests.targets(request), ordered.getOrdered());
     }
-    ahead.confirm(asOf(), epochs::isLive);
+    ahead.confirm(asOf(), epochs::isLive, numbers.pinned());
     CallRow.Builder outcome = CallRow.newBuilder();
     try {
       switch (request.getKindCase()) {
@@ -582,6 +583,10 @@ public final class Ledger {
         case OPEN_RECOVERY -> {
           applyOwed(ordered.getOrdered());
           recoveries.open();
+          recoveries.last().ifPresent(answer::setRecovery);
+        }
+        case FORGET_GAP -> {
+          recoveries.forgetGap();
           recoveries.last().ifPresent(answer::setRecovery);
         }
         case HOLD -> holdRequests.hold(request.getHold(), ordered.getOrdered(), answer);
@@ -658,7 +663,7 @@ public final class Ledger {
     return new ReadAhead.AsOf(
         rows,
         rows.commits(),
-        grants.grantedAgain() + tidying.releases(),
+        grants.grantedAgain() + tidying.releases() + recoveries.gapsForgotten(),
         head.getKeyedRequests(),
         head.getKeyedCalls());
   }

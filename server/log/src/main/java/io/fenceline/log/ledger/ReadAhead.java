@@ -120,15 +120,20 @@ public final class ReadAhead {
     return key != null && keys.isStillUnused(key, asOf.keyedRequests()) ? key : null;
   }
 
-  /** Drops the rows that may be out of date. Call it when the entry's turn has come. */
-  void confirm(AsOf now, Predicate<GrantRow> isLive) {
+  /**
+   * Drops the rows that may be out of date. Call it when the entry's turn has come.
+   *
+   * @param pinned a revoke may change the row of any grant whose number is below this
+   */
+  void confirm(AsOf now, Predicate<GrantRow> isLive, int pinned) {
     if (!requireNonNull(now.rows()).equals(asOf.rows())) {
       Arrays.fill(grants, null);
       Arrays.fill(patients, null);
       Arrays.fill(unusedKeys, null);
     }
+    boolean changed = now.endedRowsChanged() != asOf.endedRowsChanged();
     for (int i = 0; i < grants.length; i++) {
-      if (now.endedRowsChanged() != asOf.endedRowsChanged() && has(i) && !isLive.test(grant(i))) {
+      if (has(i) && (grant(i).getNumber() < pinned || (changed && !isLive.test(grant(i))))) {
         grants[i] = null;
       }
     }

@@ -47,14 +47,13 @@ public final class Recoveries {
 
   private final Rows rows;
   private final Epochs epochs;
-  private final GrantNumbers numbers;
   private final HeadRow.Builder head;
   private final Runnable commit;
+  private int gapsForgotten;
 
-  Recoveries(Rows rows, Epochs epochs, GrantNumbers numbers, Runnable commit) {
+  Recoveries(Rows rows, Epochs epochs, Runnable commit) {
     this.rows = rows;
     this.epochs = epochs;
-    this.numbers = numbers;
     this.head = epochs.head();
     this.commit = commit;
   }
@@ -96,7 +95,6 @@ public final class Recoveries {
                     : CarriedCells.leftBehind(cell, present),
             commit);
     carryApps(present);
-    numbers.retireWaiting(commit);
 
     List<Request> owed =
         new ArrayList<>(unsettled.stream().filter(Recoveries::onlyTakesAway).toList());
@@ -124,6 +122,7 @@ public final class Recoveries {
             .setKeptThrough(head.getPosition())
             .setRecovered(carried.cardinality())
             .setUnconfirmed(carried.cardinality())
+            .setPinnedNumbers(head.getGrantCount())
             .setOwed(owed.size()));
     retireKey();
     head.getEarlierKeysList()
@@ -252,6 +251,19 @@ public final class Recoveries {
     if (head.hasRecovery() && head.getRecovery().getPaid() == head.getRecovery().getOwed()) {
       head.getRecoveryBuilder().setOpen(true);
     }
+  }
+
+  /** Lets {@link GrantNumbers} use the recovered numbers again. */
+  void forgetGap() {
+    if (head.hasRecovery()) {
+      head.getRecoveryBuilder().clearPinnedNumbers();
+      gapsForgotten++;
+    }
+  }
+
+  /** Rises whenever numbers stop being pinned. It is not stored. */
+  int gapsForgotten() {
+    return gapsForgotten;
   }
 
   /** A restore ends every grant and ticket, so nothing is left to confirm. */

@@ -40,6 +40,7 @@ public final class Requests {
         || request.hasOpenRecovery()
         || request.hasConfirm()
         || request.hasListRecovered()
+        || request.hasForgetGap()
         || request.getRevoke().hasBar();
   }
 
@@ -82,6 +83,7 @@ public final class Requests {
           LIST_HOLDS,
           FLEET_UPGRADED,
           OPEN_RECOVERY,
+          FORGET_GAP,
           LIST_RECOVERED,
           KIND_NOT_SET ->
           List.of();

@@ -20,6 +20,8 @@ import java.util.function.ToIntFunction;
  * <p>A revoke raises the cell of every grant that it covers, live or not. An effect under an older
  * ticket may still be open, and the changed cell is what makes this receipt wait for it too. A
  * grant gives up its number only once no such effect is left, and its row then counts its revokes.
+ * So does the row of a grant whose cell is {@linkplain GrantNumbers#isSpent spent}, which is fed as
+ * it is.
  */
 record Revokes(
     Rows rows,
@@ -169,9 +171,10 @@ record Revokes(
     List<Integer> places = epochs.find(patient, target);
     for (int place : places) {
       GrantRow grant = patient.get(place);
-      if (Epochs.hasNumber(grant)) {
+      if (Epochs.hasNumber(grant) && !numbers.isSpent(grant)) {
         raise(grant, item);
       } else {
+        epochs.feed(grant, recent);
         patient.replace(
             place, grant.toBuilder().setOffset(TicketMaker.oneMore(grant.getOffset())).build());
         item.setKnown(item.getKnown() || grant.hasGrantedIn());
@@ -196,6 +199,7 @@ record Revokes(
       item.setEnded(item.getEnded() + 1);
     }
     item.setKnown(item.getKnown() || grant.hasGrantedIn());
-    recent.change(grant.getNumber(), epochs.cells().raise(grant.getNumber()));
+    var _ = epochs.cells().raise(grant.getNumber());
+    epochs.feed(grant, recent);
   }
 }

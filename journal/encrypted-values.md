@@ -67,8 +67,8 @@ commit. So an interceptor of ours stands first and takes it out, and it is put b
 ## Destroying a key
 The command has no guard and cannot reach the stores, so components count and the command judges their files. The first
 version left revoked values out of the count. A tester, a model, showed that a consumer then waits at one for good, since
-without the key nothing proves it revoked. So every value counts. A count made before the ring had a
-later key is refused. A census also [retires the older keys](bugs/late-writer-uses-destroyed-key.md) in its store.
+without the key nothing proves it revoked. So every value counts. A count made before the key
+was [retired](bugs/late-writer-uses-destroyed-key.md) is refused.
 
 ## Valkey
 The plan was a codec. But Lettuce gives a codec no key to bind the value to, and encodes on its own thread with no

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.KeyStores;
+import io.fenceline.base.Ticket;
 import io.fenceline.cli.local.AgentConfig;
 import io.fenceline.client.Profile;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -99,11 +101,12 @@ class MainTest {
   @Test
   void aKeyRingIsPrivateAndOnlyGrows() throws IOException {
     Path ring = directory.resolve("ring");
-    assertThat(run("keyring add DIR/ring")).isEqualTo(2);
-    assertThat(run("keyring create DIR/ring")).isZero();
+    assertThat(run("keyring add DIR/ring --permanent")).isEqualTo(2);
+    assertThat(run("keyring create DIR/ring --dir DIR")).as("without a cluster").isEqualTo(2);
+    assertThat(run("keyring create DIR/ring --permanent")).isZero();
     String first = Files.readString(ring);
-    assertThat(run("keyring create DIR/ring")).isEqualTo(2);
-    assertThat(run("keyring add DIR/ring --json")).isZero();
+    assertThat(run("keyring create DIR/ring --permanent")).isEqualTo(2);
+    assertThat(run("keyring add DIR/ring --json --permanent")).isZero();
     assertThat(Files.readString(ring)).startsWith(first).hasLineCount(3);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(ring)))
         .isEqualTo("rw-------");
@@ -111,7 +114,7 @@ class MainTest {
 
     String torn = first + "0123";
     Files.writeString(ring, torn);
-    assertThat(run("keyring add DIR/ring")).isEqualTo(2);
+    assertThat(run("keyring add DIR/ring --permanent")).isEqualTo(2);
     assertThat(err.toString()).contains("line 3 of the key ring is damaged");
     assertThat(ring).hasContent(torn);
     assertThat(directory.resolve("ring.new")).doesNotExist();
@@ -120,7 +123,7 @@ class MainTest {
   @Test
   void aKeyIsDestroyedOnlyOnceEveryStoreHasShownThatItIsUnneeded() throws IOException {
     Path ring = directory.resolve("ring");
-    KeyRingFile.create(ring);
+    KeyRingFile.create(ring, _ -> new Ticket(1, 2, 3, 0));
     KeyRingFile.addKey(ring);
     var keys = KeyRingFile.parse(Files.readString(ring));
     long old = keys.get(0).id();
@@ -134,19 +137,22 @@ class MainTest {
     assertKeyIsKept(destroy, "labs has not been counted");
 
     Path census = directory.resolve("ring.stores/labs");
-    Files.writeString(census, KeyStores.census(old, Map.of()));
-    assertKeyIsKept(destroy, "under a later key");
-    Files.writeString(census, KeyStores.census(newest, Map.of(old, 7L)));
+    Files.writeString(census, KeyStores.census(List.of(), Map.of()));
+    assertKeyIsKept(destroy, "since 'fenceline keyring retire'");
+    Files.writeString(census, KeyStores.census(List.of(old), Map.of(old, 7L)));
     assertKeyIsKept(destroy, "labs has values that need it: 7");
-    Files.writeString(census, KeyStores.census(newest, Map.of()).replace("end", ""));
+    Files.writeString(census, KeyStores.census(List.of(old), Map.of()).replace("end", ""));
     assertKeyIsKept(destroy, "damaged");
-    Files.writeString(census, KeyStores.census(newest, Map.of(newest, 7L)));
+    Files.writeString(census, KeyStores.census(List.of(old), Map.of(newest, 7L)));
     assertThat(run("keyring store DIR/ring labs")).isZero();
     assertThat(run(destroy)).isZero();
     assertThat(out.toString()).contains("backups");
     assertThat(KeyRingFile.parse(Files.readString(ring)))
         .map(KeyRingFile.Key::id)
         .containsExactly(newest);
+
+    KeyRingFile.addKey(ring);
+    assertKeyIsKept("keyring destroy DIR/ring " + keys.get(1), "is permanent");
   }
 
   private void assertKeyIsKept(String words, String why) throws IOException {

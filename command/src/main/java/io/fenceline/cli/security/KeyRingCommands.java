@@ -2,16 +2,23 @@ package io.fenceline.cli.security;
 
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.KeyStores;
-import io.fenceline.cli.common.BaseCommand;
+import io.fenceline.base.Ticket;
+import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands for the keys of encrypted values. None of them contacts the cluster. */
+/** The commands for the keys of encrypted values. */
 @Command(
     name = "keyring",
     description = "Manages the keys with which components encrypt values.",
@@ -19,12 +26,17 @@ import picocli.CommandLine.Parameters;
       KeyRingCommands.Create.class,
       KeyRingCommands.Add.class,
       KeyRingCommands.Store.class,
+      KeyRingCommands.Retire.class,
       KeyRingCommands.Destroy.class
     })
 public final class KeyRingCommands {
   private KeyRingCommands() {}
 
-  abstract static class OnRing extends BaseCommand {
+  private static Target grantOf(String keyId) {
+    return Targets.grant("key-" + keyId, "fenceline-keyring", "write");
+  }
+
+  abstract static class OnRing extends ClientCommand {
     @SuppressWarnings("NullAway.Init")
     @Parameters(index = "0", paramLabel = "FILE", description = "The key ring.")
     Path file;
@@ -39,21 +51,34 @@ public final class KeyRingCommands {
     }
   }
 
+  abstract static class WithNewKey extends OnRing {
+    @Option(
+        names = "--permanent",
+        description = "Gives the key no grant. It needs no cluster, and can never be destroyed.")
+    boolean isPermanent;
+
+    KeyRingFile.Grants grants() {
+      return isPermanent
+          ? KeyRingFile.Grants.NONE
+          : id -> Ticket.parse(FencelineClient.await(client().grant(new Grant(grantOf(id), 0))));
+    }
+  }
+
   @Command(name = "create", description = "Makes a key ring. It never replaces a file.")
-  static final class Create extends OnRing {
+  static final class Create extends WithNewKey {
     @Override
     protected Exit run() throws IOException {
-      KeyRingFile.create(file);
+      KeyRingFile.create(file, grants());
       return report(
           "Back it up, since no value opens without it. Then give it to your components.");
     }
   }
 
   @Command(name = "add", description = "Adds a key for new values. Older values still open.")
-  static final class Add extends OnRing {
+  static final class Add extends WithNewKey {
     @Override
     protected Exit run() throws IOException {
-      KeyRingFile.addKey(file);
+      KeyRingFile.addKey(file, grants());
       return report(
           "Back it up. Then give it to the components that read, and last to those that write.");
     }
@@ -72,6 +97,32 @@ public final class KeyRingCommands {
       print(
           Map.of("census", census.toString()),
           () -> "Put the census of %s in %s.".formatted(name, census));
+      return Exit.DONE;
+    }
+  }
+
+  @Command(
+      name = "retire",
+      description = "Stops all writes under the older keys, for good. Their values still open.")
+  static final class Retire extends OnRing {
+    @Override
+    protected Exit run() throws IOException {
+      List<KeyRingFile.Key> keys = KeyRingFile.parse(KeyRingFile.read(file));
+      List<String> retired = new ArrayList<>();
+      for (KeyRingFile.Key key : keys.subList(0, keys.size() - 1)) {
+        if (key.ticket() != null) {
+          client().revoke(grantOf(key.toString())).await();
+          retired.add(key.toString());
+        }
+      }
+      if (retired.isEmpty()) {
+        throw new IllegalArgumentException(file + " has no older key that is not permanent");
+      }
+      print(
+          Map.of("retired", retired),
+          () ->
+              "Nothing more is written under %s. Now rewrite and count each store."
+                  .formatted(String.join(", ", retired)));
       return Exit.DONE;
     }
   }

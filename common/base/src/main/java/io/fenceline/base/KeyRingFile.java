@@ -19,9 +19,11 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file that holds the keys of encrypted values, as docs/encrypted-values.md describes it. A
@@ -31,19 +33,36 @@ public final class KeyRingFile {
   /** The name under which components find a ring in their host directory. */
   public static final String NAME = "keyring";
 
-  private static final String FIRST_LINE = "fenceline-keyring 1";
-  private static final Pattern KEY_LINE = Pattern.compile("([0-9a-f]{16}) ([0-9a-f]{64})");
+  private static final String FIRST_LINE = "fenceline-keyring 2";
+  private static final String FIRST_LINE_OF_FORMAT_1 = "fenceline-keyring 1";
+  private static final String NO_TICKET = "-";
+  private static final Pattern KEY_LINE = Pattern.compile("([0-9a-f]{16}) ([0-9a-f]{64}) (\\S+)");
   private static final int KEY_BYTES = 32;
   private static final HexFormat HEX = HexFormat.of();
 
   private KeyRingFile() {}
 
+  /** Makes the grant that every write under a new key needs. */
+  public interface Grants {
+    /** Makes none, so that nothing can stop the key's writers, and it can never be destroyed. */
+    Grants NONE = unused -> null;
+
+    @Nullable Ticket ticketFor(String keyId) throws IOException;
+  }
+
   /** A secret key. Its id is a digest of it, so a damaged key cannot pass for the real one. */
   public static final class Key {
     private final byte[] secret;
+    private final @Nullable Ticket ticket;
 
-    private Key(byte[] secret) {
+    private Key(byte[] secret, @Nullable Ticket ticket) {
       this.secret = secret;
+      this.ticket = ticket;
+    }
+
+    /** That of the key's grant, or null if the key is permanent. */
+    public @Nullable Ticket ticket() {
+      return ticket;
     }
 
     public long id() {
@@ -71,16 +90,15 @@ public final class KeyRingFile {
    * @throws IllegalArgumentException if it has none, or any line is damaged
    */
   public static List<Key> parse(String text) {
-    List<String> lines = text.strip().lines().toList();
+    List<String> lines = inLatestFormat(text).lines().toList();
     if (lines.size() < 2 || !lines.get(0).equals(FIRST_LINE)) {
       throw new IllegalArgumentException(
           "not a key ring: expected the line '" + FIRST_LINE + "' and at least one key");
     }
     List<Key> keys = new ArrayList<>();
     for (int i = 1; i < lines.size(); i++) {
-      Matcher fields = KEY_LINE.matcher(lines.get(i));
-      Key key = fields.matches() ? new Key(HEX.parseHex(fields.group(2))) : null;
-      if (key == null || !key.toString().equals(fields.group(1))) {
+      Key key = parseKey(lines.get(i));
+      if (key == null) {
         throw new IllegalArgumentException("line " + (i + 1) + " of the key ring is damaged");
       }
       keys.add(key);
@@ -88,22 +106,60 @@ public final class KeyRingFile {
     return keys;
   }
 
+  private static @Nullable Key parseKey(String line) {
+    Matcher fields = KEY_LINE.matcher(line);
+    if (!fields.matches()) {
+      return null;
+    }
+    try {
+      Ticket ticket = fields.group(3).equals(NO_TICKET) ? null : Ticket.parse(fields.group(3));
+      Key key = new Key(HEX.parseHex(fields.group(2)), ticket);
+      return key.toString().equals(fields.group(1)) ? key : null;
+    } catch (IllegalArgumentException damagedTicket) {
+      return null;
+    }
+  }
+
+  private static String inLatestFormat(String text) {
+    List<String> lines = text.strip().lines().toList();
+    return lines.indexOf(FIRST_LINE_OF_FORMAT_1) != 0
+        ? text.strip()
+        : lines.stream()
+            .skip(1)
+            .map(line -> "\n" + line + " " + NO_TICKET)
+            .collect(Collectors.joining("", FIRST_LINE, ""));
+  }
+
   /** A ring's text, for {@link #parse}. */
   public static String read(Path ring) throws IOException {
     return Files.readString(ring, ISO_8859_1);
   }
 
-  /** Makes a ring of one key, which only its owner can read. The file must not exist. */
+  /** Makes a ring of one permanent key. */
   public static void create(Path ring) throws IOException {
+    create(ring, Grants.NONE);
+  }
+
+  /** Makes a ring of one key, which only its owner can read. The file must not exist. */
+  public static void create(Path ring, Grants grants) throws IOException {
+    if (Files.exists(ring)) {
+      throw new FileAlreadyExistsException(ring.toString());
+    }
+    String text = withNewKey(FIRST_LINE, grants);
     Files.createFile(
         ring, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(ring, withNewKey(FIRST_LINE), TRUNCATE_EXISTING, SYNC);
+    Files.writeString(ring, text, TRUNCATE_EXISTING, SYNC);
     syncDirectoryOf(ring);
   }
 
-  /** Adds a key in one step. The file keeps its owner and permissions. */
+  /** Adds a permanent key. */
   public static void addKey(Path file) throws IOException {
-    change(file, KeyRingFile::withNewKey);
+    addKey(file, Grants.NONE);
+  }
+
+  /** Adds a key in one step. The file keeps its owner and permissions. */
+  public static void addKey(Path file, Grants grants) throws IOException {
+    change(file, text -> withNewKey(text, grants));
   }
 
   /**
@@ -115,7 +171,8 @@ public final class KeyRingFile {
     change(
         file,
         text -> {
-          List<String> ids = parse(text).stream().map(Key::toString).toList();
+          List<Key> keys = parse(text);
+          List<String> ids = keys.stream().map(Key::toString).toList();
           int index = ids.indexOf(id);
           if (index < 0) {
             throw new IllegalArgumentException(
@@ -123,8 +180,13 @@ public final class KeyRingFile {
           } else if (ids.lastIndexOf(id) == ids.size() - 1) {
             throw new IllegalArgumentException(
                 "new values get the key " + id + ", so add another first");
+          } else if (keys.get(index).ticket() == null) {
+            throw new IllegalArgumentException(
+                "the key "
+                    + id
+                    + " is permanent, so nothing can show that its writers have stopped");
           }
-          KeyStores.requireUnneeded(file, id, ids.subList(ids.lastIndexOf(id) + 1, ids.size()));
+          KeyStores.requireUnneeded(file, id);
           return text.lines()
               .filter(line -> !line.startsWith(id))
               .collect(Collectors.joining("\n", "", "\n"));
@@ -148,7 +210,7 @@ public final class KeyRingFile {
       // The copy is the lock, so the ring may have changed just before it was made.
       String text = read(ring);
       var unused = parse(text);
-      Files.writeString(next, change.apply(text.strip()), TRUNCATE_EXISTING, SYNC);
+      Files.writeString(next, change.apply(inLatestFormat(text)), TRUNCATE_EXISTING, SYNC);
       Files.move(next, ring, ATOMIC_MOVE);
     } catch (IOException | RuntimeException failure) {
       Files.delete(next);
@@ -165,10 +227,13 @@ public final class KeyRingFile {
     Files.move(next, hostDirectory.resolve(NAME), ATOMIC_MOVE);
   }
 
-  private static String withNewKey(String lines) {
+  private static String withNewKey(String lines, Grants grants) throws IOException {
     byte[] secret = new byte[KEY_BYTES];
     new SecureRandom().nextBytes(secret);
-    return lines + "\n" + new Key(secret) + " " + HEX.formatHex(secret) + "\n";
+    String id = new Key(secret, null).toString();
+    return "%s\n%s %s %s\n"
+        .formatted(
+            lines, id, HEX.formatHex(secret), Objects.toString(grants.ticketFor(id), NO_TICKET));
   }
 
   private static void syncDirectoryOf(Path file) throws IOException {

@@ -20,9 +20,9 @@ import java.util.stream.Stream;
  * which has the store's last census, or is empty until it has been counted.
  */
 public final class KeyStores {
-  private static final String FIRST_LINE = "fenceline-census 1";
+  private static final String FIRST_LINE = "fenceline-census 2";
   private static final Pattern CENSUS =
-      Pattern.compile(FIRST_LINE + "\nnewest ([0-9a-f]{16})\n((?:[0-9a-f]{16} \\d+\n)*)end");
+      Pattern.compile(FIRST_LINE + "\nretired((?: [0-9a-f]{16})*)\n((?:[0-9a-f]{16} \\d+\n)*)end");
   private static final Pattern NAME = Pattern.compile("\\w[\\w.-]{0,248}");
 
   private KeyStores() {}
@@ -40,18 +40,20 @@ public final class KeyStores {
   /**
    * A census's text.
    *
-   * @param newest the key that new values got when the count began
+   * @param retired the keys under which nothing could be written any more when the count began
    * @param needed for each key, how many values have it
    */
-  public static String census(long newest, Map<Long, Long> needed) {
+  public static String census(List<Long> retired, Map<Long, Long> needed) {
     HexFormat hex = HexFormat.of();
-    var text = new StringBuilder(FIRST_LINE + "\nnewest " + hex.toHexDigits(newest) + "\n");
+    var text = new StringBuilder(FIRST_LINE + "\nretired");
+    retired.forEach(key -> text.append(" " + hex.toHexDigits(key)));
+    text.append("\n");
     needed.forEach((key, values) -> text.append(hex.toHexDigits(key) + " " + values + "\n"));
     return text.append("end\n").toString();
   }
 
-  /** Throws unless every store was counted under one of the later keys, and does not need this. */
-  static void requireUnneeded(Path ring, String key, List<String> laterKeys) throws IOException {
+  /** Throws unless every store was counted after the key's last write, and does not need it. */
+  static void requireUnneeded(Path ring, String key) throws IOException {
     List<Path> stores = List.of();
     if (Files.exists(directoryOf(ring))) {
       try (Stream<Path> listed = Files.list(directoryOf(ring))) {
@@ -66,8 +68,8 @@ public final class KeyStores {
       Matcher census = CENSUS.matcher(Files.readString(store, ISO_8859_1).strip());
       if (!census.matches()) {
         reasons.add(store.getFileName() + " has not been counted, or its census is damaged");
-      } else if (!laterKeys.contains(census.group(1))) {
-        reasons.add(store.getFileName() + " has not been counted under a later key of this ring");
+      } else if (!census.group(1).contains(key)) {
+        reasons.add(store.getFileName() + " has not been counted since 'fenceline keyring retire'");
       } else {
         census
             .group(2)

@@ -4,9 +4,15 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.encryption.Unopened.Reason;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Prerequisite;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Encrypts values under their tickets, and opens them only while those are current. The store in
@@ -17,6 +23,9 @@ import java.util.Optional;
  * opens only with the same one.
  */
 public final class EncryptedValues {
+  /** Before the refusal of a key, since the caller has a lease and so would try again at once. */
+  private static final long PAUSE_NANOS = 250_000_000;
+
   private final Guard guard;
   private final KeyRing ring;
 
@@ -29,12 +38,57 @@ public final class EncryptedValues {
    * Binds the value to its {@link Ticketed#ticketsToStore}. Writing the result is still an effect,
    * so it has all of the value's tickets.
    *
+   * @throws Refused also as lease expired, if the ring's newest key has been retired
    * @throws IllegalStateException if the ring has no key
    */
-  public Ticketed<byte[]> encrypt(Ticketed<byte[]> value, byte[] context) throws Refused {
+  public Encrypted encrypt(Ticketed<byte[]> value, byte[] context) throws Refused {
     guard.check(value.tickets());
-    byte[] stored = Envelope.encrypt(ring, value.ticketsToStore(), value.uncheckedValue(), context);
-    return Ticketed.of(value.tickets(), stored).withReaders(value.readers()).checkedBy(guard);
+    KeyRing.Key key = ring.newest();
+    Prerequisite grant = key.grant();
+    if (grant != null) {
+      requireCurrent(grant);
+    }
+    byte[] stored = Envelope.encrypt(key, value.ticketsToStore(), value.uncheckedValue(), context);
+    return new Encrypted(value.tickets(), stored, grant);
+  }
+
+  private void requireCurrent(Prerequisite grant) throws Refused {
+    try {
+      if (!guard.isForeign(grant.ticket())) {
+        guard.check(List.of(grant.ticket()));
+        return;
+      }
+    } catch (Refused refused) {
+      if (refused.ticket() == null && !refused.isHeld()) {
+        throw refused;
+      }
+    }
+    ring.warnOnce(grant.refusal());
+    LockSupport.parkNanos(PAUSE_NANOS);
+    throw Refused.leaseExpired(grant.refusal());
+  }
+
+  /**
+   * Until the scope is closed, the effects that this thread begins need the grants of these values'
+   * keys. A destination that begins its own permit does so inside it.
+   *
+   * @throws Refused as lease expired, if the ring no longer has one of those keys
+   */
+  public Permit.Scope needingKeysOf(List<byte[]> stored) throws Refused {
+    List<Prerequisite> grants = new ArrayList<>(1);
+    for (byte[] value : stored) {
+      KeyRing.Key key = ring.find(keyOf(value));
+      if (key == null) {
+        throw Refused.leaseExpired("the key %016x is not in %s".formatted(keyOf(value), ring));
+      }
+      Prerequisite grant = key.grant();
+      if (grant != null && !grants.contains(grant)) {
+        grants.add(grant);
+      }
+    }
+    Deque<Permit.Scope> scopes = new ArrayDeque<>(grants.size());
+    grants.forEach(grant -> scopes.push(grant.requireHere()));
+    return () -> scopes.forEach(Permit.Scope::close);
   }
 
   /** Opens a value for this component itself. Handing the result over is still an effect. */
@@ -79,13 +133,14 @@ public final class EncryptedValues {
    * The same value under the ring's newest key, or nothing if it has that key already. Writing it
    * is an effect, and must replace only the version that was given here.
    */
-  public Optional<Ticketed<byte[]>> rewrite(byte[] stored, byte[] context) throws Unopened {
-    if (Envelope.keyOf(stored) == ring.newest().id()) {
+  public Optional<Encrypted> rewrite(byte[] stored, byte[] context) throws Unopened {
+    KeyRing.Key key = ring.newest();
+    if (Envelope.keyOf(stored) == key.id()) {
       return Optional.empty();
     }
     Ticketed<byte[]> value = open(stored, context);
-    byte[] fresh = Envelope.encrypt(ring, value.tickets(), value.uncheckedValue(), context);
-    return Optional.of(Ticketed.of(value.tickets(), fresh).checkedBy(guard));
+    byte[] fresh = Envelope.encrypt(key, value.tickets(), value.uncheckedValue(), context);
+    return Optional.of(new Encrypted(value.tickets(), fresh, key.grant()));
   }
 
   /** Whether the value is authentic and revoked, and so may be deleted. It needs no lease. */
@@ -97,34 +152,19 @@ public final class EncryptedValues {
     }
   }
 
-  /** Begins a count of the keys that one store needs. */
-  public KeyCensus census() {
-    return new KeyCensus(ring.all().stream().map(KeyRing.Key::id).toList());
+  /**
+   * Begins a count of the keys that one store needs. If a key has been retired, it first waits
+   * about 4.4 s for the last write under it, so read the store only afterwards.
+   */
+  public KeyCensus census() throws InterruptedException {
+    return new KeyCensus(ring.retirements.await(guard, ring.all()));
   }
 
-  /**
-   * The id of the key that a value names, for a store that refuses {@link KeyCensus#olderKeys}.
-   *
-   * @throws IllegalArgumentException if it is no encrypted value, or one of a later release
-   */
-  public static long keyOf(byte[] stored) {
+  private static long keyOf(byte[] stored) {
     try {
       return Envelope.keyOf(stored);
     } catch (Unopened namesNoKey) {
       throw new IllegalArgumentException(namesNoKey.getMessage(), namesNoKey);
-    }
-  }
-
-  /**
-   * For a writer whose store has refused this key. If it returns, encrypt the value again.
-   *
-   * @throws IllegalStateException if new values still get that key
-   */
-  public void requireKeyOtherThan(long retired) {
-    if (ring.newest().id() == retired) {
-      throw new IllegalStateException(
-          "a census has retired the key %016x, which may be destroyed. Bring %s up to date."
-              .formatted(retired, ring));
     }
   }
 

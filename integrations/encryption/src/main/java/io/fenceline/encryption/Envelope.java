@@ -25,8 +25,8 @@ final class Envelope {
 
   private Envelope() {}
 
-  static byte[] encrypt(KeyRing ring, List<Ticket> tickets, byte[] plain, byte[] context) {
-    KeyRing.Key key = ring.newest();
+  static byte[] encrypt(KeyRing.Key key, List<Ticket> tickets, byte[] plain, byte[] context) {
+
     byte[] text = Tickets.format(tickets).getBytes(US_ASCII);
     ByteBuffer header = ByteBuffer.allocate(TICKETS_AT + text.length);
     header.put(MAGIC).put(VERSION).putLong(key.id()).putInt(text.length).put(text);

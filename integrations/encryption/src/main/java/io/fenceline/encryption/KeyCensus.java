@@ -9,24 +9,14 @@ import java.util.TreeMap;
  * Counts the values of one store that need each key, for {@code fenceline keyring destroy}. A value
  * needs its key even if it is revoked, since without it no reader or purger could tell. One thread
  * uses it.
- *
- * <p>The count stays true only if the store has refused the {@link #olderKeys} since before it
- * began. Otherwise a writer that still has an old ring can add a value afterwards.
  */
 public final class KeyCensus {
 
-  private final long newest;
-  private final List<Long> older;
+  private final List<Long> retired;
   private final Map<Long, Long> needed = new TreeMap<>();
 
-  KeyCensus(List<Long> keys) {
-    newest = keys.get(keys.size() - 1);
-    older = keys.stream().filter(key -> key != newest).toList();
-  }
-
-  /** The ids of the keys that this census could let be destroyed. */
-  public List<Long> olderKeys() {
-    return older;
+  KeyCensus(List<Long> retired) {
+    this.retired = retired;
   }
 
   /**
@@ -47,6 +37,6 @@ public final class KeyCensus {
 
   /** The text for the store's file beside the ring. It holds no secret and no patient's data. */
   public String text() {
-    return KeyStores.census(newest, needed);
+    return KeyStores.census(retired, needed);
   }
 }

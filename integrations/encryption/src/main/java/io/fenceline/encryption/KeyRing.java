@@ -7,6 +7,8 @@ import com.google.crypto.tink.aead.XAesGcmParameters;
 import com.google.crypto.tink.aead.subtle.XAesGcmAead;
 import com.google.crypto.tink.util.SecretBytes;
 import io.fenceline.base.KeyRingFile;
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.spi.Prerequisite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -25,7 +27,10 @@ public final class KeyRing {
   /** With this much salt, Tink's cipher is XAES-256-GCM. */
   private static final int SALT_BYTES = 12;
 
-  record Key(long id, Aead cipher) {}
+  /** Each write under a key needs its grant, which a permanent key lacks. */
+  record Key(long id, Aead cipher, @Nullable Prerequisite grant) {}
+
+  final Retirements retirements = new Retirements();
 
   private final @Nullable Path file;
   private volatile List<Key> keys = List.of();
@@ -33,6 +38,8 @@ public final class KeyRing {
 
   /** Why the file could not be read last time, or null. */
   private volatile @Nullable String trouble;
+
+  private volatile String lastWarning = "";
 
   private KeyRing(@Nullable Path file) {
     this.file = file;
@@ -69,6 +76,13 @@ public final class KeyRing {
     return "the key ring"
         + (file == null ? "" : " " + file)
         + (why == null ? "" : ", which cannot be read (" + why + ")");
+  }
+
+  void warnOnce(String text) {
+    if (!lastWarning.equals(text)) {
+      lastWarning = text;
+      LOG.log(System.Logger.Level.WARNING, "nothing is written with " + this + ": " + text);
+    }
   }
 
   Key newest() {
@@ -128,9 +142,19 @@ public final class KeyRing {
     try {
       var parameters = XAesGcmParameters.create(XAesGcmParameters.Variant.NO_PREFIX, SALT_BYTES);
       var secret = SecretBytes.copyFrom(key.secret(), InsecureSecretKeyAccess.get());
-      return new Key(key.id(), XAesGcmAead.create(XAesGcmKey.create(parameters, secret, null)));
+      return new Key(
+          key.id(), XAesGcmAead.create(XAesGcmKey.create(parameters, secret, null)), grantOf(key));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("this JVM cannot encrypt with XAES-256-GCM", e);
     }
+  }
+
+  private static @Nullable Prerequisite grantOf(KeyRingFile.Key key) {
+    Ticket ticket = key.ticket();
+    String refusal =
+        "the key "
+            + key
+            + " is retired, on hold or another cluster's. Give this component a ring with a newer key.";
+    return ticket == null ? null : new Prerequisite(ticket, refusal);
   }
 }

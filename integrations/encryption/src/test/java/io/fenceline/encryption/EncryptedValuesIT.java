@@ -10,6 +10,7 @@ import static io.fenceline.encryption.Unopened.Reason.UNKNOWN_KEY;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.KeyRingFile;
@@ -17,10 +18,13 @@ import io.fenceline.base.KeyStores;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
+import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
-import io.fenceline.harness.KnownBug;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.harness.Threads;
 import io.fenceline.testkit.BlindGuard;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -30,6 +34,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -97,7 +103,7 @@ class EncryptedValuesIT {
   void aReadersRevokeStopsOnlyThatReader() throws Exception {
     Ticket reader = cluster.grant("bob", "viewing");
     Ticketed<byte[]> read = values.open(store(cluster.grant("bob", "labs")), ROW, reader);
-    Ticketed<byte[]> copy = values.encrypt(read, ROW);
+    Encrypted copy = values.encrypt(read, ROW);
 
     cluster.revoke("bob", "viewing");
     assertThatThrownBy(() -> read.use(guard, unused -> {})).isInstanceOf(Refused.class);
@@ -144,7 +150,7 @@ class EncryptedValuesIT {
 
   @Test
   void anotherClustersValueIsNamed() {
-    byte[] stored = Envelope.encrypt(ring, List.of(new Ticket(1, 0, 0, 0)), SECRET, ROW);
+    byte[] stored = Envelope.encrypt(ring.newest(), List.of(new Ticket(1, 0, 0, 0)), SECRET, ROW);
     assertThat(answer(values, stored, ROW)).isEqualTo(FOREIGN);
   }
 
@@ -182,30 +188,76 @@ class EncryptedValuesIT {
   }
 
   @Test
-  @KnownBug(name = "late-writer-uses-destroyed-key", failsWith = "why the late value stays closed")
-  void aLateWriteToTheApplicationsOwnStoreIsRefusedOrKeepsItsKey(@TempDir Path directory)
+  void aLateWriteToTheApplicationsOwnStoreIsRefusedAndItsJobIsKept(@TempDir Path directory)
       throws Exception {
     Path file = directory.resolve("ring");
-    Guard blind = BlindGuard.create();
-    var value = Ticketed.of(cluster.grant("hal", "labs"), SECRET);
+    Ticket ticket = cluster.grant("hal", "labs");
+    var value = Ticketed.of(ticket, SECRET);
+    KeyRing stale;
     try (var operator = Gate.exempt()) {
-      KeyRingFile.create(file);
-      String first = KeyRingFile.read(file);
-      KeyRingFile.addKey(file);
-      var counter = new EncryptedValues(blind, KeyRing.following(file));
-      Files.writeString(KeyStores.add(file, "own"), counter.census().text());
-      byte[] late;
-      try {
-        late = new EncryptedValues(blind, KeyRing.of(first)).encrypt(value, ROW).uncheckedValue();
-        KeyRingFile.destroyKey(file, KeyRingFile.parse(first).get(0).toString());
-      } catch (IllegalStateException | IllegalArgumentException refused) {
-        assertThat(refused).hasMessageContaining("the key " + KeyRingFile.parse(first).get(0));
-        return;
-      }
-      assertThat(answer(new EncryptedValues(blind, KeyRing.following(file)), late, ROW))
-          .as("why the late value stays closed")
-          .isNull();
+      KeyRingFile.create(file, cluster::grantKey);
+      stale = KeyRing.of(KeyRingFile.read(file));
+      KeyRingFile.addKey(file, cluster::grantKey);
     }
+    var late = new EncryptedValues(guard, stale);
+    Encrypted keptInMemory = late.encrypt(value, ROW);
+    var uncommitted = new UnitOfWork(guard);
+    try (var inside = uncommitted.makeCurrent()) {
+      keptInMemory.use(
+          guard, unused -> assertThat(Permit.current().tickets()).containsExactly(ticket));
+    }
+    var isWriting = new CountDownLatch(1);
+    var underWay =
+        Threads.submit(() -> {
+          try {
+            keptInMemory.use(
+                guard,
+                unused -> {
+                  isWriting.countDown();
+                  Thread.sleep(60_000);
+                });
+            return true;
+          } finally {
+            isWriting.countDown();
+          }
+        });
+    isWriting.await();
+
+    String key = cluster.retireOldestKey(file);
+    try (var operator = Gate.exempt()) {
+      var counter = new EncryptedValues(guard, KeyRing.following(file));
+      Files.writeString(KeyStores.add(file, "own"), counter.census().text());
+      KeyRingFile.destroyKey(file, key);
+    }
+    assertKept(key, underWay::get);
+    assertKept(key, () -> late.encrypt(value, ROW));
+    assertKept(key, () -> keptInMemory.use(guard, unused -> {}));
+    try (var inside = uncommitted.makeCurrent()) {
+      assertKept(key, () -> guard.begin(ticket, EffectOptions.DEFAULT).close());
+    }
+
+    stale.update(KeyRingFile.read(file));
+    var reader = new EncryptedValues(guard, KeyRing.following(file));
+    late.encrypt(value, ROW).use(guard, stored -> assertThat(answer(reader, stored, ROW)).isNull());
+  }
+
+  @Test
+  void aKeyFromBeforeARestoreKeepsItsJobs(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("ring");
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(file, unused -> new Ticket(1, 0, 0, 0));
+    }
+    var value = Ticketed.of(cluster.grant("ivy", "labs"), SECRET);
+    var writer = new EncryptedValues(guard, KeyRing.following(file));
+    assertKept(
+        KeyRingFile.parse(KeyRingFile.read(file)).get(0).toString(),
+        () -> writer.encrypt(value, ROW));
+  }
+
+  private static void assertKept(String key, ThrowingCallable write) {
+    Refused refused = Refused.find(catchThrowable(write));
+    assertThat(refused).hasMessageStartingWith("lease expired: the key " + key + " is retired");
+    assertThat(refused.ticket()).isNull();
   }
 
   private static byte[] store(Ticket ticket) throws Refused {

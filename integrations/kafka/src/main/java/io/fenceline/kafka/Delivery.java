@@ -4,7 +4,6 @@ import static org.apache.kafka.clients.producer.ProducerConfig.DELIVERY_TIMEOUT_
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.ReceiverClock;
-import io.fenceline.encryption.EncryptedValues;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
@@ -66,7 +65,6 @@ final class Delivery implements AutoCloseable {
   private final TopicRules rules;
   private final EncryptedTopics encryptedTopics;
   private final EncryptedRecords encryption;
-  private final RetiredKeys retiredKeys;
   private final Map<Integer, BrokerClock> clocks = new ConcurrentHashMap<>();
   private final long timeoutNanos;
   private PinnedProducer current;
@@ -84,7 +82,6 @@ final class Delivery implements AutoCloseable {
     admin = Admins.beside(settings);
     rules = new TopicRules(admin);
     encryptedTopics = new EncryptedTopics(admin, settings);
-    retiredKeys = new RetiredKeys(admin, encryption);
   }
 
   private long millis(String name) {
@@ -181,10 +178,6 @@ final class Delivery implements AutoCloseable {
       long version = producer.version();
       List<Route> routes = route(producer, version);
       readClocks(producer, routes);
-      if (confirmKeys(routes)) {
-        readClocks(producer, routes);
-        var unused = confirmKeys(routes);
-      }
       List<ProducerRecord<byte[], byte[]>> stamped = new ArrayList<>(routes.size());
       for (int i = 0; i < routes.size(); i++) {
         Route route = routes.get(i);
@@ -192,7 +185,10 @@ final class Delivery implements AutoCloseable {
         stamped.add(route.record().stamped(route.partition().partition(), timestamp));
       }
       long stampedNanos = System.nanoTime();
-      List<Outcome> outcomes = send(producer, pin(version, routes), stamped);
+      List<Outcome> outcomes;
+      try (Permit.Scope keys = encryption.needingKeysOf(encryptedValues(routes))) {
+        outcomes = send(producer, pin(version, routes), stamped);
+      }
       landedByNanos = stampedNanos + OPTIONS.budget().toNanos();
       return note(routes, outcomes);
     }
@@ -279,18 +275,12 @@ final class Delivery implements AutoCloseable {
       }
     }
 
-    /** Throws if a record's key is retired, and returns whether the brokers had to be asked. */
-    private boolean confirmKeys(List<Route> routes)
-        throws ExecutionException, InterruptedException {
-      boolean hasAsked = false;
-      for (Route route : routes) {
-        byte[] value = EncryptedRecords.storedIn(route.record().value, route.record().headers);
-        if (route.isEncrypted() && value != null) {
-          long key = EncryptedValues.keyOf(value);
-          hasAsked |= retiredKeys.confirm(key, route.clock().broker, timestamp(route.clock()));
-        }
-      }
-      return hasAsked;
+    private List<byte[]> encryptedValues(List<Route> routes) {
+      return routes.stream()
+          .filter(Route::isEncrypted)
+          .map(route -> EncryptedRecords.storedIn(route.record().value, route.record().headers))
+          .filter(Objects::nonNull)
+          .toList();
     }
 
     private boolean isCovered(BrokerClock clock) {

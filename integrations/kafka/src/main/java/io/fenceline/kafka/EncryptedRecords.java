@@ -14,6 +14,7 @@ import io.fenceline.encryption.KeyCensus;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.encryption.Unopened;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -138,12 +139,12 @@ public final class EncryptedRecords {
     return headers.remove(HEADER).remove(Tickets.HEADER).remove(Jobs.READERS);
   }
 
-  KeyCensus census() {
+  KeyCensus census() throws InterruptedException {
     return values.census();
   }
 
-  void requireKeyOtherThan(long retired) {
-    values.requireKeyOtherThan(retired);
+  Permit.Scope needingKeysOf(List<byte[]> stored) throws Refused {
+    return values.needingKeysOf(stored);
   }
 
   /** The encrypted value in a record as a topic holds it, or null if it has none. */

@@ -12,9 +12,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -27,13 +30,24 @@ public final class TopicCensus {
   private TopicCensus() {}
 
   /**
-   * Reads all that the topic holds, in no group. First it stops, for good, all sends to these
-   * brokers under any but the ring's newest key, which takes 10 s.
+   * Reads all that the topic holds, in no group. If a key has been retired, it first waits about
+   * 4.4 s for the last send under it.
    *
    * @param config a consumer's settings
    * @throws IllegalArgumentException if there is no such topic
    */
   public static KeyCensus of(Guard guard, Map<String, ?> config, String topic) {
+    try {
+      return read(guard, config, topic);
+    } catch (InterruptedException interrupted) {
+      throw new InterruptException(interrupted);
+    } catch (ExecutionException failure) {
+      throw new KafkaException("the end of " + topic + " was not found", failure);
+    }
+  }
+
+  private static KeyCensus read(Guard guard, Map<String, ?> config, String topic)
+      throws InterruptedException, ExecutionException {
     KeyCensus census = new EncryptedRecords(guard, config).census();
     Map<String, Object> settings = new HashMap<>(config);
     settings
@@ -41,7 +55,6 @@ public final class TopicCensus {
         .removeAll(List.of(GROUP_ID_CONFIG, ENABLE_AUTO_COMMIT_CONFIG, INTERCEPTOR_CLASSES_CONFIG));
     settings.put(AUTO_OFFSET_RESET_CONFIG, "earliest");
     settings.put(ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    RetiredKeys.retire(settings, census.olderKeys());
     try (var reader =
         new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       var partitions =
@@ -52,7 +65,7 @@ public final class TopicCensus {
         throw new IllegalArgumentException("there is no topic " + topic);
       }
       reader.assign(partitions);
-      Map<TopicPartition, Long> ends = reader.endOffsets(partitions);
+      Map<TopicPartition, Long> ends = LogEnds.of(settings, partitions);
       while (ends.entrySet().stream()
           .anyMatch(end -> reader.position(end.getKey()) < end.getValue())) {
         var records = reader.poll(STEP);

@@ -1049,9 +1049,9 @@ class GuardedQueueIT {
     Path file = directory.resolve("ring");
     KeyRing stale;
     try (var operator = Gate.exempt()) {
-      KeyRingFile.create(file);
+      KeyRingFile.create(file, cluster::grantKey);
       stale = KeyRing.of(KeyRingFile.read(file));
-      KeyRingFile.addKey(file);
+      KeyRingFile.addKey(file, cluster::grantKey);
     }
     var job = job(cluster.grant("late", topic), "value");
     Map<String, Object> config =
@@ -1061,10 +1061,13 @@ class GuardedQueueIT {
       var leased = await().atMost(Duration.ofMinutes(1)).ignoreException(Refused.class);
       leased.until(() -> late.send(job).hasOffset());
       var counting = Map.of("bootstrap.servers", kafka.address(), KEY_RING_CONFIG, file.toString());
-      var census = Threads.submit(() -> TopicCensus.of(guard, counting, topic).text());
-      leased.untilAsserted(() ->
-          assertThatThrownBy(() -> late.send(job))
-              .hasMessageContaining("a census has retired the key"));
+      var census =
+          Threads.submit(() -> {
+            cluster.retireOldestKey(file);
+            return TopicCensus.of(guard, counting, topic).text();
+          });
+      leased.untilAsserted(
+          () -> assertThatThrownBy(() -> late.send(job)).hasMessageContaining("is retired"));
       assertThat(census.get()).endsWith(" " + Topics.raw(kafka, topic).size() + "\nend\n");
 
       stale.update(KeyRingFile.read(file));

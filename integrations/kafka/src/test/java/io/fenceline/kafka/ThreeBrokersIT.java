@@ -339,6 +339,35 @@ class ThreeBrokersIT {
     assertThat(stored).map(record -> record.value()).startsWith("first").endsWith("once", "once");
   }
 
+  @Test
+  void aCensusReadsAsFarAsARecordThatAFollowerStillLacks() throws Exception {
+    var replicated = new NewTopic(topic, Map.of(0, List.of(RIGHT, AHEAD)));
+    admin.createTopics(List.of(replicated)).all().get();
+    awaitBrokers();
+    var leader = Admins.describe(admin, topic).partitions().get(0).leader();
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            leader.host() + ":" + leader.port(),
+            "acks",
+            "1",
+            "request.timeout.ms",
+            1_000);
+    var partition = new TopicPartition(topic, 0);
+    try (var plain = new KafkaProducer<>(config, TEXT, TEXT)) {
+      plain.send(new ProducerRecord<>(topic, "copied")).get();
+      kafka.signal(AHEAD, "STOP");
+      try {
+        long last = plain.send(new ProducerRecord<>(topic, "not copied")).get().offset();
+        assertThat(LogEnds.of(config, List.of(partition))).containsEntry(partition, last + 1);
+      } finally {
+        kafka.signal(AHEAD, "CONT");
+        until("three brokers", () -> admin.describeCluster().nodes().get().size() == 3);
+        awaitBrokers();
+      }
+    }
+  }
+
   private long bytesOnLeader() throws Exception {
     var directories = admin.describeLogDirs(List.of(RIGHT)).descriptions().get(RIGHT).get();
     return directories

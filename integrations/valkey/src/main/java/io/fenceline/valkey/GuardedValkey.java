@@ -7,6 +7,7 @@ import io.fenceline.data.Batches;
 import io.fenceline.data.ReceiverClock;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
+import io.fenceline.encryption.Encrypted;
 import io.fenceline.encryption.EncryptedValues;
 import io.fenceline.encryption.KeyCensus;
 import io.fenceline.encryption.KeyRing;
@@ -16,7 +17,6 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Counts;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -43,9 +43,6 @@ public final class GuardedValkey {
 
   private static final int MAX_LATE_WRITES = 10;
 
-  /** The set of retired keys is the whole server's, since one prefix may contain another. */
-  private static final byte[] RETIRED = "{fenceline}retired-keys".getBytes(UTF_8);
-
   private final Guard guard;
   private final EncryptedValues values;
   private final Scripts server;
@@ -57,6 +54,10 @@ public final class GuardedValkey {
   private record Entry(byte[] key, List<byte[]> values) {
     byte[] value() {
       return values.get(0);
+    }
+
+    byte[] newValue() {
+      return values.get(values.size() - 1);
     }
   }
 
@@ -165,16 +166,11 @@ public final class GuardedValkey {
   }
 
   /**
-   * Counts the values that need each of the ring's keys. First it has the server refuse, for good,
-   * new values under any but the newest.
+   * Counts the values that need each of the ring's keys. It may first wait, as {@link
+   * EncryptedValues#census} does.
    */
-  public KeyCensus census() {
+  public KeyCensus census() throws InterruptedException {
     KeyCensus census = values.census();
-    List<byte[]> older =
-        census.olderKeys().stream()
-            .map(id -> ByteBuffer.allocate(Long.BYTES).putLong(id).array())
-            .toList();
-    var unusedAnswer = Script.RETIRE.run(server, List.of(RETIRED), older);
     var unused =
         sweep(page -> {
           page.forEach(each -> census.count(each.value()));
@@ -237,36 +233,35 @@ public final class GuardedValkey {
             return readMillis.get();
           };
       List<byte[]> answer;
-      try (Permit permit = clock.begin(tickets, OPTIONS, countdown)) {
+      try (Permit.Scope keys = values.needingKeysOf(sent.stream().map(Entry::newValue).toList());
+          Permit permit = clock.begin(tickets, OPTIONS, countdown)) {
         List<byte[]> all = new ArrayList<>(arguments);
         all.add(0, bytes(Long.toString(readMillis.get() + WINDOW_MILLIS)));
         try {
-          answer = run(script, all, sent, RETIRED);
+          answer = run(script, all, sent);
         } catch (RuntimeException | Error mayStillLand) {
           permit.outcomeUnknown();
           throw mayStillLand;
         }
       }
-      if (answer.size() == 1) {
+      if (!answer.isEmpty()) {
         return number(answer);
-      } else if (!answer.isEmpty()) {
-        values.requireKeyOtherThan(ByteBuffer.wrap(answer.get(1)).getLong());
-        sent = underNewestKey(sent);
       }
+      sent = underNewestKey(sent);
     }
     Refused tooLate = Refused.leaseExpired("each write reached the server after its deadline");
     Counts.REFUSALS.add(tooLate);
     throw tooLate;
   }
 
-  /** For a write that a rotation and its census have overtaken. */
+  /** A rotation may have overtaken a write that came late. */
   private List<Entry> underNewestKey(List<Entry> entries) throws Refused {
     List<Entry> fresh = new ArrayList<>();
     for (Entry entry : entries) {
       List<byte[]> all = new ArrayList<>(entry.values());
       byte[] unsent = all.remove(all.size() - 1);
       try {
-        all.add(values.rewrite(unsent, entry.key()).map(Ticketed::uncheckedValue).orElse(unsent));
+        all.add(values.rewrite(unsent, entry.key()).map(Encrypted::uncheckedValue).orElse(unsent));
       } catch (Unopened why) {
         if (why.getCause() instanceof Refused refused) {
           throw refused;
@@ -278,12 +273,10 @@ public final class GuardedValkey {
     return fresh;
   }
 
-  private List<byte[]> run(
-      Script script, List<byte[]> first, List<Entry> entries, byte[]... lastKeys) {
+  private List<byte[]> run(Script script, List<byte[]> first, List<Entry> entries) {
     List<byte[]> arguments = new ArrayList<>(first);
     entries.forEach(entry -> arguments.addAll(entry.values()));
-    var keys = Stream.concat(entries.stream().map(Entry::key), Stream.of(lastKeys)).toList();
-    return script.run(server, keys, arguments);
+    return script.run(server, entries.stream().map(Entry::key).toList(), arguments);
   }
 
   /** Shows the step each key that is there throughout, at least once, and adds up its answers. */

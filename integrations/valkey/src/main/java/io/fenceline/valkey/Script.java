@@ -33,18 +33,12 @@ enum Script {
       return found
       """),
 
-  /** Adds the ids of some of a ring's keys to the set of those that are retired. */
-  RETIRE("for _, id in ipairs(ARGV) do redis.call('SADD', KEYS[1], id) end return {}"),
-
   /**
-   * Takes a deadline, a lifetime or 0, and a value for each key but the last, which is the set of
-   * {@link #RETIRE}. Gives the count, or nothing if it came late. If a value names a retired id, it
-   * stores none of them, and gives 0 and that id.
+   * Takes a deadline, a lifetime or 0, and a value for each key. Gives the count, or nothing if it
+   * came late.
    */
   PUT(
       """
-      local id = retired(table.remove(KEYS), 1)
-      if id then return {'0', id} end
       if now() > tonumber(ARGV[1]) then return {} end
       for i, key in ipairs(KEYS) do
         redis.call('SET', key, ARGV[2 + i], unpack(ARGV[2] == '0' and {} or {'PX', ARGV[2]}))
@@ -55,8 +49,6 @@ enum Script {
   /** Takes a deadline, and each key's old and new value. The rest is as for {@link #PUT}. */
   REPLACE(
       """
-      local id = retired(table.remove(KEYS), 2)
-      if id then return {'0', id} end
       if now() > tonumber(ARGV[1]) then return {} end
       local count = 0
       for i, key in ipairs(KEYS) do
@@ -78,20 +70,11 @@ enum Script {
       return {tostring(count)}
       """);
 
-  /** A write's new values start at its third argument, and bytes 5 to 12 of each are its id. */
   private static final String FUNCTIONS =
       """
       local function now()
         local time = redis.call('TIME')
         return time[1] * 1000 + math.floor(time[2] / 1000)
-      end
-      local function retired(set, step)
-        local passed
-        for i = 3, #ARGV, step do
-          local id = string.sub(ARGV[i], 5, 12)
-          if id ~= passed and redis.call('SISMEMBER', set, id) == 1 then return id end
-          passed = id
-        end
       end
       """;
 

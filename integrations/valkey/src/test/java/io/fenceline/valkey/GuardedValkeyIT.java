@@ -162,28 +162,30 @@ class GuardedValkeyIT {
   void aCountedServerTakesNoValueUnderAnOlderKey() throws Exception {
     Path file = newRing();
     var stale = KeyRing.of(KeyRingFile.read(file));
-    KeyRingFile.addKey(file);
+    var slow = KeyRing.of(KeyRingFile.read(file));
+    KeyRingFile.addKey(file, cluster::grantKey);
     String rotated = KeyRingFile.read(file);
     var counter = new GuardedValkey(guard, KeyRing.of(rotated), jedis, prefix);
     var late = new GuardedValkey(guard, stale, lettuce, prefix + ":");
     put(late, "key", value("live", "first"));
-    String counted = counter.census().text();
-    assertThatThrownBy(() -> put(late, "more", value("live", "second")))
-        .hasMessageContaining("a census has retired the key");
-    assertThat(counter.census().text()).isEqualTo(counted);
 
-    // The new ring comes after the value was encrypted.
+    // The retirement, the count and the new ring come after the value was encrypted and checked.
     var overtaken =
         before(
             "'PX'",
             () -> {
-              stale.update(rotated);
+              cluster.retireOldestKey(file);
+              String counted = counter.census().text();
+              assertThatThrownBy(() -> put(late, "more", value("live", "second")))
+                  .hasMessageContaining("is retired");
+              assertThat(counter.census().text()).isEqualTo(counted);
+              slow.update(rotated);
               return true;
             });
-    put(new GuardedValkey(guard, stale, overtaken, prefix), ":key", value("live", "third"));
+    put(new GuardedValkey(guard, slow, overtaken, prefix), ":key", value("live", "third"));
     assertThat(read(counter, ":key")).isEqualTo("third");
     assertThat(counter.census().text())
-        .doesNotContain(KeyRingFile.parse(rotated).get(0).toString());
+        .doesNotContain("\n" + KeyRingFile.parse(rotated).get(0));
   }
 
   /** The writers share one connection, on which Lettuce pipelines their commands. */
@@ -218,8 +220,9 @@ class GuardedValkeyIT {
             .toList();
     try {
       Path census = KeyStores.add(file, "valkey");
-      KeyRingFile.addKey(file);
+      KeyRingFile.addKey(file, cluster::grantKey);
       ring.update(KeyRingFile.read(file));
+      cluster.retireOldestKey(file);
       assertThat(store.purge()).isOne();
       String onlyTheHeld = oldKey + " 1\n";
       Wait.until(
@@ -252,7 +255,7 @@ class GuardedValkeyIT {
   }
 
   private Path newRing() throws Exception {
-    KeyRingFile.create(directory.resolve(prefix));
+    KeyRingFile.create(directory.resolve(prefix), cluster::grantKey);
     return directory.resolve(prefix);
   }
 
@@ -313,6 +316,7 @@ class GuardedValkeyIT {
       } catch (Refused refused) {
         if (refused.ticket() != null
             || refused.isHeld()
+            || refused.getMessage().contains("is retired")
             || tries == 20
             || !guard.awaitLease(Duration.ofMinutes(1))) {
           throw refused;

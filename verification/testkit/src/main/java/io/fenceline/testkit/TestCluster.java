@@ -166,6 +166,18 @@ public final class TestCluster implements AutoCloseable {
     return Ticket.parse(FencelineClient.await(client.grant(new Grant(target, epoch))));
   }
 
+  /** Makes the grant of a ring's new key. */
+  public Ticket grantKey(String id) {
+    return grant("key-" + id, "write");
+  }
+
+  /** Revokes the grant of the ring's oldest key, and returns that key's id. */
+  public String retireOldestKey(Path ring) throws IOException {
+    String id = KeyRingFile.parse(KeyRingFile.read(ring)).get(0).toString();
+    revoke("key-" + id, "write");
+    return id;
+  }
+
   /** Revokes a grant, and returns its complete receipt with every component listed. */
   public Receipt revoke(String patient, String scope) {
     Receipt receipt = client.revoke(Targets.grant(patient, APP, scope)).await();

@@ -6,6 +6,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.Prerequisite;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ public abstract class NestedPermit implements Permit {
   private @Nullable Guard guard;
   private volatile @Nullable NestedPermit enclosing;
   private volatile List<Ticket> readers = List.of();
+  private volatile List<Prerequisite> prerequisites = List.of();
   private volatile @Nullable Object owner;
 
   /** For a unit of work, those of the open effects in it. This permit's monitor guards it. */
@@ -149,11 +151,22 @@ public abstract class NestedPermit implements Permit {
     owner = work;
   }
 
-  static List<Ticket> union(List<Ticket> own, List<Ticket> inherited) {
+  /** What the effects that begin inside it need. */
+  final List<Prerequisite> prerequisites() {
+    return prerequisites;
+  }
+
+  final synchronized void require(Prerequisite added) {
+    if (!prerequisites.contains(added)) {
+      prerequisites = union(prerequisites, List.of(added));
+    }
+  }
+
+  static <T> List<T> union(List<T> own, List<T> inherited) {
     if (inherited.isEmpty() || own.isEmpty()) {
       return own.isEmpty() ? inherited : own;
     }
-    Set<Ticket> all = new LinkedHashSet<>(own);
+    Set<T> all = new LinkedHashSet<>(own);
     all.addAll(inherited);
     return List.copyOf(all);
   }

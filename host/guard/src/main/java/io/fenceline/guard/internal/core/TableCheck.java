@@ -53,7 +53,7 @@ final class TableCheck {
       String fault = allCurrent(effect.tickets) ? tableFault() : DAMAGED;
       return fault == null ? null : Refused.leaseExpired(fault);
     } catch (Refused refused) {
-      return refused;
+      return effect.needs.explain(refused);
     } catch (IllegalArgumentException clusterOverwritten) {
       return Refused.leaseExpired(DAMAGED);
     }

@@ -46,6 +46,7 @@ final class NodeLink implements NodeConnection.Listener {
   private long silentNanos;
 
   private int unanswered;
+  private WindowScale scale = new WindowScale();
   private boolean leads;
   private long leadsSinceNanos;
 
@@ -114,9 +115,9 @@ final class NodeLink implements NodeConnection.Listener {
     return readiness != null && readiness.healthy();
   }
 
-  /** Whether it can take a request, with fewer than {@code window} unanswered, waits aside. */
+  /** Whether it can take a request, with less than its scaled window unanswered, waits aside. */
   boolean hasRoom(int window) {
-    return connection != null && unanswered < window && connection.hasRoom();
+    return connection != null && unanswered < window * scale.get() && connection.hasRoom();
   }
 
   boolean isLeader() {
@@ -147,6 +148,7 @@ final class NodeLink implements NodeConnection.Listener {
   Future<Void> send(Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
     int weight = exchange.weight();
     unanswered += weight;
+    long sentNanos = loop.nanoTime();
     return requireNonNull(connection)
         .send(
             exchange,
@@ -155,7 +157,12 @@ final class NodeLink implements NodeConnection.Listener {
               assert unanswered >= 0 : "a request was answered twice";
               answered.run();
             },
-            reader);
+            document -> {
+              if (weight > 0 && exchange.line() != null) {
+                scale.answered(loop.nanoTime() - sentNanos);
+              }
+              reader.accept(document);
+            });
   }
 
   @Override
@@ -167,6 +174,7 @@ final class NodeLink implements NodeConnection.Listener {
   public void leads(boolean leadsNow) {
     if (leadsNow && !leads) {
       leadsSinceNanos = loop.nanoTime();
+      scale = new WindowScale();
     }
     leads = leadsNow;
   }

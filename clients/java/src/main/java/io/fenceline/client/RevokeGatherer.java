@@ -24,11 +24,18 @@ final class RevokeGatherer {
   /** Revokes that come one by one in an outage would otherwise leave it as so many calls. */
   private static final long BACKED_UP_REST_MILLIS = 100;
 
+  /**
+   * So many times its capacity may wait for receipts. A lost host delays those for seconds, which
+   * must not keep further revokes from being accepted.
+   */
+  private static final int AWAITED_PER_CAPACITY = 10;
+
   private final Lane lane;
   private final Scheduler loop;
   private final int capacity;
   private final Queue<SingleRevoke> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
+  private final AtomicInteger unaccepted = new AtomicInteger();
   private final AtomicInteger open = new AtomicInteger();
   private long sentNanos;
 
@@ -41,15 +48,21 @@ final class RevokeGatherer {
 
   /** Any thread may call. */
   void submit(SingleRevoke revoke) {
-    if (open.get() >= capacity) {
+    if (unaccepted.get() >= capacity || open.get() >= AWAITED_PER_CAPACITY * capacity) {
       revoke
           .revocation()
-          .fail(OVERLOADED.retryAfter(100, "this client has " + capacity + " revokes open"));
+          .fail(OVERLOADED.retryAfter(100, "this client has " + open + " revokes open"));
       return;
     }
+    unaccepted.incrementAndGet();
     open.incrementAndGet();
     var unused =
         revoke.revocation().complete().whenComplete((receipt, failure) -> open.decrementAndGet());
+    var unusedToo =
+        revoke
+            .revocation()
+            .accepted()
+            .whenComplete((accepted, failure) -> unaccepted.decrementAndGet());
     waiting.add(revoke);
     if (lane.isClosed()) {
       close();

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The real lane, links and calls, on a simulated clock and three fake nodes. At first n2 leads. */
 class ClientFailoverTest {
@@ -363,6 +365,43 @@ class ClientFailoverTest {
     time.pass(5_000);
 
     assertThat(requestCounts()).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void receiptsThatAreLateKeepNoRevokeFromBeingAccepted() {
+    RevokeGatherer gatherer = new RevokeGatherer(lane, time, 1);
+    for (int id = 1; id <= 10; id++) {
+      SingleRevoke revoke = revoke("key-" + id);
+      gatherer.submit(revoke);
+      time.pass(1);
+      n2.last()
+          .line(new GroupReplies.Outcomes(List.of(new GroupReplies.Outcome(accepted(id), null))));
+      time.pass(2);
+      assertThat(revoke.revocation().accepted()).isCompletedWithValue(accepted(id));
+    }
+
+    SingleRevoke beyond = revoke("beyond");
+    gatherer.submit(beyond);
+    assertThat(problem(beyond.revocation().accepted()).is(OVERLOADED)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 2, 1", "2, 90, 1", "22, 90, 2"})
+  void theWindowGrowsWithTheDistanceAndNotWithAQueue(
+      int quickestMillis, int usualMillis, int windows) {
+    Exchange line = Exchange.post("/v1/grants", new byte[1]).asLine("grant");
+    Runnable call = () -> lane.submit(new Query<>(line, json -> json), Route.HEALTHY);
+    for (int i = 0; i < 100; i++) {
+      call.run();
+      time.pass(i == 50 ? quickestMillis : usualMillis);
+      n2.last().answer(7);
+      time.pass(2);
+    }
+
+    IntStream.range(0, CAPACITY).forEach(unused -> call.run());
+    time.pass(5);
+
+    assertThat(n2.requests).hasSize(100 + windows * WINDOW);
   }
 
   @Test

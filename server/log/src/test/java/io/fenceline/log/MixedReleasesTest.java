@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
@@ -19,6 +20,7 @@ import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Subscribe;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.raft.ReplicatedLog.NodeView;
@@ -196,19 +198,52 @@ class MixedReleasesTest {
         .isEqualTo(OLD);
   }
 
-  @Test
-  void noLeaderIsPassedARevokeWhoseConditionItWouldIgnore() {
+  /** Version 4 was the first to heed the condition. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, OLD, Ledger.FORMAT_VERSION})
+  void noLeaderIsPassedARevokeWhoseConditionItWouldIgnore(int version)
+      throws InvalidProtocolBufferException {
     node.leader = "n2";
-    hear("n2", 3);
+    hear("n2", version);
     Request.Builder single = OneNode.revoking("", OneNode.target("p", "", "")).toBuilder();
     single.getRevokeBuilder().setOnlyTicket("nothing");
     Request.Builder group = Request.newBuilder();
     group.getGroupBuilder().setRequester("caller").addRevokes(single.getRevoke());
 
     for (Request request : List.of(single.build(), group.build())) {
-      assertThat(node.offer(request).resultNow().getRejection().getReason())
-          .contains("newer than its leader");
+      sent.clear();
+      var reply = node.offer(request);
+      if (version < 4) {
+        assertThat(reply.resultNow().getRejection().getReason()).contains("newer than its leader");
+        assertThat(sent).isEmpty();
+      } else {
+        assertThat(reply).isNotDone();
+        assertThat(PeerMessage.parseFrom(sent.getLast()).getCall().getRequest()).isEqualTo(request);
+      }
     }
+  }
+
+  /**
+   * A field that is added to a revoke fails here until the last release is kept from ignoring it.
+   */
+  @Test
+  void theLastReleaseIsPassedNoPartOfARevokeThatItDoesNotKnow() {
+    node.leader = "n2";
+    hear("n2", OLD);
+    var unknown =
+        RevokeRequest.getDescriptor().getFields().stream()
+            .filter(field -> field.getNumber() > RevokeRequest.ONLY_TICKET_FIELD_NUMBER);
+
+    assertThat(unknown)
+        .isNotEmpty()
+        .allSatisfy(field -> {
+          Request.Builder request =
+              OneNode.revoking("key", OneNode.target("", "a", "")).toBuilder();
+          RevokeRequest.Builder revoke = request.getRevokeBuilder();
+          revoke.setField(field, revoke.getField(field) instanceof Message empty ? empty : "x");
+          assertThat(node.offer(request.build()).resultNow().hasRejection()).isTrue();
+        });
+    assertThat(sent).isEmpty();
   }
 
   @Test

@@ -95,7 +95,8 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
     thread.start();
   }
 
-  CoreThread thread() {
+  @Override
+  public CoreThread thread() {
     return thread;
   }
 
@@ -118,7 +119,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   /** Has the core's thread do something for a user. False if too much is waiting. */
   boolean offer(Consumer<Core> task) {
-    return thread.offer(() -> task.accept(core()));
+    return thread.offerCall(() -> task.accept(core()));
   }
 
   <T> CompletableFuture<T> ask(Function<Core, T> question) {
@@ -303,8 +304,10 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
         onSigning.accept(node, message);
       } else if (!message.getRecordsWanted().isEmpty() || !message.getRecordsSupplied().isEmpty()) {
         onRecords.accept(node, message);
-      } else if (setting.isDone()) {
+      } else if (setting.isDone() && message.hasCall()) {
         offer(running -> running.received(node, message));
+      } else if (setting.isDone()) {
+        thread.offer(() -> core().received(node, message));
       }
     } catch (InvalidProtocolBufferException e) {
       LOG.warn("dropped a message from {}: {}", node, e.getMessage());

@@ -9,15 +9,26 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
-/** The one thread that owns a node's core. An exception from any task stops it for good. */
+/**
+ * The one thread that owns a node's core. An exception from any task stops it for good.
+ *
+ * <p>Callers' tasks wait in a queue of their own, which takes a place among the other tasks for a
+ * short turn at a time. So however many callers wait, an entry or a renewal waits behind one turn
+ * of theirs.
+ */
 final class CoreThread implements Executor, AutoCloseable {
   private static final int OFFER_LIMIT = 100_000;
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final long CALLS_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final BlockingQueue<Runnable> calls = new LinkedBlockingQueue<>(OFFER_LIMIT);
+  private final AtomicBoolean callsHaveTurn = new AtomicBoolean();
   private final LongSupplier step;
   private final Consumer<Throwable> onFatal;
   private final Thread thread = Thread.ofPlatform().name("log-core").daemon().unstarted(this::run);
@@ -54,6 +65,31 @@ final class CoreThread implements Executor, AutoCloseable {
   /** For tasks that outsiders cause. False if there is no room. */
   boolean offer(Runnable task) {
     return running && tasks.size() < OFFER_LIMIT && tasks.add(task);
+  }
+
+  /** As {@link #offer}, for a caller's request, which other tasks may overtake. */
+  boolean offerCall(Runnable call) {
+    boolean taken = running && calls.offer(call);
+    queueCallsTurn();
+    return taken;
+  }
+
+  private void queueCallsTurn() {
+    if (!calls.isEmpty() && callsHaveTurn.compareAndSet(false, true)) {
+      execute(this::runCalls);
+    }
+  }
+
+  private void runCalls() {
+    long startNanos = System.nanoTime();
+    for (int left = calls.size();
+        left > 0 && System.nanoTime() - startNanos < CALLS_TURN_NANOS;
+        left--) {
+      calls.remove().run();
+      stepIfDue();
+    }
+    callsHaveTurn.set(false);
+    queueCallsTurn();
   }
 
   /** Runs a task whose failure is the caller's to handle. */

@@ -1,11 +1,17 @@
 package io.fenceline.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CoreThreadTest {
@@ -36,6 +42,25 @@ class CoreThreadTest {
         disk.release();
       }
       await().until(() -> !thread.isStalled());
+    }
+  }
+
+  @Test
+  void aRenewalWaitsBehindOneTurnOfCallersWhoKeepTheirOrder() {
+    try (CoreThread thread = new CoreThread(() -> Long.MAX_VALUE, _ -> {})) {
+      List<Integer> served = new CopyOnWriteArrayList<>();
+      List<Integer> callers = IntStream.range(0, 50).boxed().toList();
+      for (int caller : callers) {
+        thread.offerCall(() -> {
+          Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+          served.add(caller);
+        });
+      }
+      CompletableFuture<Integer> servedBeforeRenewal = thread.submit(served::size);
+      thread.start();
+
+      assertThat(servedBeforeRenewal.join()).isLessThanOrEqualTo(2);
+      await().atMost(Duration.ofSeconds(30)).until(() -> served.equals(callers));
     }
   }
 }

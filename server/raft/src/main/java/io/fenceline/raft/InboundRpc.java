@@ -80,7 +80,13 @@ record InboundRpc(
       case KIND_MESSAGE -> replica.received(call.from(), body.toByteArray());
       case KIND_PROBE -> call.answer(probes.own());
       case KIND_ECHO -> call.answer(Empty.getDefaultInstance());
-      case KIND_TRIAL -> trials.run(call, TrialRequest.parseFrom(body));
+      case KIND_TRIAL ->
+          offload(
+              call,
+              _ -> {
+                trials.run(call, TrialRequest.parseFrom(body));
+                return null;
+              });
       case KIND_PROOF -> {
         if (gate.isOpen()) {
           call.answer(mark.proof().toMessage());

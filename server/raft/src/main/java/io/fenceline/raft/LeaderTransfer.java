@@ -79,7 +79,7 @@ final class LeaderTransfer {
     // A successor that needs this node's vote must first have all of its entries.
     mustInsist = faulty && (dispensable || syncedIndex(successor) >= jraft.syncedIndex());
     if (faulty) {
-      standing.resigned(verdict.ground().reason());
+      standing.resigned(verdict.ground());
     }
     offerTo(List.of(successor.name()));
     LOG.atLevel(faulty ? Level.WARN : Level.INFO)

@@ -203,7 +203,12 @@ final class PeerProbes {
 
   Election.Report ownReport() {
     return new Election.Report(
-        jraft.syncedLogEnd(), ownTrouble() == null && !ownProspects().getReluctant(), 0, 0, 0);
+        jraft.syncedLogEnd(),
+        ownTrouble() == null && !ownProspects().getReluctant(),
+        standing.isLeadingSite(standing.site()),
+        0,
+        0,
+        0);
   }
 
   Election.@Nullable Report report(Member member) {
@@ -213,8 +218,9 @@ final class PeerProbes {
     }
     ProbeReply probe = answer.probe();
     return new Election.Report(
-        new LogEnd(probe.getSyncedTerm(), probe.getSyncedIndex()),
+        logEndOf(probe),
         probe.getTrouble().isEmpty() && !probe.getProspects().getReluctant(),
+        standing.isLeadingSite(probe.getProspects().getSite()),
         NANOSECONDS.toMillis(answer.reading().askedNanos()),
         NANOSECONDS.toMillis(answer.reading().answeredNanos()),
         answer.roundTrip().longMillis());
@@ -315,6 +321,15 @@ final class PeerProbes {
   /** A member's last answer, unless it has fallen silent. */
   Optional<ProbeReply> recent(Member member) {
     return Optional.ofNullable(heard.get(member)).filter(this::isRecent).map(LastReply::probe);
+  }
+
+  /** Where the log of a member that takes entries has lately ended. */
+  Optional<LogEnd> logEnd(Member member) {
+    return recent(member).filter(ProbeReply::getLearned).map(PeerProbes::logEndOf);
+  }
+
+  private static LogEnd logEndOf(ProbeReply probe) {
+    return new LogEnd(probe.getSyncedTerm(), probe.getSyncedIndex());
   }
 
   /** Whether its release does, as of its last answer however long ago. */

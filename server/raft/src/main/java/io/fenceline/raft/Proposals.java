@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.Node;
 import com.alipay.sofa.jraft.Status;
 import com.alipay.sofa.jraft.entity.Task;
 import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.service.Lap;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,6 +21,7 @@ final class Proposals {
   private final Replica replica;
   private final AtomicLong openBytes = new AtomicLong();
   private final AtomicLong committedCount = new AtomicLong();
+  private final Lap sample = new Lap();
 
   Proposals(Node node, Replica replica) {
     this.node = node;
@@ -50,6 +52,11 @@ final class Proposals {
     return openBytes.get();
   }
 
+  /** How long proposals have lately taken to come back. */
+  long waitMillis() {
+    return sample.millis();
+  }
+
   long committedCount() {
     return committedCount.get();
   }
@@ -61,6 +68,7 @@ final class Proposals {
     private final Object proposal;
     private final int bytes;
     private final AtomicBoolean ended = new AtomicBoolean();
+    private final boolean sampled = sample.start();
 
     private Open(long term, byte[] entry, Object proposal) {
       this.term = term;
@@ -100,6 +108,9 @@ final class Proposals {
       if (first) {
         long left = openBytes.addAndGet(-bytes);
         verify(left >= 0, "each proposal ends once");
+        if (sampled) {
+          sample.stop();
+        }
       }
       return first;
     }

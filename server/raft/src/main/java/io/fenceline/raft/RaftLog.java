@@ -13,6 +13,7 @@ import io.fenceline.raft.jraft.JRaftNode;
 import io.fenceline.raft.jraft.OutboundRpc;
 import io.fenceline.raft.jraft.SnapshotSender;
 import io.fenceline.raft.service.PauseShare;
+import io.fenceline.raft.service.ThreadPace;
 import io.fenceline.raft.service.TrialRunner;
 import io.fenceline.raft.startup.HearsayInquiry;
 import io.fenceline.raft.startup.ImageCheck;
@@ -25,6 +26,7 @@ import io.fenceline.raft.storage.MarkFiles;
 import io.fenceline.raft.storage.OldParsers;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.Storage;
+import io.fenceline.raft.storage.VmGeneration;
 import io.fenceline.raft.time.Stamp;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import io.fenceline.raft.transport.PeerServer;
@@ -135,12 +137,14 @@ public final class RaftLog implements ReplicatedLog {
     DataDirectory directory = new DataDirectory(options.directory());
     parts.push(directory);
     directory.refuseCopy(self.name());
+    VmGeneration generation = new VmGeneration(options.vmClock());
     marks =
-        new MarkFiles(restartMark(options.credential()), directory.stopMark(), fatalErrors::fail);
+        new MarkFiles(
+            restartMark(options.credential()), directory.stopMark(), generation, fatalErrors::fail);
     parts.push(marks);
     parts.push(this::leaveMark);
     RestartMark mark = marks.mark();
-    ImageCheck images = new ImageCheck(mark, fatalErrors::fail);
+    ImageCheck images = new ImageCheck(mark, generation, fatalErrors::fail);
     peers = new Peers(options, timeout, images, replica::mayBeWithdrawn);
     parts.push(peers);
     Storage storage =
@@ -205,13 +209,16 @@ public final class RaftLog implements ReplicatedLog {
             driver,
             standing,
             pauses,
+            new ThreadPace(replica.thread()),
+            disk,
             leaderTransfer,
             millis);
     changes = new MemberChanges(jraft, peers, probes, replica);
     parts.push(compactor::stop);
     parts.push(() -> jraft.stop().get(10, SECONDS));
     OutboundRpc outbound =
-        new OutboundRpc(self.member(), peers, gate, sender, storage.log().retained(), jraft);
+        new OutboundRpc(
+            self.member(), peers, gate, sender, storage.log().retained(), jraft, probes::logEnd);
     jraft.start(
         driver, outbound, directory.snapshots(), election::isLeaderless, peers::hears, timeout);
     replica.checkOrigin();

@@ -4,6 +4,7 @@ import io.fenceline.base.Addresses;
 import io.fenceline.base.Clock;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Identity;
+import io.fenceline.raft.storage.VmGeneration;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
  * @param joining this node is no founder, and waits to be added
  * @param site where this node stands, or empty
  * @param leadingSite where the leader should stand while a node there is fit, or empty
+ * @param vmClock the device that tells when the machine was resumed from an image
  * @param beforeSync runs before each sync of the log or the vote; a test stalls the disk with it
  * @param snapshotBytes how much log starts a snapshot before the interval is over. A start reads no
  *     more than this of its tables before it serves.
@@ -38,6 +40,7 @@ public record RaftOptions(
     String leadingSite,
     Credential credential,
     Clock clock,
+    Path vmClock,
     Runnable beforeSync,
     Duration snapshotInterval,
     long snapshotBytes,
@@ -83,6 +86,7 @@ public record RaftOptions(
     private String site = "";
     private String leadingSite = "";
     private Clock clock = Clock.system();
+    private Path vmClock = VmGeneration.DEVICE;
     private Runnable beforeSync = () -> {};
     private Duration snapshotInterval = Duration.ofSeconds(15);
     private long snapshotBytes = 256L << 20;
@@ -123,6 +127,11 @@ public record RaftOptions(
       return this;
     }
 
+    public Builder vmClock(Path vmClock) {
+      this.vmClock = vmClock;
+      return this;
+    }
+
     public Builder beforeSync(Runnable beforeSync) {
       this.beforeSync = beforeSync;
       return this;
@@ -160,6 +169,7 @@ public record RaftOptions(
           leadingSite,
           credential,
           clock,
+          vmClock,
           beforeSync,
           snapshotInterval,
           snapshotBytes,

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -112,6 +113,11 @@ public interface Replica extends StateChecks {
   /** Who outside the log has heard of the latest of this cluster's entries. Any thread may call. */
   default Optional<Witness> furthestWitness() {
     return Optional.empty();
+  }
+
+  /** The thread that does its work, so that the log can time it. */
+  default Executor thread() {
+    return Runnable::run;
   }
 
   /** Whether it is blocked, as by a disk, and so cannot lead. Any thread may call. */

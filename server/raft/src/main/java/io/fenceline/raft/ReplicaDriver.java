@@ -13,6 +13,7 @@ import com.alipay.sofa.jraft.error.RaftException;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotReader;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.fenceline.raft.group.Member;
+import io.fenceline.raft.service.Lap;
 import io.fenceline.raft.storage.CorruptionException;
 import io.fenceline.raft.storage.SnapshotFiles;
 import java.nio.ByteBuffer;
@@ -47,6 +48,7 @@ final class ReplicaDriver extends StateMachineAdapter {
   private long batchedIndex;
   private volatile long appliedIndex;
   private volatile boolean inReplica;
+  private final Lap applying = new Lap();
 
   ReplicaDriver(
       Member self,
@@ -72,6 +74,11 @@ final class ReplicaDriver extends StateMachineAdapter {
   /** Whether the library's thread is waiting for the replica to take entries. */
   boolean isInReplica() {
     return inReplica;
+  }
+
+  /** How long the replica has lately needed to take a batch of entries. */
+  long applyMillis() {
+    return applying.millis();
   }
 
   /** How much has been applied since the latest snapshot began. */
@@ -109,7 +116,9 @@ final class ReplicaDriver extends StateMachineAdapter {
     }
     unsavedBytes.addAndGet(bytes + batch.size());
     inReplica = true;
+    applying.start();
     replica.apply(batch);
+    applying.stop();
     inReplica = false;
     appliedIndex = batchedIndex;
   }

@@ -1,5 +1,6 @@
 package io.fenceline.raft;
 
+import com.google.common.primitives.Longs;
 import io.fenceline.raft.election.Election;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.jraft.JRaftNode;
@@ -8,7 +9,9 @@ import io.fenceline.raft.service.PauseShare;
 import io.fenceline.raft.service.ServiceJudge;
 import io.fenceline.raft.service.ServiceJudge.Follower;
 import io.fenceline.raft.service.ServiceJudge.Result;
+import io.fenceline.raft.service.ThreadPace;
 import io.fenceline.raft.service.Wait;
+import io.fenceline.raft.storage.DiskMonitor;
 import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.Peers.Lane;
@@ -48,6 +51,8 @@ final class ServiceWatch {
   private final ReplicaDriver driver;
   private final Standing standing;
   private final PauseShare pauses;
+  private final ThreadPace core;
+  private final DiskMonitor disk;
   private final LeaderTransfer transfer;
   private final LongSupplier millis;
   private final Queue<Ended> endedTrials = new ConcurrentLinkedQueue<>();
@@ -70,6 +75,8 @@ final class ServiceWatch {
       ReplicaDriver driver,
       Standing standing,
       PauseShare pauses,
+      ThreadPace core,
+      DiskMonitor disk,
       LeaderTransfer transfer,
       LongSupplier millis) {
     this.self = self;
@@ -80,6 +87,8 @@ final class ServiceWatch {
     this.driver = driver;
     this.standing = standing;
     this.pauses = pauses;
+    this.core = core;
+    this.disk = disk;
     this.transfer = transfer;
     this.millis = millis;
     steppedMillis = millis.getAsLong();
@@ -96,6 +105,9 @@ final class ServiceWatch {
     long gapMillis = nowMillis - steppedMillis;
     steppedMillis = nowMillis;
     pauses.woke(PERIOD_MILLIS, gapMillis);
+    core.look(gapMillis);
+    standing.delays(
+        Longs.max(core.task().millis(), driver.applyMillis(), disk.writeMillis()), gapMillis);
     if (term != jraft.term()) {
       term = jraft.term();
       echoes.clear();
@@ -133,6 +145,13 @@ final class ServiceWatch {
         new ServiceJudge.Service(
             others.stream().map(each -> measure(each, replaceable && fit.contains(each))).toList(),
             new Wait(stuckMillis, proposals.openBytes()),
+            new ServiceJudge.Pace(
+                Math.max(proposals.waitMillis(), core.task().millis()),
+                core.task().runningMillis(),
+                core.workingShare(),
+                others.stream()
+                    .flatMap(each -> probes.recent(each).stream())
+                    .anyMatch(probe -> probe.getProspects().getWasSlow())),
             pauses.percent(),
             !self.equals(driver.leader()) && probes.isBehind(),
             dispensable);
@@ -159,10 +178,17 @@ final class ServiceWatch {
   private Follower measure(Member member, boolean fit) {
     ProbeReply probe = probes.recent(member).orElse(null);
     if (probe == null) {
-      return new Follower(member, Wait.ENDLESS.millis(), Wait.ENDLESS, false, false);
+      return new Follower(
+          member, Wait.ENDLESS.millis(), Wait.ENDLESS, Wait.ENDLESS.millis(), false, false);
     }
     if (!probe.hasProspects()) {
-      return new Follower(member, probes.lastRoundTripMillis(member), Wait.NONE, false, false);
+      return new Follower(
+          member,
+          probes.lastRoundTripMillis(member),
+          Wait.NONE,
+          Wait.ENDLESS.millis(),
+          false,
+          false);
     }
     Prospects its = probe.getProspects();
     Wait inward =
@@ -171,6 +197,7 @@ final class ServiceWatch {
         member,
         probes.lastRoundTripMillis(member),
         inward.longer(echo(member, Lane.ENTRIES)).longer(echo(member, Lane.MESSAGES)),
+        its.getDelayMillis(),
         fit && !its.getReluctant(),
         standing.yieldsTo(its.getSite()));
   }
@@ -189,11 +216,18 @@ final class ServiceWatch {
               TrialReply answer = TrialReply.parseFrom(body);
               endedTrials.add(
                   new Ended(
-                      judge, rival, new Result(answer.getMillis(), answer.getPausedPercent())));
+                      judge,
+                      rival,
+                      new Result(
+                          answer.getMillis(), answer.getPausedPercent(), answer.getSlowdown())));
             },
             _ -> endedTrials.add(new Ended(judge, rival, null)));
     TrialRequest request =
-        TrialRequest.newBuilder().setBytes(trial.bytes()).setWithLeader(withLeader).build();
+        TrialRequest.newBuilder()
+            .setBytes(trial.bytes())
+            .setWithLeader(withLeader)
+            .setWithWork(trial.withWork())
+            .build();
     peers
         .link(rival, Lane.CONTROL)
         .call(Kind.KIND_TRIAL, request.toByteString(), PeerTimings.CALL_TIMEOUT, reply);

@@ -1,5 +1,7 @@
 package io.fenceline.raft;
 
+import io.fenceline.raft.service.RecentMean;
+import io.fenceline.raft.service.ServiceJudge;
 import io.fenceline.raft.service.Wait;
 import io.fenceline.raft.transport.pb.Prospects;
 import java.util.Optional;
@@ -16,7 +18,8 @@ final class Standing {
   private final LongSupplier millis;
   private long term;
   private Wait forLeader = Wait.NONE;
-  private String resignedFor = "";
+  private final RecentMean delayMillis = new RecentMean();
+  private ServiceJudge.Ground resignedFor = ServiceJudge.Ground.AWAY;
   private long resignedMillis;
   private long probationMillis;
 
@@ -46,25 +49,30 @@ final class Standing {
     forLeader = wait;
   }
 
+  /** This node has kept work waiting for so long, throughout the last gap. */
+  void delays(long waitMillis, long gapMillis) {
+    delayMillis.add((double) waitMillis, gapMillis);
+  }
+
   /**
    * Some faults show only in office. The lead would keep returning to such a node at the leading
    * site, so its probation doubles with each relapse.
    */
-  synchronized void resigned(String reason) {
+  synchronized void resigned(ServiceJudge.Ground ground) {
     long nowMillis = millis.getAsLong();
     boolean relapse =
         isLeadingSite(site) && nowMillis - resignedMillis < 2 * LONGEST_PROBATION_MILLIS;
     probationMillis =
         Math.clamp(
             relapse ? 2 * probationMillis : 0, SHORTEST_PROBATION_MILLIS, LONGEST_PROBATION_MILLIS);
-    resignedFor = reason;
+    resignedFor = ground;
     resignedMillis = nowMillis;
   }
 
   /** For an operator, while this node goes last in elections because it has served badly. */
   synchronized Optional<String> probation() {
     return millis.getAsLong() - resignedMillis < probationMillis
-        ? Optional.of("it has given up the lead: " + resignedFor)
+        ? Optional.of("it has given up the lead: " + resignedFor.reason())
         : Optional.empty();
   }
 
@@ -80,6 +88,10 @@ final class Standing {
         .setTerm(term)
         .setWaitMillis(forLeader.millis())
         .setWaitBytes(forLeader.bytes())
+        .setDelayMillis((int) delayMillis.get())
+        .setWasSlow(
+            resignedFor.mayBeLoad()
+                && millis.getAsLong() - resignedMillis < LONGEST_PROBATION_MILLIS)
         .build();
   }
 }

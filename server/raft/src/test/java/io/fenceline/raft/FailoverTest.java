@@ -186,6 +186,16 @@ class FailoverTest {
   }
 
   @Test
+  void aLeaderWhoseCoreTakesNoWorkHandsOver() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node hung = cluster.leader();
+      hung.replica.thread = _ -> {};
+
+      cluster.assertAgree(cluster.nodes, cluster.commitAmong(cluster.others(hung), 1));
+    }
+  }
+
+  @Test
   void aLeaderThatMostNodesCannotDialHandsOverAndSaysWhy() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       Node deaf = cluster.leader();

@@ -169,6 +169,29 @@ class LibraryContractTest {
         .allMatch(call -> OutboundRpc.isHeartbeat((AppendEntriesRequest) call.request()));
   }
 
+  /** The probes name an entry of an earlier term that is not committed. */
+  @Test
+  void aProbeThatSucceedsCommitsNothing() {
+    assertThat(take(append(1), data(1))).succeedsWithin(SOON);
+    peers.script =
+        call ->
+            call.request() instanceof AppendEntriesRequest append && append.getEntriesCount() > 0
+                ? null
+                : ScriptedPeers.agree(call);
+    peers.leaderless = true;
+    jraft.campaign(Role.FOLLOWER);
+
+    await()
+        .until(() ->
+            peers
+                    .sent(AppendEntriesRequest.class)
+                    .filter(each -> each.getEntriesCount() > 0)
+                    .count()
+                >= 4);
+
+    assertThat(jraft.node().getLastCommittedIndex()).isZero();
+  }
+
   @Test
   void itCampaignsOnlyWhenToldAndEachTimeThatItIs() throws InterruptedException {
     peers.script = _ -> null;

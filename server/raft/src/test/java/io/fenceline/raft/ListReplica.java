@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Keeps each entry's text, up to its first zero byte. Its proposals are futures. */
@@ -22,6 +23,7 @@ class ListReplica implements Replica {
   final AtomicInteger loads = new AtomicInteger();
   volatile long leadingTerm;
   volatile boolean stalled;
+  volatile Executor thread = Runnable::run;
   volatile String doubted = "";
   volatile List<String> warnings = List.of();
   volatile long appliedIndex;
@@ -73,6 +75,11 @@ class ListReplica implements Replica {
   @Override
   public Optional<Witness> furthestWitness() {
     return Optional.of(new Witness("h1", heardByHost));
+  }
+
+  @Override
+  public Executor thread() {
+    return task -> thread.execute(task);
   }
 
   @Override

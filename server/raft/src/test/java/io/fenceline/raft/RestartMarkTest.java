@@ -1,18 +1,23 @@
 package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.harness.KnownBug;
+import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.startup.TrustRequest;
 import io.fenceline.raft.storage.MarkFiles;
+import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.storage.pb.Mark;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -343,6 +348,77 @@ class RestartMarkTest {
             .as("the entries beside an old image")
             .containsAll(accepted);
       }
+    }
+  }
+
+  @Test
+  void theHypervisorsWordKeepsItFromVotingThoughNoPeerSawItLater() throws Exception {
+    Path device = showGeneration(1);
+    TestCluster virtual = new TestCluster(root, 3, 0);
+    Node resumed = virtual.nodes.get(0);
+    resumed.settings = options -> options.vmClock(device);
+    try (TestCluster cluster = settled(virtual)) {
+      Node lost = cluster.nodes.get(2);
+      cluster.isolate(cluster.nodes.get(1));
+      resumed.stop();
+      Path disk = root.resolve("image");
+      FileUtils.copyDirectory(resumed.directory.toFile(), disk.toFile());
+      byte[] memory = Files.readAllBytes(resumed.memoryFile());
+      resumed.start();
+      List<String> accepted = cluster.commitAmong(List.of(resumed, lost), 1);
+      lost.stop();
+      resumed.stop();
+
+      resumed.replaceDisk(disk);
+      Files.write(resumed.memoryFile(), memory);
+      showGeneration(2);
+      cluster.heal();
+      resumed.start();
+
+      await()
+          .until(
+              () -> resumed.log.leader().isPresent() || resumed.trouble().contains("its disk is"));
+      assertThat(resumed.log.leader()).isEmpty();
+      lost.start();
+      cluster.assertAgree(cluster.nodes, accepted);
+
+      // An image may also hold the running process.
+      showGeneration(3);
+      var _ = cluster.leader().propose(new byte[1]);
+      assertThat(resumed.fatal.get(30, SECONDS)).hasMessageContaining("from an image");
+    }
+  }
+
+  /** Writes a {@code struct vmclock_abi}. */
+  private Path showGeneration(long generation) throws IOException {
+    ByteBuffer page = ByteBuffer.allocate(4_096).order(ByteOrder.LITTLE_ENDIAN);
+    page.put("VCLK".getBytes(US_ASCII)).putInt(4_096).putShort((short) 1);
+    page.putLong(24, 0x300).putLong(104, generation);
+    Path device = root.resolve("vmclock0");
+    DurableFiles.replace(device, page.array());
+    return device;
+  }
+
+  @Test
+  void twoOfThreeRebootTogetherOnceTheThirdHasLongBeenDead() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      cluster.nodes.getLast().stop();
+      Thread.sleep(RestartMark.GONE_MILLIS);
+      List<String> accepted = new ArrayList<>(cluster.commit(1));
+      List<Node> two = cluster.running();
+
+      two.forEach(Node::stop);
+      for (Node node : two) {
+        node.loseMemory();
+      }
+      two.getFirst().start();
+      assertThat(MarkFiles.read(two.getFirst().directory.resolve("stopped")).getEarlierPeersMap())
+          .as("what a power cut would bring back")
+          .isEmpty();
+      two.getLast().start();
+
+      accepted.addAll(cluster.commit(1));
+      cluster.assertAgree(two, accepted);
     }
   }
 

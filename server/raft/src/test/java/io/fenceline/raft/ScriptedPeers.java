@@ -19,6 +19,7 @@ import io.fenceline.raft.storage.DataDirectory;
 import io.fenceline.raft.storage.DiskMonitor;
 import io.fenceline.raft.storage.MarkFiles;
 import io.fenceline.raft.storage.Storage;
+import io.fenceline.raft.storage.VmGeneration;
 import io.fenceline.raft.transport.AdaptiveTimeout;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,7 +57,12 @@ final class ScriptedPeers implements Outbound, AutoCloseable {
     var local = new LocalNode(self, 1, new Membership(Set.copyOf(members), Set.of()), false);
     var directory = new DataDirectory(root.resolve("data"));
     parts.register(directory::close);
-    var marks = new MarkFiles(root.resolve("mark"), directory.stopMark(), _ -> {});
+    var marks =
+        new MarkFiles(
+            root.resolve("mark"),
+            directory.stopMark(),
+            new VmGeneration(VmGeneration.DEVICE),
+            _ -> {});
     parts.register(marks::close);
     var disk = new DiskMonitor(() -> beforeSync.run(), _ -> {});
     storage =

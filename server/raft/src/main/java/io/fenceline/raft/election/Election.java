@@ -85,9 +85,15 @@ public final class Election {
    * What a node last said of itself, and when.
    *
    * @param fit nothing is known to be wrong with it
+   * @param preferred it is at the leading site
    */
   public record Report(
-      LogEnd last, boolean fit, long askedMillis, long answeredMillis, int roundTripMillis) {}
+      LogEnd last,
+      boolean fit,
+      boolean preferred,
+      long askedMillis,
+      long answeredMillis,
+      int roundTripMillis) {}
 
   /** The node that an election runs on. None of the queries may block. */
   public interface Node {
@@ -229,7 +235,7 @@ public final class Election {
     state = State.CAMPAIGNING;
     node.askAll();
     int rank = rank(pollingSinceMillis, nowMillis);
-    long inTurnMillis = nowMillis - dueSinceMillis - rank * (TURN_MILLIS + extraMillis / 2L);
+    long inTurnMillis = nowMillis - dueSinceMillis - rank * turnMillis(nowMillis);
     int retryMillis =
         Math.clamp(inTurnMillis / 4, QUICK_RETRY_MILLIS, SLOW_RETRY_MILLIS)
             + rank * RETRY_TURN_MILLIS;
@@ -238,6 +244,14 @@ public final class Election {
     }
     campaignedMillis = nowMillis;
     return true;
+  }
+
+  /**
+   * The farthest voter gives the leader up half a round trip late. A pre-vote takes a whole one,
+   * and the request for votes another half.
+   */
+  private long turnMillis(long nowMillis) {
+    return TURN_MILLIS + 2L * majorityRoundTripMillis(nowMillis);
   }
 
   private boolean isSettled(long nowMillis) {
@@ -274,7 +288,14 @@ public final class Election {
     }
     long overdueMillis = detector.overdueAtMillis() + extraMillis;
     leaderless = nowMillis >= overdueMillis;
-    grantsPreVotes = leaderless && majorityAnsweredSince(overdueMillis - QUICK_ANSWER_MILLIS);
+    // One question is out at a time, so the latest answer is to one of up to two round trips ago.
+    grantsPreVotes =
+        leaderless
+            && majorityAnsweredSince(
+                overdueMillis
+                    - Math.min(
+                        QUICK_ANSWER_MILLIS + 2 * majorityRoundTripMillis(nowMillis),
+                        ANSWER_MILLIS));
   }
 
   private boolean majorityAnsweredSince(long askedMillis) {
@@ -298,7 +319,7 @@ public final class Election {
     if (role == Role.STARTING) {
       waitMillis = 0;
     } else if (nextRole == Role.CANDIDATE) {
-      waitMillis = Math.max(voteMillis, COLD_VOTE_MILLIS) + 2 * majorityRoundTripMillis();
+      waitMillis = Math.max(voteMillis, COLD_VOTE_MILLIS) + 2 * majorityRoundTripMillis(nowMillis);
     } else if (role == Role.CANDIDATE && nextTerm == term) {
       // It has given its candidacy up, and goes on asking for pre-votes.
       waitMillis = 0;
@@ -313,12 +334,14 @@ public final class Election {
     }
   }
 
-  /** A candidate needs two of these, as it confirms each vote. */
-  private int majorityRoundTripMillis() {
+  /** Among the nodes that still answer. A candidate may need two, as it confirms its votes. */
+  private int majorityRoundTripMillis(long nowMillis) {
     Set<Member> members = node.membership().current();
     return members.stream()
         .map(node::report)
         .filter(Objects::nonNull)
+        .filter(report ->
+            nowMillis - report.answeredMillis() < PeerTimings.LEADER_SILENCE + extraMillis)
         .mapToInt(Report::roundTripMillis)
         .sorted()
         .limit(members.size() / 2)
@@ -361,6 +384,7 @@ public final class Election {
     Comparator<Candidate> order =
         Comparator.<Candidate, Boolean>comparing(candidate -> !candidate.canWin())
             .thenComparing(candidate -> !candidate.report().fit())
+            .thenComparing(candidate -> !candidate.report().preferred())
             .thenComparing(candidate -> candidate.member().name());
     return reports.entrySet().stream()
         .map(each -> {

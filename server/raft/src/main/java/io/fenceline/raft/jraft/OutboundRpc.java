@@ -16,7 +16,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
 import io.fenceline.raft.election.Election;
-import io.fenceline.raft.election.VoteConfirmer;
+import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.storage.RetainedEntries;
@@ -29,10 +29,13 @@ import io.fenceline.raft.transport.ReplyHandler;
 import io.fenceline.raft.transport.pb.Kind;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Carries the Raft library's calls to other nodes, as far as the start gate allows. */
@@ -42,7 +45,8 @@ public final class OutboundRpc implements Outbound {
 
   private final Peers peers;
   private final StartGate gate;
-  private final VoteConfirmer votes;
+  private final Ballots ballots;
+  private final FirstProbes firstProbes;
   private final SnapshotSender snapshots;
   private final RetainedEntries retained;
   private final JRaftNode jraft;
@@ -53,10 +57,12 @@ public final class OutboundRpc implements Outbound {
       StartGate gate,
       SnapshotSender snapshots,
       RetainedEntries retained,
-      JRaftNode jraft) {
+      JRaftNode jraft,
+      Function<Member, Optional<LogEnd>> logEnds) {
     this.peers = peers;
     this.gate = gate;
-    this.votes = new VoteConfirmer(self);
+    this.ballots = new Ballots(self);
+    this.firstProbes = new FirstProbes(logEnds);
     this.snapshots = snapshots;
     this.retained = retained;
     this.jraft = jraft;
@@ -78,9 +84,15 @@ public final class OutboundRpc implements Outbound {
     Done done = new Done(callback, callback.executor());
     switch (request) {
       case AppendEntriesRequest append -> {
+        boolean heartbeat = isHeartbeat(append);
+        Optional<AppendEntriesResponse> known =
+            heartbeat ? Optional.empty() : firstProbes.answer(to, append);
+        if (known.isPresent()) {
+          done.complete(known.get(), null);
+          return;
+        }
         // Entries are on the path of every commit, so their answers stay on the network thread,
         // which serves no other follower.
-        boolean heartbeat = isHeartbeat(append);
         ReplyHandler reply =
             (heartbeat ? done : new Done(callback, Runnable::run))
                 .with(AppendEntriesResponse.parser());
@@ -139,6 +151,10 @@ public final class OutboundRpc implements Outbound {
       done.fail("no connection, or the start gate is shut");
       return;
     }
+    var ballot = new Ballots.Ballot(request.getTerm(), to, () -> probe(voter));
+    if (!request.getPreVote()) {
+      ballots.open(ballot);
+    }
     ReplyHandler.Answered answered =
         body -> {
           RequestVoteResponse vote = RequestVoteResponse.parseFrom(body);
@@ -146,17 +162,24 @@ public final class OutboundRpc implements Outbound {
             done.complete(vote, null);
             return;
           }
-          // An answer on the same connection comes from the same run of the voter.
-          ReplyHandler counted = new ReplyHandler(probe -> done.complete(vote, null), done::fail);
-          Runnable confirm =
-              () -> voter.call(Kind.KIND_PROBE, ByteString.EMPTY, timeoutMillis, counted);
-          votes.granted(request.getTerm(), to, jraft.membership(), confirm).forEach(Runnable::run);
+          ballots.granted(ballot, jraft.membership(), () -> done.complete(vote, null));
         };
     voter.call(
         Kind.KIND_VOTE,
         request.toByteString(),
         timeoutMillis,
         new ReplyHandler(answered, done::fail));
+  }
+
+  /** An answer on the same connection comes from the same run of the voter. */
+  private static CompletableFuture<?> probe(ClientConnection voter) {
+    CompletableFuture<ByteString> answer = new CompletableFuture<>();
+    voter.call(
+        Kind.KIND_PROBE,
+        ByteString.EMPTY,
+        Election.LONGEST_VOTE_MILLIS,
+        new ReplyHandler(answer::complete, _ -> answer.cancel(false)));
+    return answer;
   }
 
   private record Done(InvokeCallback callback, Executor executor) {

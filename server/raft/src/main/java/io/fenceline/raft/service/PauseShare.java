@@ -8,21 +8,15 @@ public final class PauseShare {
   /** Lateness up to this is a scheduler's ordinary turn-taking. */
   private static final int USUAL_LATENESS_MILLIS = 20;
 
-  /** One pause, however long, must not pass for starvation. */
-  private static final int LONGEST_GAP_MILLIS = 250;
-
-  private static final double MEMORY_MILLIS = 500;
-
-  private double share;
+  private final RecentMean share = new RecentMean();
 
   /** The thread slept for a period, and ran again after a gap. */
-  public synchronized void woke(long periodMillis, long gapMillis) {
-    double gap = Math.min(gapMillis, LONGEST_GAP_MILLIS);
-    double late = gap - periodMillis > USUAL_LATENESS_MILLIS ? 1 - periodMillis / gap : 0;
-    share += (late - share) * -Math.expm1(-gap / MEMORY_MILLIS);
+  public void woke(long periodMillis, long gapMillis) {
+    double gap = Math.min(gapMillis, RecentMean.LONGEST_GAP_MILLIS);
+    share.add(gap - periodMillis > USUAL_LATENESS_MILLIS ? 1 - periodMillis / gap : 0, gapMillis);
   }
 
-  public synchronized int percent() {
-    return (int) (100 * share);
+  public int percent() {
+    return (int) (100 * share.get());
   }
 }

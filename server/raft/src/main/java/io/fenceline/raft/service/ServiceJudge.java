@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  * if all of its trials beat the leader by a wide margin, for the ground's patience, and the ground
  * never lapses meanwhile. So the leader's best moment is compared with the follower's worst.
  *
+ * <p>A leader may also be slow within itself. Its load would follow the lead, so a follower is
+ * charged with the leader's work, at the speed that its own processor shows in the trial. Admission
+ * lets only so much work pile up, and any more is put down to the leader, unless the leader before
+ * it was slow too.
+ *
  * <p>None of this bears on safety. The class has no thread, socket or clock, and one thread makes
  * every call.
  */
@@ -44,17 +49,24 @@ public final class ServiceJudge {
   private static final int CLOGGED_MILLIS = 300;
 
   private static final int STUCK_MILLIS = 1_000;
+  private static final int SLOW_MILLIS = 150;
+  private static final int ADMITTED_WORK_MILLIS = 250;
   private static final int FAR_MILLIS = 100;
   private static final int STARVED_PERCENT = 50;
   private static final int FED_PERCENT = 10;
+
+  /** The backlog of a leader that works in fits and starts varies by this much. */
+  private static final int FITFUL_BYTES = 64 << 10;
 
   /** Why a leader may have to go, with the worst first. */
   public enum Ground {
     CLOGGED(200, "its links to most nodes do not carry their traffic"),
     STUCK(200, "it commits nothing"),
+    HUNG(200, "its core has stopped taking work"),
     BEHIND(0, "it has far more entries to apply than another node"),
     STARVED(700, "it is short of processor time"),
     FAR(1_000, "its links to most nodes are slow"),
+    SLOW(1_500, "it works far more slowly than another node could"),
     /** No fault. A site that has just returned must first show that it stays. */
     AWAY(10_000, "it is not at the leading site");
 
@@ -68,7 +80,11 @@ public final class ServiceJudge {
 
     /** Bad links would do as much harm in a follower that every majority needs. */
     private boolean endsWithTheLead() {
-      return this == STUCK || this == BEHIND || this == STARVED;
+      return this == STUCK || this == BEHIND || this == STARVED || mayBeLoad();
+    }
+
+    public boolean mayBeLoad() {
+      return this == HUNG || this == SLOW;
     }
 
     public String reason() {
@@ -81,11 +97,29 @@ public final class ServiceJudge {
    *
    * @param roundTripMillis of the last small packet, on a link that carries nothing else
    * @param links the longest wait on the links that carry entries and calls, in either direction
+   * @param delayMillis how long its own threads and disk have lately kept work waiting
    * @param eligible it and enough others are fit, so that it may be tried
    * @param preferred it is at the leading site, and the leader is not
    */
   public record Follower(
-      Member member, long roundTripMillis, Wait links, boolean eligible, boolean preferred) {}
+      Member member,
+      long roundTripMillis,
+      Wait links,
+      long delayMillis,
+      boolean eligible,
+      boolean preferred) {}
+
+  /**
+   * How promptly the leader itself works.
+   *
+   * @param delayMillis how long a proposal takes, or a task waits for the core, whichever is longer
+   * @param hungMillis how long the core has taken no task
+   * @param workingShare how much of its time the core spends on a processor
+   * @param loadFollows another node has lately given up the lead for being slow
+   */
+  public record Pace(long delayMillis, long hungMillis, double workingShare, boolean loadFollows) {
+    public static final Pace PROMPT = new Pace(0, 0, 0, false);
+  }
 
   /**
    * What the leader measures at one moment.
@@ -99,6 +133,7 @@ public final class ServiceJudge {
   public record Service(
       List<Follower> followers,
       Wait proposals,
+      Pace pace,
       int pausedPercent,
       boolean behind,
       boolean dispensable) {
@@ -115,6 +150,21 @@ public final class ServiceJudge {
           .orElse(Wait.NONE);
     }
 
+    /**
+     * What a rival would wait for in itself, and in the quickest others that make a majority with
+     * it.
+     */
+    long delayMillisUnder(Member rival) {
+      return followers.stream()
+          .sorted(
+              Comparator.comparingLong(
+                  each -> each.member().equals(rival) ? -1 : each.delayMillis()))
+          .limit((followers.size() + 1) / 2 + (dispensable ? 1L : 0L))
+          .mapToLong(Follower::delayMillis)
+          .max()
+          .orElse(0);
+    }
+
     private Optional<Follower> completingMajority(Comparator<Follower> order) {
       return followers.stream()
           .sorted(order)
@@ -124,10 +174,13 @@ public final class ServiceJudge {
   }
 
   /** A trial to run. Its end must be reported to {@link #ended}, whatever it is. */
-  public record Trial(Member member, int bytes) {}
+  public record Trial(Member member, int bytes, boolean withWork) {}
 
-  /** How long a follower took to reach a majority, and its {@link PauseShare}. */
-  public record Result(long millis, int pausedPercent) {}
+  /**
+   * How long a follower took to reach a majority, its {@link PauseShare}, and how many times its
+   * processor time any work took.
+   */
+  public record Result(long millis, int pausedPercent, double slowdown) {}
 
   /** The lead should go to one of these. */
   public record Verdict(Ground ground, Set<Member> successors) {}
@@ -143,16 +196,29 @@ public final class ServiceJudge {
   /** When each follower's unbroken run of won trials began. It has only standing grounds. */
   private final Table<Ground, Member, Long> winningSinceMillis = HashBasedTable.create();
 
-  private Service service = new Service(List.of(), Wait.NONE, 0, false, false);
+  private final RecentMean delayMillis = new RecentMean();
+  private Service service = new Service(List.of(), Wait.NONE, Pace.PROMPT, 0, false, false);
+  private long steppedMillis;
+  private long delayedMillis;
 
   public ServiceJudge(long nowMillis) {
     electedMillis = nowMillis;
+    steppedMillis = nowMillis;
+    delayedMillis = nowMillis;
   }
 
   /** Takes the latest measurements, and returns the trials to begin. A sound leader causes none. */
   public List<Trial> step(Service measured, long nowMillis) {
     service = measured;
-    standing.addAll(EnumSet.allOf(Ground.class));
+    long waitMillis = Math.max(service.proposals().millis(), service.pace().delayMillis());
+    delayMillis.add((double) waitMillis, nowMillis - steppedMillis);
+    steppedMillis = nowMillis;
+    delayedMillis = waitMillis > SLOW_MILLIS ? nowMillis : delayedMillis;
+    if (stands(Ground.HUNG) && !standing.contains(Ground.HUNG)) {
+      // The trials that were lost while it was only slow must not delay these.
+      nextTrialMillis.clear();
+    }
+standing.addAll(EnumSet.allOf(Ground.class));
     standing.removeIf(
         ground -> !stands(ground) || !(service.dispensable() || ground.endsWithTheLead()));
     running.values().forEach(trial -> trial.grounds().retainAll(standing));
@@ -167,7 +233,7 @@ public final class ServiceJudge {
             .filter(rival ->
                 !running.containsKey(rival)
                     && nowMillis >= nextTrialMillis.getOrDefault(rival, nowMillis))
-            .map(rival -> new Trial(rival, bytes))
+            .map(rival -> new Trial(rival, bytes, standing.stream().anyMatch(Ground::mayBeLoad)))
             .toList();
     due.forEach(trial -> running.put(trial.member(), new Running(bytes, EnumSet.copyOf(standing))));
     return due;
@@ -203,6 +269,11 @@ public final class ServiceJudge {
     return switch (ground) {
       case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 2 * service.roundTripMillis();
       case STUCK -> service.proposals().millis() > STUCK_MILLIS;
+      case HUNG -> service.pace().hungMillis() > STUCK_MILLIS;
+      // The mean would outlast one long stall.
+      case SLOW ->
+          delayMillis.get() > SLOW_MILLIS + 2 * service.roundTripMillis()
+              && steppedMillis - delayedMillis <= 2 * SLOW_MILLIS;
       case BEHIND -> service.behind();
       case STARVED -> service.pausedPercent() >= STARVED_PERCENT;
       case FAR -> service.roundTripMillis() > FAR_MILLIS;
@@ -218,21 +289,27 @@ public final class ServiceJudge {
   private long backlog(Ground ground) {
     return switch (ground) {
       case CLOGGED -> service.links().bytes();
-      case STUCK -> service.proposals().bytes();
-      case BEHIND, STARVED, FAR, AWAY -> 0;
+      case STUCK, SLOW -> service.proposals().bytes();
+      case HUNG, BEHIND, STARVED, FAR, AWAY -> 0;
     };
   }
 
   /** A trial sends to one node fewer than a leader does, which in a log of three is half. */
   private boolean wins(Member rival, Ground ground, Result result, int trialBytes) {
     long loadedMillis = result.millis() * Math.max(1, backlog(ground) / MAX_TRIAL_BYTES);
-    boolean fair = 2L * trialBytes >= Math.min(backlog(ground), MAX_TRIAL_BYTES);
+    boolean fair =
+        2L * trialBytes + (ground == Ground.SLOW ? FITFUL_BYTES : 0)
+            >= Math.min(backlog(ground), MAX_TRIAL_BYTES);
     // Or the successor would soon be found wanting in its turn.
     boolean noWorse = result.millis() <= Math.max(FAR_MILLIS, 2 * service.roundTripMillis());
     return fair
         && switch (ground) {
           case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 3 * loadedMillis;
           case STUCK -> service.proposals().millis() > STUCK_MILLIS + 3 * loadedMillis;
+          case HUNG -> outpaces(rival, (double) service.pace().hungMillis(), loadedMillis, result);
+          case SLOW ->
+              result.pausedPercent() <= FED_PERCENT
+                  && outpaces(rival, delayMillis.get(), loadedMillis, result);
           case BEHIND -> noWorse;
           case STARVED -> noWorse && result.pausedPercent() <= FED_PERCENT;
           case FAR -> service.roundTripMillis() > FAR_MILLIS + 2 * result.millis();
@@ -242,5 +319,18 @@ public final class ServiceJudge {
                   && service.followers().stream()
                       .anyMatch(each -> each.preferred() && each.member().equals(rival));
         };
+  }
+
+  private boolean outpaces(Member rival, double waitMillis, long loadedMillis, Result result) {
+    Pace pace = service.pace();
+    double workMillis = waitMillis * pace.workingShare();
+    double chargedMillis =
+        pace.loadFollows() ? workMillis : Math.min(workMillis, ADMITTED_WORK_MILLIS);
+    return result.slowdown() > 0
+        && waitMillis
+            > SLOW_MILLIS
+                + 3 * loadedMillis
+                + 4 * service.delayMillisUnder(rival)
+                + 3 * chargedMillis * result.slowdown();
   }
 }

@@ -36,7 +36,7 @@ public final class TrialRunner {
     this.pauses = pauses;
   }
 
-  /** Answers the call later. Any thread may call. */
+  /** Answers the call later. Any thread may call that can spare some processor time. */
   public void run(Call call, TrialRequest request) {
     Set<Member> members = membership.get().current();
     List<Member> others =
@@ -57,6 +57,7 @@ public final class TrialRunner {
     ByteString load = ByteString.copyFrom(noise);
     AtomicInteger answers = new AtomicInteger();
     AtomicInteger failures = new AtomicInteger();
+    float slowdown = request.getWithWork() ? ThreadPace.measureSlowdown() : 0;
     long startNanos = System.nanoTime();
     for (Member other : others) {
       receiving.add(other);
@@ -69,6 +70,7 @@ public final class TrialRunner {
                       TrialReply.newBuilder()
                           .setMillis(NANOSECONDS.toMillis(System.nanoTime() - startNanos) + 1)
                           .setPausedPercent(pauses.percent())
+                          .setSlowdown(slowdown)
                           .build());
                 }
               },

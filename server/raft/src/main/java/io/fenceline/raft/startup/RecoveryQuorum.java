@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +58,7 @@ public final class RecoveryQuorum {
       return fromRunning(answers, earlier);
     }
     return fromLeader(self, answers, earlier, term(answers))
-        .orElseGet(() -> fromAll(own, answers, earlier));
+        .orElseGet(() -> fromAll(self, own, answers, earlier));
   }
 
   /**
@@ -144,7 +145,7 @@ public final class RecoveryQuorum {
     long held =
         by.entrySet().stream()
             .filter(each -> holders.contains(each.getKey().name()))
-            .filter(each -> !each.getValue().proof().hasOnlyHearsayOf(member))
+            .filter(each -> each.getValue().proof().canHold(member, its.proof()))
             .count();
     return held >= its.proof().holdersNeeded()
         && by.entrySet().stream()
@@ -182,12 +183,16 @@ public final class RecoveryQuorum {
    * acknowledgements was among them.
    */
   private static Outcome fromAll(
-      PeerState own, Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
+      Member self, PeerState own, Map<Member, PeerState> answers, Map<Member, PeerState> earlier) {
     Membership members = longest(answers).membership();
     Predicate<Member> running = member -> answeredTwice(member, answers, earlier);
     List<String> silent = names(members, running.negate());
     if (silent.isEmpty()) {
-      return unlessMostAreLost(answers);
+      List<String> unknown = names(members, member -> couldReturnElsewhere(member, self, answers));
+      return unknown.isEmpty()
+          ? unlessMostAreLost(answers)
+          : new Waiting(
+              "waiting for %s to reach the other nodes".formatted(String.join(", ", unknown)));
     }
     String waiting = "waiting to hear from " + String.join(", ", silent);
     if (!members.isQuorum(running) || longest(answers).last().equals(LogEnd.EMPTY)) {
@@ -210,6 +215,22 @@ public final class RecoveryQuorum {
             : "; " + String.join(" and ", lost) + " has lost its data";
     return new Waiting(
         "%s (see 'fenceline node trust'), so it is %s%s".formatted(why, waiting, others));
+  }
+
+  /**
+   * Whether a starting member may be a stand-in, whose former machine could still pass on its mark.
+   * That machine would not know that this node has started, and would confirm an old copy of it.
+   */
+  private static boolean couldReturnElsewhere(
+      Member member, Member self, Map<Member, PeerState> answers) {
+    PeerState its = Objects.requireNonNull(answers.get(member));
+    Set<Member> backers =
+        Maps.filterValues(answers, each -> each.proof().knowsAnotherRunOf(member, its.proof()))
+            .keySet();
+    Predicate<Member> backs = each -> !each.equals(self) && backers.contains(each);
+    return !its.learned()
+        && backers.stream().anyMatch(backs)
+        && longest(answers).membership().couldBeQuorum(backs.or(member::equals));
   }
 
   private static Outcome unlessMostAreLost(Map<Member, PeerState> answers) {

@@ -1,5 +1,6 @@
 package io.fenceline.raft.storage;
 
+import io.fenceline.raft.service.Lap;
 import java.io.IOException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -20,6 +21,7 @@ public final class DiskMonitor {
   private final Consumer<Throwable> fatal;
   private final ConcurrentMap<Thread, Long> startedNanos = new ConcurrentHashMap<>();
 
+  private final Lap sample = new Lap();
   private volatile long stallEndedNanos = System.nanoTime() - RECENT_NANOS;
 
   public DiskMonitor(Runnable beforeSync, Consumer<Throwable> fatal) {
@@ -30,6 +32,7 @@ public final class DiskMonitor {
   /** Returns whether the write is on the disk. */
   public boolean sync(Write write) {
     startedNanos.put(Thread.currentThread(), System.nanoTime());
+    boolean sampled = sample.start();
     try {
       beforeSync.run();
       write.run();
@@ -42,7 +45,15 @@ public final class DiskMonitor {
         stallEndedNanos = System.nanoTime();
       }
       startedNanos.remove(Thread.currentThread());
+      if (sampled) {
+        sample.stop();
+      }
     }
+  }
+
+  /** How long writes have lately taken. */
+  public long writeMillis() {
+    return sample.millis();
   }
 
   public void fail(Exception cause) {

@@ -8,6 +8,7 @@ import io.fenceline.protocol.DurableFiles;
 import io.fenceline.raft.storage.pb.Mark;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,18 +26,36 @@ public final class MarkFiles implements AutoCloseable {
   private final Path onDisk;
   private final RandomAccessFile inMemory;
   private final Consumer<Throwable> fatal;
+  private final VmGeneration generation;
   private final RestartMark mark;
   private boolean onDiskIsOld = true;
 
-  public MarkFiles(Path memoryFile, Path onDisk, Consumer<Throwable> fatal) throws IOException {
+  public MarkFiles(Path memoryFile, Path onDisk, VmGeneration generation, Consumer<Throwable> fatal)
+      throws IOException {
+    this.generation = generation;
     this.onDisk = onDisk;
     this.fatal = fatal;
     Mark left = read(memoryFile);
+    Mark stopped = read(onDisk);
     // Other users can write to the directory, so the file is always one of this run's making.
     Path own = Files.createTempFile(memoryFile.getParent(), "fenceline-", ".partial");
     inMemory = new RandomAccessFile(own.toFile(), "rw");
-    mark = new RestartMark(left, read(onDisk), new SecureRandom(), this::write);
+    mark =
+        new RestartMark(
+            left == null || isFromAnImage(left) ? null : left,
+            stopped,
+            new SecureRandom(),
+            this::write);
     Files.move(own, memoryFile, ATOMIC_MOVE);
+    if (stopped != null && stopped.getEarlierPeersCount() > 0) {
+      // This run may spend a kept lineage, and a power cut must not bring that back.
+      DurableFiles.replace(onDisk, encode(stopped.toBuilder().clearEarlierPeers().build()));
+    }
+  }
+
+  private boolean isFromAnImage(Mark left) {
+    return left.hasVmGeneration()
+        && generation.atStart().stream().anyMatch(now -> now != left.getVmGeneration());
   }
 
   /** Call once the node takes part. Until then, a start that fails has used nothing up. */
@@ -67,9 +86,15 @@ public final class MarkFiles implements AutoCloseable {
 
   /** A failure is thrown as well, so that what the mark lacks is never promised. */
   private synchronized void write(Mark next) {
+    Mark.Builder stamped = next.toBuilder();
+    generation.atStart().ifPresent(stamped::setVmGeneration);
     try {
+      generation.requireUnchanged();
       inMemory.seek(0);
-      inMemory.write(encode(next));
+      inMemory.write(encode(stamped.build()));
+    } catch (IllegalStateException | UncheckedIOException e) {
+      fatal.accept(e);
+      throw e;
     } catch (IOException e) {
       var failure = new IllegalStateException("cannot keep the restart mark in /dev/shm: " + e, e);
       fatal.accept(failure);

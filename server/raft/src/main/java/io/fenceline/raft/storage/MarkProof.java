@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  *
  * @param membership the members as of its last promise
  * @param holders if it stopped in order, {@code holdersNeeded} of these must confirm its lineage
+ * @param unanimous every claim of that stop needs all the holders
  * @param peers the latest lineage of each other node, by name
  * @param earlierPeers the same for those that it has not seen since the members changed
  */
@@ -23,12 +24,20 @@ public record MarkProof(
     Membership membership,
     List<String> holders,
     int holdersNeeded,
+    boolean unanimous,
     Map<String, Long> peers,
     Map<String, EarlierLineage> earlierPeers) {
 
   public static final MarkProof NONE =
       new MarkProof(
-          0, Disk.UNKNOWN, new Membership(Set.of(), Set.of()), List.of(), 0, Map.of(), Map.of());
+          0,
+          Disk.UNKNOWN,
+          new Membership(Set.of(), Set.of()),
+          List.of(),
+          0,
+          false,
+          Map.of(),
+          Map.of());
 
   public enum Disk {
     /** There is no mark, as after a power cut. */
@@ -52,6 +61,7 @@ public record MarkProof(
         Membership.parse(message.getMembersList(), message.getOldMembersList()),
         message.getHoldersList(),
         message.getHoldersNeeded(),
+        message.getUnanimous(),
         message.getPeersMap(),
         message.getEarlierPeersMap());
   }
@@ -61,16 +71,21 @@ public record MarkProof(
     return its.lineage != 0 && lineageOf(other) == its.lineage;
   }
 
+  public boolean knowsAnotherRunOf(Member other, MarkProof its) {
+    return lineageOf(other) != 0 && !confirms(other, its);
+  }
+
   /** The other's latest lineage, or 0 if this node knows of none. */
   long lineageOf(Member other) {
     EarlierLineage earlier = earlierPeers.get(other.name());
     return earlier == null ? peers.getOrDefault(other.name(), 0L) : earlier.getLineage();
   }
 
-  public boolean hasOnlyHearsayOf(Member other) {
-    return earlierPeers
-        .getOrDefault(other.name(), EarlierLineage.getDefaultInstance())
-        .getHearsay();
+  /** Whether what this node knows of the other is good enough to count among that one's holders. */
+  public boolean canHold(Member other, MarkProof its) {
+    EarlierLineage earlier =
+        earlierPeers.getOrDefault(other.name(), EarlierLineage.getDefaultInstance());
+    return !earlier.getHearsay() || (earlier.getKept() && its.unanimous);
   }
 
   /** The members that this node has had since it last saw the other, with its present ones. */
@@ -93,6 +108,7 @@ public record MarkProof(
         .addAllOldMembers(Membership.texts(membership.old()))
         .addAllHolders(holders)
         .setHoldersNeeded(holdersNeeded)
+        .setUnanimous(unanimous)
         .putAllPeers(peers)
         .putAllEarlierPeers(earlierPeers)
         .build();

@@ -39,10 +39,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that was added, or has lost its memory, may take an absent node's lineage from a quorum
  * that would have confirmed it. Such hearsay counts towards a quorum, but makes the node no holder:
  * in an earlier run it may have let another copy claim the same mark.
+ *
+ * <p>A bare majority has nobody to take a lineage from while one of them reboots. So a node that
+ * stops in one <i>keeps</i> its holders' lineages on its disk, and its mark is <i>unanimous</i>:
+ * any claim needs every holder. A kept lineage makes a holder only of such a mark, since a second
+ * claim would then take the old disks of a majority. verification/models/bare.pml checks that.
  */
 public final class RestartMark {
-  /** A mark is of version 1 unless it has lineages from before a change of members. */
-  public static final int VERSION = 2;
+  /** A mark has the lowest version that can hold it: see mark.proto. */
+  public static final int VERSION = 3;
+
+  /** A node that has been silent for this long was not merely stopped together with this one. */
+  public static final long GONE_MILLIS = 10_000;
 
   /** A node that has been silent for this long may be gone. */
   public static final long ANSWERING_MILLIS = PeerTimings.LEADER_SILENCE;
@@ -125,6 +133,7 @@ public final class RestartMark {
         membership,
         mark.getHoldersList(),
         mark.getHoldersNeeded(),
+        mark.getUnanimous(),
         mark.getPeersMap(),
         mark.getEarlierPeersMap());
   }
@@ -223,7 +232,7 @@ public final class RestartMark {
     }
     learned = true;
     floor = next.last();
-    mark.clearPredecessor().clearHolders().clearHoldersNeeded().setTerm(term);
+    mark.clearPredecessor().clearHolders().clearHoldersNeeded().clearUnanimous().setTerm(term);
     synced(last, members);
   }
 
@@ -273,13 +282,37 @@ public final class RestartMark {
       }
     }
     int holders = mark.getHoldersCount();
-    Mark onDisk =
-        versioned(mark.clone().clearPeers().clearEarlierPeers().setHoldersNeeded(holders / 2 + 1));
+    boolean bare = isBareMajority(silentMillis);
+    mark.setUnanimous(bare);
+    Mark.Builder onDisk =
+        mark.clone()
+            .clearVmGeneration()
+            .clearPeers()
+            .clearEarlierPeers()
+            .setHoldersNeeded(bare ? holders : holders / 2 + 1);
+    if (bare) {
+      onDisk.putAllEarlierPeers(lineagesToKeep());
+    }
     mark.setPredecessor(mark.getLineage())
         .setLineage(freshLineage())
-        .setHoldersNeeded(holders - holders / 2);
+        .setHoldersNeeded(bare ? holders : holders - holders / 2);
     save();
-    return onDisk;
+    return versioned(onDisk);
+  }
+
+  private boolean isBareMajority(Map<String, Long> silentMillis) {
+    return membership.old().isEmpty()
+        && mark.getHoldersCount() == membership.current().size() / 2
+        && silentMillis.entrySet().stream()
+            .allMatch(each ->
+                each.getValue() >= GONE_MILLIS || mark.getHoldersList().contains(each.getKey()));
+  }
+
+  private Map<String, EarlierLineage> lineagesToKeep() {
+    return Maps.transformValues(
+        Maps.filterKeys(mark.getPeersMap(), mark.getHoldersList()::contains),
+        lineage ->
+            EarlierLineage.newBuilder().setLineage(lineage).setHearsay(true).setKept(true).build());
   }
 
   private void setMembers(Membership members) {
@@ -328,7 +361,11 @@ public final class RestartMark {
   }
 
   private static Mark versioned(Mark.Builder mark) {
-    return mark.setVersion(mark.getEarlierPeersCount() == 0 ? 1 : VERSION).build();
+    if (mark.getEarlierPeersCount() == 0) {
+      return mark.setVersion(1).build();
+    }
+    boolean keeps = mark.getEarlierPeersMap().values().stream().anyMatch(EarlierLineage::getKept);
+    return mark.setVersion(keeps ? VERSION : 2).build();
   }
 
   private static LogEnd last(Mark mark) {

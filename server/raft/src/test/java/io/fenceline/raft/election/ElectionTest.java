@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.election.SimulatedGroup.Node;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -178,6 +180,45 @@ class ElectionTest {
           group.run(2_000);
           assertThat(group.leader()).isNotNull();
           assertThat(group.term()).isEqualTo(term + 1);
+        });
+  }
+
+  /** Two of the rest are 25 ms from the lost region, and the third is 45 ms beyond them. */
+  @Test
+  void theBareMajorityThatALostRegionLeavesElectsAtTheFirstAttempt() {
+    eachSeed(
+        5,
+        SEEDS,
+        group -> {
+          long term = group.term();
+          List<Node> rest = new ArrayList<>(followers(group));
+          Collections.shuffle(rest, group.random);
+          rest.subList(1, 3).forEach(node -> node.placeMillis = 12);
+          rest.getLast().placeMillis = 35;
+          group.syncMillis = 10;
+          group.run(3_000);
+
+          group.leader().running = false;
+          rest.getFirst().running = false;
+
+          assertThat(group.runUntil(() -> group.term() > term, 1_000)).isLessThanOrEqualTo(345);
+          group.run(1_000);
+          assertThat(group.leader()).isNotNull();
+          assertThat(group.term()).isEqualTo(term + 1);
+        });
+  }
+
+  @Test
+  void aNodeAtTheLeadingSiteGoesFirst() {
+    eachSeed(
+        5,
+        SEEDS / 10,
+        group -> {
+          Node last = followers(group).getLast();
+          last.preferred = true;
+          group.leader().kill();
+          group.run(1_000);
+          assertThat(group.leader()).isSameAs(last);
         });
   }
 

@@ -94,6 +94,11 @@ final class SimulatedGroup {
     final Member member;
     LogEnd last = LogEnd.EMPTY;
     boolean running = true;
+    boolean preferred;
+
+    /** Its place on a line, as the time that a packet takes from the origin. */
+    int placeMillis;
+
     final Set<Member> closed = new HashSet<>();
     final Set<Node> deafTo = new HashSet<>();
 
@@ -169,7 +174,7 @@ final class SimulatedGroup {
 
     @Override
     public Election.Report own() {
-      return new Election.Report(last, true, 0, 0, 0);
+      return new Election.Report(last, true, preferred, 0, 0, 0);
     }
 
     @Override
@@ -201,7 +206,9 @@ final class SimulatedGroup {
               .with((nowMillis - askedMillis) * 1_000_000);
       roundTrips.put(other.member, trip);
       reports.put(
-          other.member, new Election.Report(end, true, askedMillis, nowMillis, trip.longMillis()));
+          other.member,
+          new Election.Report(
+              end, true, other.preferred, askedMillis, nowMillis, trip.longMillis()));
       timeout.adjust(
           roundTrips.keySet().stream()
               .filter(each -> nowMillis - reports.get(each).answeredMillis() < 1_000)
@@ -315,7 +322,9 @@ final class SimulatedGroup {
     private void send(Node to, String lane, Runnable action) {
       long dueMillis =
           lastArrivals.merge(
-              List.of(this, to, lane), nowMillis + lag.drawMillis(random), Math::max);
+              List.of(this, to, lane),
+              nowMillis + lag.drawMillis(random) + Math.abs(placeMillis - to.placeMillis),
+              Math::max);
       after(
           dueMillis - nowMillis,
           () -> {

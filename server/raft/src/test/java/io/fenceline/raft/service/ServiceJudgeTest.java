@@ -2,10 +2,10 @@ package io.fenceline.raft.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.harness.KnownBug;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.service.ServiceJudge.Follower;
 import io.fenceline.raft.service.ServiceJudge.Ground;
+import io.fenceline.raft.service.ServiceJudge.Pace;
 import io.fenceline.raft.service.ServiceJudge.Result;
 import io.fenceline.raft.service.ServiceJudge.Service;
 import io.fenceline.raft.service.ServiceJudge.Trial;
@@ -42,10 +42,12 @@ class ServiceJudgeTest {
   private IntPredicate eligible = _ -> true;
   private IntPredicate preferred = _ -> false;
   private Supplier<Wait> proposals = () -> Wait.NONE;
+  private Supplier<Pace> pace = () -> Pace.PROMPT;
+  private IntToLongFunction delay = _ -> 0;
   private int pausedPercent;
   private boolean behind;
   private boolean dispensable = true;
-  private Function<Trial, Result> rivals = _ -> new Result(1, 0);
+  private Function<Trial, Result> rivals = _ -> new Result(1, 0, 1);
 
   @BeforeEach
   void aSoundLeaderCausesNoTrial() {
@@ -77,7 +79,7 @@ class ServiceJudgeTest {
   @Test
   void aLeaderWhoseLinksAre200MillisSlowerGoesEvenBetweenRegions() {
     roundTrip = _ -> 225;
-    rivals = _ -> new Result(45, 0);
+    rivals = _ -> new Result(45, 0, 1);
     assertGoes(Ground.FAR, 1_000, 1_200);
   }
 
@@ -86,7 +88,7 @@ class ServiceJudgeTest {
     Random random = new Random(1);
     roundTrip = _ -> random.nextLong(120, 700);
     links = _ -> new Wait(random.nextLong(120, 2_000), 0);
-    rivals = _ -> new Result(random.nextLong(120, 700), 0);
+    rivals = _ -> new Result(random.nextLong(120, 700), 0, 1);
     assertThat(run(TEN_MINUTES)).isEmpty();
     assertThat(trials).isBetween(1, 4 * TEN_MINUTES / 500);
   }
@@ -94,12 +96,12 @@ class ServiceJudgeTest {
   /** Idle links between the followers would answer an empty call at once. */
   @Test
   void linksThatAreNarrowEverywhereKeepTheLeaderAndItsOwnDoNot() {
-    rivals = trial -> new Result(1 + trial.bytes() / 1_000, 0);
+    rivals = trial -> new Result(1 + trial.bytes() / 1_000, 0, 1);
     for (int bytes : new int[] {200_000, 8_000_000}) {
       links = _ -> new Wait(2 * bytes / 1_000, bytes);
       assertThat(run(TEN_MINUTES)).isEmpty();
     }
-    rivals = trial -> new Result(1 + trial.bytes() / 100_000, 0);
+    rivals = trial -> new Result(1 + trial.bytes() / 100_000, 0, 1);
     assertGoes(Ground.CLOGGED, 200, 1_100);
   }
 
@@ -120,25 +122,67 @@ class ServiceJudgeTest {
     eligible = _ -> true;
     rivals = _ -> null;
     assertThat(run(TEN_MINUTES)).isEmpty();
-    rivals = trial -> trial.member().equals(member(2)) ? new Result(1, 0) : null;
+    rivals = trial -> trial.member().equals(member(2)) ? new Result(1, 0, 1) : null;
     assertThat(assertGoes(Ground.STUCK, 200, 800).successors()).containsExactly(member(2));
   }
 
   @Test
   void aStarvedLeaderGoesOnlyIfAnotherNodeIsNotStarved() {
     pausedPercent = 75;
-    rivals = _ -> new Result(1, 20);
+    rivals = _ -> new Result(1, 20, 1);
     assertThat(run(TEN_MINUTES)).isEmpty();
-    rivals = _ -> new Result(1, 0);
+    rivals = _ -> new Result(1, 0, 1);
     assertGoes(Ground.STARVED, 700, 1_300);
   }
 
   /** Its links and its timers are prompt, so only the time that proposals take shows the fault. */
   @Test
-  @KnownBug(name = "unreachable-leader-keeps-the-lead", failsWith = "a leader that only crawls")
   void aLeaderThatTakesNearlyASecondOverEveryProposalGoes() {
     proposals = () -> new Wait(now % 900, 100);
     assertThat(run(TEN_MINUTES)).as("the verdict on a leader that only crawls").isPresent();
+  }
+
+  @Test
+  void aStarvedCoreLosesTheLeadOnlyToANodeThatGetsMoreOfItsProcessor() {
+    pace = () -> new Pace(500, 0, 0.1, false);
+    rivals = _ -> new Result(1, 0, 4);
+    assertThat(run(TEN_MINUTES)).isEmpty();
+
+    rivals = _ -> new Result(1, 0, 1);
+    assertGoes(Ground.SLOW, 1_500, 2_100);
+  }
+
+  @Test
+  void aCoreThatIsFullOfAdmittedWorkKeepsTheLead() {
+    pace = () -> new Pace(600, now % 600, 0.95, false);
+    assertThat(run(TEN_MINUTES)).isEmpty();
+  }
+
+  @Test
+  void aCoreThatSpinsLosesTheLeadUnlessTheLastLeaderWentForThatToo() {
+    pace = () -> new Pace(now, now, 1, false);
+    assertGoes(Ground.HUNG, 1_200, 1_350);
+
+    judge = new ServiceJudge(now);
+    endings.clear();
+    pace = () -> new Pace(now, now, 1, true);
+    assertThat(run(TEN_MINUTES)).isEmpty();
+  }
+
+  @Test
+  void slowCommitsAreNotHeldAgainstALeaderIfAnyMajorityHasASlowDisk() {
+    pace = () -> new Pace(500, 0, 0, false);
+    delay = follower -> follower < 2 ? 1 : 250;
+    assertThat(run(TEN_MINUTES)).isEmpty();
+
+    delay = follower -> follower < 3 ? 1 : 250;
+    assertThat(assertGoes(Ground.SLOW, 1_500, 2_100).successors()).doesNotContain(member(3));
+  }
+
+  @Test
+  void oneSlowCommitEveryFewSecondsChangesNothing() {
+    pace = () -> new Pace(now % 3_000 < 1_300 ? now % 3_000 : 0, 0, 0, false);
+    assertThat(run(TEN_MINUTES)).isEmpty();
   }
 
   @Test
@@ -174,9 +218,9 @@ class ServiceJudgeTest {
     eligible = _ -> now % 9_000 != 0;
     assertThat(run(TEN_MINUTES)).isEmpty();
     eligible = _ -> true;
-    rivals = _ -> new Result(150, 0);
+    rivals = _ -> new Result(150, 0, 1);
     assertThat(run(TEN_MINUTES)).isEmpty();
-    rivals = _ -> new Result(45, 0);
+    rivals = _ -> new Result(45, 0, 1);
     assertThat(assertGoes(Ground.AWAY, 10_000, 11_100).successors()).containsExactly(member(3));
   }
 
@@ -197,12 +241,15 @@ class ServiceJudgeTest {
                       member(i),
                       roundTrip.applyAsLong(i),
                       links.apply(i),
+                      delay.applyAsLong(i),
                       eligible.test(i),
                       preferred.test(i)))
               .toList();
       for (Trial trial :
           judge.step(
-              new Service(followers, proposals.get(), pausedPercent, behind, dispensable), now)) {
+              new Service(
+                  followers, proposals.get(), pace.get(), pausedPercent, behind, dispensable),
+              now)) {
         trials++;
         Result result = rivals.apply(trial);
         endings.add(

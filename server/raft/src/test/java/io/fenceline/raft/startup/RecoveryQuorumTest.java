@@ -93,7 +93,8 @@ class RecoveryQuorumTest {
 
   @Test
   void trustCountsNoNodeThatHasLostItsData() {
-    MarkProof old = new MarkProof(1, MarkProof.Disk.OLD, FIVE, List.of(), 0, Map.of(), Map.of());
+    MarkProof old =
+        new MarkProof(1, MarkProof.Disk.OLD, FIVE, List.of(), 0, false, Map.of(), Map.of());
     answers.put(N.get(1), shut(1, LONG));
     for (PeerState lost :
         List.of(

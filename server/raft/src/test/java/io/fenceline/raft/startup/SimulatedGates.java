@@ -90,6 +90,10 @@ final class SimulatedGates {
     int side;
     Disk disk = Disk.EMPTY;
     boolean lost;
+
+    /** It answers start-up queries, and its own go unanswered. */
+    boolean cannotDial;
+
     Run run;
 
     private Node(int number) {
@@ -322,7 +326,7 @@ final class SimulatedGates {
       later(() -> {
         Optional<PeerState> answer =
             Optional.of(other)
-                .filter(node::reaches)
+                .filter(each -> node.reaches(each) && !node.cannotDial)
                 .map(each -> each.run.keeper.answer(node.member.name(), request).toAnswer())
                 .map(PeerState::of);
         later(() -> reply.accept(answer));

@@ -2,8 +2,10 @@ package io.fenceline.raft.startup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import io.fenceline.raft.startup.SimulatedGates.Disk;
 import io.fenceline.raft.startup.SimulatedGates.Node;
+import io.fenceline.raft.storage.RestartMark;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +48,51 @@ class StartupRecoveryTest {
           survivors.forEach(node -> halt(node, how));
           survivors.forEach(Node::start);
           assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3,crash", "3,stop", "3,reboot", "5,crash", "5,stop", "5,reboot"})
+  void aBareMajorityComesBackThoughTheRestRestartDuringOnesReboot(int size, String how) {
+    withAMinorityDead(
+        size,
+        gates -> {
+          gates.run((int) RestartMark.GONE_MILLIS);
+          List<Node> survivors = survivors(gates);
+          for (int again = 0; again < 2; again++) {
+            halt(survivors.getFirst(), "reboot");
+            gates.run(gates.random.nextInt(A_WHILE_MILLIS));
+            survivors.stream().skip(1).forEach(node -> halt(node, how));
+            survivors.forEach(Node::start);
+            assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
+          }
+        });
+  }
+
+  /** The third has its own disk, so it knows that the copies have been claimed. */
+  @Test
+  void twoCopiesFromABareMajorityDoNotVouchForEachOtherBesideTheLostPair() {
+    eachSeed(
+        5,
+        SEEDS / 10,
+        gates -> {
+          gates.nodes.subList(3, 5).forEach(lost -> lost.side = 1);
+          gates.run((int) RestartMark.GONE_MILLIS + A_WHILE_MILLIS);
+          List<Node> two = gates.nodes.subList(0, 2);
+          two.forEach(node -> halt(node, "reboot"));
+          Map<Node, Disk> copies = Maps.toMap(two, node -> node.disk);
+          two.forEach(Node::start);
+          assertThat(gates.commitsWithin(A_WHILE_MILLIS)).isTrue();
+
+          for (Node node : two) {
+            halt(node, "power cut");
+            node.replaceDisk(copies.get(node));
+            node.side = 1;
+            node.start();
+          }
+          gates.run(A_WHILE_MILLIS);
+
+          assertThat(two).noneMatch(node -> node.run.gate.isLearned());
         });
   }
 
@@ -185,6 +232,56 @@ class StartupRecoveryTest {
         });
   }
 
+  /** The third node never hears of the stand-in, so it lets the second's own machine back in. */
+  @Test
+  void aStandInThatNobodyKnowsOfDoesNotHideAStartFromTheMachineThatItReplaced() {
+    eachSeed(
+        3,
+        SEEDS / 10,
+        gates -> {
+          Node node = gates.nodes.get(0);
+          Node replaced = gates.nodes.get(1);
+          Node third = gates.nodes.get(2);
+          third.side = 1;
+          gates.run(A_WHILE_MILLIS);
+          halt(node, "reboot");
+          Disk copy = node.disk;
+          replaced.crash();
+          Disk original = replaced.disk;
+
+          third.side = 0;
+          replaced.machine = 1;
+          replaced.replaceDisk(Disk.EMPTY);
+          replaced.cannotDial = true;
+          replaced.start();
+          node.start();
+          gates.run(A_WHILE_MILLIS);
+
+          halt(node, "power cut");
+          replaced.crash();
+          third.crash();
+          replaced.machine = 0;
+          replaced.replaceDisk(original);
+          replaced.cannotDial = false;
+          third.start();
+          replaced.start();
+          for (int step = 0; step < A_WHILE_MILLIS && !replaced.run.gate.isOpen(); step++) {
+            gates.run(1);
+          }
+          third.side = 1;
+          int promised = node.disk.log().size();
+          node.replaceDisk(copy);
+          node.start();
+          for (int step = 0; step < A_WHILE_MILLIS && !node.run.gate.isOpen(); step++) {
+            gates.run(1);
+          }
+
+          assertThat(node.run.gate.isOpen() && node.disk.log().size() < promised)
+              .as("it has passed with an old disk")
+              .isFalse();
+        });
+  }
+
   @Test
   void aMachineThatWasReplacedDoesNotStartFromItsOldMark() {
     eachSeed(
@@ -209,6 +306,27 @@ class StartupRecoveryTest {
           node.start();
           gates.run(A_WHILE_MILLIS);
           assertThat(node.run.gate.isLearned()).isFalse();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void noMixOfFaultsInABareMajorityLosesAnEntry(int size) {
+    eachSeed(
+        size,
+        SEEDS,
+        gates -> {
+          gates.nodes.subList(size / 2 + 1, size).forEach(lost -> lost.side = 1);
+          gates.run((int) RestartMark.GONE_MILLIS + A_WHILE_MILLIS);
+          Map<Node, List<Disk>> copies = new HashMap<>();
+          for (int i = 0; i < 30; i++) {
+            Node node = survivors(gates).get(gates.random.nextInt(size / 2 + 1));
+            disturb(gates, node, copies.computeIfAbsent(node, _ -> new ArrayList<>()));
+            gates.run(gates.random.nextBoolean() ? 0 : gates.random.nextInt(600));
+          }
+          gates.nodes.forEach(node -> node.side = 0);
+          gates.nodes.stream().filter(node -> node.run == null).forEach(Node::start);
+          assertThat(gates.commitsWithin(2 * A_WHILE_MILLIS)).isTrue();
         });
   }
 

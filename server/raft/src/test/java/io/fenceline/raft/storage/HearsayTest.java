@@ -39,7 +39,7 @@ class HearsayTest {
 
     mark.expectHearsay(ABSENT).accept(saying(7, 9, 9));
     assertThat(mark.proof().lineageOf(ABSENT)).isEqualTo(9);
-    assertThat(mark.proof().hasOnlyHearsayOf(ABSENT)).isTrue();
+    assertThat(mark.proof().canHold(ABSENT, MarkProof.NONE)).isFalse();
   }
 
   @Test
@@ -70,6 +70,7 @@ class HearsayTest {
                         FIVE,
                         List.of(),
                         0,
+                        false,
                         Map.of(ABSENT.name(), lineages[i]),
                         Map.of())));
   }

@@ -218,7 +218,7 @@ public final class ServiceJudge {
       // The trials that were lost while it was only slow must not delay these.
       nextTrialMillis.clear();
     }
-standing.addAll(EnumSet.allOf(Ground.class));
+    standing.addAll(EnumSet.allOf(Ground.class));
     standing.removeIf(
         ground -> !stands(ground) || !(service.dispensable() || ground.endsWithTheLead()));
     running.values().forEach(trial -> trial.grounds().retainAll(standing));

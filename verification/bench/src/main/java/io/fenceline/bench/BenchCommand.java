@@ -1,5 +1,6 @@
 package io.fenceline.bench;
 
+import io.fenceline.bench.size.SizeCommand;
 import io.fenceline.guard.Gate;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -15,6 +16,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       FencelinePeak.class,
       FencelineSingles.class,
+      SizeCommand.class,
       PlatformProbe.class,
       FencelineApp.class,
       FencelineOverload.class,

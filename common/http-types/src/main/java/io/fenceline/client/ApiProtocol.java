@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What the client and the server agree on in version 1 of the HTTP API. */
@@ -84,7 +85,8 @@ public final class ApiProtocol {
   public static long endMicros(String text) {
     String rule = "must be a time with a zone from 1971 to 9999, such as 2027-01-31T09:00:00Z";
     try {
-      OffsetDateTime time = OffsetDateTime.parse(text);
+      OffsetDateTime time =
+          Objects.requireNonNullElseGet(UtcTimes.parse(text), () -> OffsetDateTime.parse(text));
       if (time.getYear() < 1971 || time.getYear() > 9999) {
         throw new IllegalArgumentException(rule);
       }

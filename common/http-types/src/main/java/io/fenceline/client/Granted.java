@@ -3,7 +3,6 @@ package io.fenceline.client;
 import io.fenceline.receipt.Time;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Granted(
     int granted, List<Conflict> conflicts, List<@Nullable String> tickets, List<End> ends) {
-  public Granted {
-    // A node of release 0.2.0 does not say.
-    ends = Objects.requireNonNullElse(ends, List.of());
-  }
-
   /** The end of the item at this place in the batch. */
   public record End(int index, @Time Instant ends) {}
 

@@ -1,7 +1,6 @@
 package io.fenceline.client;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * One node's report of its own health.
@@ -15,11 +14,6 @@ public record Readiness(String node, String state, boolean leads, List<String> w
 
   /** It runs, but is starting, cut off or without a leader. */
   public static final String CANNOT_CONFIRM = "cannot-confirm";
-
-  public Readiness {
-    // A node of 0.1.0 does not say.
-    withdrawnNodes = Objects.requireNonNullElse(withdrawnNodes, List.of());
-  }
 
   public boolean healthy() {
     return state.equals(HEALTHY);

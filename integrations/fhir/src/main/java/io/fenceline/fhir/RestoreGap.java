@@ -4,9 +4,7 @@ import static io.fenceline.client.FencelineClient.await;
 
 import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
-import io.fenceline.client.Problem;
 import io.fenceline.receipt.Moment;
 import java.time.Instant;
 import java.util.List;
@@ -58,24 +56,12 @@ public final class RestoreGap {
    */
   synchronized boolean bars(Instant decided, boolean isLive) {
     if (open == null) {
-      List<HistoryGap> gaps = gaps();
+      List<HistoryGap> gaps = await(client.restores());
       open = gaps.isEmpty() || isAccepted(read(client)) ? List.of() : gaps;
     }
     return last(open)
         .filter(gap -> !decided.isAfter(gap.until()) && (!isLive || gap.from() != null))
         .isPresent();
-  }
-
-  private List<HistoryGap> gaps() {
-    try {
-      return await(client.restores());
-    } catch (FencelineException failure) {
-      // A node of release 0.3.0 keeps no account of restores.
-      if (failure.problem().is(Problem.Kind.NOT_FOUND)) {
-        return List.of();
-      }
-      throw failure;
-    }
   }
 
   private static ConsentRecord read(FencelineClient client) {

@@ -39,7 +39,9 @@ record Key(int era, Kind kind, int group, long number) {
     /** One bucket of {@link Postings}, under the last position that they reach. */
     INDEX('I'),
     /** The terms of an archived era's cases, under their bucket. Only a {@link Remnant} has it. */
-    CASES('K');
+    CASES('K'),
+    /** A filter of such an era's terms, under their bucket. Only a {@link Remnant} has it. */
+    TERMS('F');
 
     private final byte tag;
 

@@ -144,7 +144,7 @@ final class PageSearch {
 
   private void step(Era era, long end) {
     PositionSpan revokes = era.revokes();
-    if (!revokes.mayMatch(query) || lacksCase(era)) {
+    if (!revokes.mayMatch(query) || isRuledOut(era)) {
       done = revokes.last();
       return;
     }
@@ -164,10 +164,12 @@ final class PageSearch {
     }
   }
 
-  private boolean lacksCase(Era era) {
+  private boolean isRuledOut(Era era) {
     boolean entering = era.number() != checkedEra;
     checkedEra = era.number();
-    return entering && view.records.lacksCase(era, query.caseReference());
+    return entering
+        && (view.records.lacksCase(era, query.caseReference())
+            || view.records.lacksAll(era, terms.stream().mapToInt(each -> each.term).toArray()));
   }
 
   /** Moves on only the terms that the search has passed, since there may be thousands. */

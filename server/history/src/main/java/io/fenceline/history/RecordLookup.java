@@ -71,6 +71,11 @@ final class RecordLookup implements AutoCloseable {
     return reference != null && era.archived() && Remnant.lacksCase(hot(), era, reference);
   }
 
+  /** The same for the terms of a search, if it has any. */
+  boolean lacksAll(Era era, int[] terms) {
+    return terms.length > 0 && era.archived() && Remnant.lacksAll(hot(), era, terms);
+  }
+
   static HistoryException lacks(Key key) {
     return new HistoryException("the history is damaged: it lacks " + key);
   }
@@ -96,7 +101,7 @@ final class RecordLookup implements AutoCloseable {
       case SEAL -> StoredSeal.firstOf(entry.number, entry.value);
       case ROLL_CALL -> StoredRollCall.unpack(entry.number, entry.unpacker()).statement().first();
       case ZONE -> PositionSpan.unpack(entry.unpacker()).first();
-      case HEADER, MANIFEST, EXCEPTIONS, REGISTRY, TILE, INDEX, CASES -> entry.number;
+      case HEADER, MANIFEST, EXCEPTIONS, REGISTRY, TILE, INDEX, CASES, TERMS -> entry.number;
     };
   }
 

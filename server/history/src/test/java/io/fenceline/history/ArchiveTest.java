@@ -351,6 +351,31 @@ class ArchiveTest extends Nodes {
   }
 
   @Test
+  void aPatientsSearchOpensOnlyTheFilesThatNameHer() throws Exception {
+    Script quiet = new Script();
+    for (int i = 0; i < 3 * ERA_LEAVES; i++) {
+      long id = quiet.revoke(List.of(Script.grant("p" + (i + 1), "app")));
+      quiet.seal(Script.range(id, id));
+    }
+    first = open("n3", quiet);
+    second = open("n4", quiet);
+    archiveBoth();
+    List<ArchivedFile> eras = first.checkArchive();
+    for (Path archive : archives) {
+      for (ArchivedFile other : eras.subList(1, eras.size())) {
+        Files.delete(archive.resolve(other.name()));
+      }
+    }
+    History fresh = restoredFrom(first);
+    fresh.archiveTo(archives);
+
+    assertThat(ids(fresh, new Target("p1", "", ""), null, null, 10)).containsExactly(1L);
+    assertThatThrownBy(
+            () -> ids(fresh, new Target("p" + eras.get(1).first(), "", ""), null, null, 10))
+        .hasMessageContaining(eras.get(1).name());
+  }
+
+  @Test
   void aBundleNeedsOnlyTheFilesThatHaveItsCase() throws Exception {
     Incident incident = new Incident(new Script());
     Script quiet = incident.script();

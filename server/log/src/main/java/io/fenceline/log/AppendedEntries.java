@@ -5,6 +5,7 @@ import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.raft.Replica;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -38,15 +39,28 @@ final class AppendedEntries implements AutoCloseable {
   }
 
   synchronized void add(long index, ByteBuffer data) {
-    int bytes = data.remaining();
-    if (bytes >= MIN_BYTES
-        && heldBytes + bytes <= MAX_HELD_BYTES
-        && index > takenIndex
-        && !byIndex.containsKey(index)) {
+    if (data.remaining() >= MIN_BYTES && heldBytes + data.remaining() <= MAX_HELD_BYTES) {
+      begin(index, data);
+    }
+  }
+
+  /**
+   * Has the workers share the next part of a backlog, which the caller alone would replay slowly.
+   */
+  synchronized void addCommitted(List<Replica.Entry> entries) {
+    for (Replica.Entry entry : entries) {
+      if (entry.proposal() == null) {
+        begin(entry.index(), entry.data().duplicate());
+      }
+    }
+  }
+
+  private void begin(long index, ByteBuffer data) {
+    if (index > takenIndex && !byIndex.containsKey(index)) {
       Replica.Entry entry = new Replica.Entry(index, data.duplicate(), null);
       var prepared = CompletableFuture.supplyAsync(() -> Committed.decode(entry, reader), workers);
       byIndex.put(index, new Appended(data, prepared));
-      heldBytes += bytes;
+      heldBytes += data.remaining();
     }
   }
 

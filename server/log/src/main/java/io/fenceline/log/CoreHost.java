@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.history.History;
@@ -46,6 +47,9 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   /** Such an entry is applied while the next is prepared, and not held back until all are. */
   private static final int LARGE_ENTRY_BYTES = 16 << 10;
+
+  /** So many entries are applied while as many more are prepared. */
+  private static final int BACKLOG_PART = 128;
 
   /** Warnings travel with every probe. */
   private static final int ARCHIVE_WARNINGS = 3;
@@ -146,6 +150,16 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   /** The log prepares its next entries while these are applied, and no further ahead. */
   @Override
   public void apply(List<Entry> entries) {
+    List<List<Entry>> parts = Lists.partition(entries, BACKLOG_PART);
+    for (int i = 0; i < parts.size(); i++) {
+      if (i + 1 < parts.size()) {
+        appended.addCommitted(parts.get(i + 1));
+      }
+      applyPart(parts.get(i));
+    }
+  }
+
+  private void applyPart(List<Entry> entries) {
     List<Committed> ready = new ArrayList<>();
     for (Entry entry : entries) {
       boolean large = entry.data().remaining() > LARGE_ENTRY_BYTES;

@@ -52,6 +52,11 @@ final class RocksStore implements Store, AutoCloseable {
           .setMaxBytesForLevelBase(32L << 20)
           .setTargetFileSizeBase(16L << 20)
           .setMaxBackgroundJobs(4)
+          // With any limit, a table's index and filter are read at its first use, not at the start.
+          .setMaxOpenFiles(1 << 16)
+          .setSkipStatsUpdateOnDbOpen(true)
+          // Each snapshot copies the manifest, and each start reads it.
+          .setMaxManifestFileSize(4L << 20)
           .setMaxWriteBufferNumber(4)
           .setMemtablePrefixBloomSizeRatio(0.05)
           .setMemtableWholeKeyFiltering(true)

@@ -9,18 +9,19 @@ import java.lang.management.ThreadInfo;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import jdk.jfr.FlightRecorder;
 import jdk.jfr.Recording;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * Saves what a node was doing when it has answered none of its requests for a second. Such stalls
  * are rare, and are over before anyone can look. Any thread may call.
  *
- * <p>It starts no flight recording, since that would itself delay a node's start. If the JVM has
- * one running, that is saved too.
+ * <p>A flight recording in memory shows what led up to it. Starting that takes a core for most of a
+ * second, which a node's start cannot spare. So it begins half a minute later.
  */
 final class StallRecorder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StallRecorder.class);
@@ -37,15 +38,28 @@ final class StallRecorder implements AutoCloseable {
   private static final long STALL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long SPACING_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final int KEPT_FILES = 20;
+  private static final long RECORDING_AFTER_SECONDS = 30;
+
+  /** None of these events has a request's contents, or the process's environment. */
+  private static final List<String> SLOW_EVENTS =
+      List.of(
+          "FileRead",
+          "FileWrite",
+          "FileForce",
+          "JavaMonitorEnter",
+          "SafepointBegin",
+          "ExecuteVMOperation",
+          "GarbageCollection",
+          "ZAllocationStall",
+          "ZPageAllocation");
 
   private final Path directory;
   private final Supplier<String> situation;
   private final AtomicLong asked = new AtomicLong();
   private final AtomicLong failed = new AtomicLong();
   private final AtomicLong answered = new AtomicLong();
-  private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("log-stalls").daemon().factory());
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("log-stalls").daemon().factory());
 
   // Only the thread that looks uses these.
   private long answeredBefore;
@@ -53,6 +67,7 @@ final class StallRecorder implements AutoCloseable {
   private long wellNanos;
   private long failingUntilNanos;
   private long readyNanos;
+  private @Nullable Recording recording;
 
   /** Takes what describes the node's view of its cluster. That must not wait for the core. */
   StallRecorder(Path directory, Supplier<String> situation, long nowNanos) {
@@ -67,6 +82,19 @@ final class StallRecorder implements AutoCloseable {
     var _ =
         timer.scheduleWithFixedDelay(
             () -> look(System.nanoTime()), LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    var _ = timer.schedule(this::startRecording, RECORDING_AFTER_SECONDS, TimeUnit.SECONDS);
+  }
+
+  void startRecording() {
+    Recording started = new Recording();
+    SLOW_EVENTS.forEach(event ->
+        started.enable("jdk." + event).withThreshold(Duration.ofMillis(20)).withStackTrace());
+    started.enable("jdk.ExecutionSample").withPeriod(Duration.ofMillis(100));
+    started.enable("jdk.CPULoad").withPeriod(Duration.ofSeconds(1));
+    started.setToDisk(false);
+    started.start();
+    recording = started;
   }
 
   /** Call with the reply that a request has yet to get. */
@@ -121,10 +149,13 @@ final class StallRecorder implements AutoCloseable {
     }
   }
 
-  private static void saveFlightRecording(Path file) throws IOException {
+  /** An operator's own recording has this one's events too, and more. */
+  private void saveFlightRecording(Path file) throws IOException {
     if (FlightRecorder.isInitialized()) {
-      try (Recording recording = FlightRecorder.getFlightRecorder().takeSnapshot()) {
-        if (recording.getSize() > 0) {
+      try (Recording all = FlightRecorder.getFlightRecorder().takeSnapshot()) {
+        if (all.getSize() > 0) {
+          all.dump(file);
+        } else if (recording != null) {
           recording.dump(file);
         }
       }
@@ -158,5 +189,8 @@ final class StallRecorder implements AutoCloseable {
   @Override
   public void close() {
     timer.close();
+    if (recording != null) {
+      recording.close();
+    }
   }
 }

@@ -8,6 +8,7 @@ import com.google.common.collect.Lists;
 import io.fenceline.base.CellValues;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.time.ClockJumps;
+import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ClockSample;
 import io.fenceline.protocol.pb.Event;
@@ -259,6 +260,45 @@ class EndDatesTest extends OnOneNode {
     node.pass(1);
 
     assertThat(reply.resultNow().getAnswer().getFirstPosition()).isEqualTo(20_001);
+    node.pass(200);
+    assertHasTheLedgersCells(agent);
+  }
+
+  @Test
+  void aHostThatComesDuringAMassIsSentItsAnnouncedEndsInTheTable() throws IOException {
+    grantMass(60_000, _ -> 1_000);
+    node.revoke(ofMass(0));
+    restartFromASnapshot();
+    node.commits = false;
+    passUntil(1_100);
+    while (!node.ledger.endDates().hasAnnounced()) {
+      node.passOneEntry();
+    }
+
+    OneNode.Agent agent = subscribed();
+
+    var parts = agent.heard(ToAgent::hasTablePart, ToAgent::getTablePart);
+    assertThat(parts.getLast().getLast()).isTrue();
+    assertThat(parts.getLast().getPosition()).isLessThan(10_000);
+    RunReader ended = RunReader.of(parts.getFirst().getPacked()).getFirst();
+    assertThat(ended.epoch()).isOne();
+    assertThat(ended.read(new int[70_000])).isEqualTo(60_000);
+  }
+
+  @Test
+  void otherRevokesWaitBehindFewOfAMassUnlessAWholeAppsWaitsForItAll() {
+    OneNode.Agent agent = overdueMass(50_000);
+    long position = node.revoke(LABS);
+    for (int round = 0; round < 20; round++) {
+      node.pass(9);
+      long next = node.revoke(LABS);
+      assertThat(next - position).isBetween(2L, 500L);
+      position = next;
+    }
+
+    var reply = node.offer(OneNode.revoking("", OneNode.target("", "diary", "")));
+    node.pass(100);
+    assertThat(reply.resultNow().getAnswer().getFirstPosition()).isGreaterThan(50_000);
     node.pass(200);
     assertHasTheLedgersCells(agent);
   }

@@ -181,6 +181,22 @@ class LargeFleetTest {
   }
 
   @Test
+  void hostsThatComeSecondsApartShareOneImageOfTheTable() {
+    IntStream.range(0, 11).forEach(batch -> revoke(batch * 10_000, 10_000));
+    FakeFeeder feeder = new FakeFeeder(node, "f");
+    long[] crossed = new long[2];
+    for (int child = 0; child < crossed.length; child++) {
+      OneNode.Agent agent = feeder.open(child);
+      feeder.say(child, FromAgent.newBuilder().setSubscribe(Subscribe.getDefaultInstance()));
+      node.pass(3_000);
+      crossed[child] = feeder.frames().stream().filter(KeptFrames::isKept).count();
+      assertThat(table(agent)).hasSize(110_000).containsEntry(0, 1 + child);
+      revoke(1);
+    }
+    assertThat(crossed[1]).isPositive().isEqualTo(crossed[0]);
+  }
+
+  @Test
   void aLongFeedToManyHostsIsPacedByItsBytes() {
     List<OneNode.Agent> fleet = subscribe(200);
     node.grantAll(IntStream.range(0, 10_000).mapToObj(i -> target("p" + i, "a", "s")).toList());

@@ -59,6 +59,22 @@ class StallRecorderTest {
   }
 
   @Test
+  void aNodeKeepsARecordingOfItsOwnWithNothingOfItsEnvironment() throws IOException {
+    try (StallRecorder recording = recorder) {
+      recording.startRecording();
+      var _ = recording.watch(new CompletableFuture<>());
+      pass(700, () -> {});
+    }
+
+    assertThat(MoreFiles.listFiles(directory))
+        .filteredOn(file -> file.toString().endsWith(".jfr"))
+        .hasSize(2)
+        .allSatisfy(file ->
+            assertThat(RecordingFile.readAllEvents(file))
+                .noneMatch(event -> event.getEventType().getName().contains("Initial")));
+  }
+
+  @Test
   void aLongOutageLeavesOnlyTheLatestRecords() throws IOException {
     pass(30 * 600, () -> answer(NO_LEADER));
 

@@ -3,11 +3,7 @@ package io.fenceline.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,23 +55,6 @@ class OverloadIT {
   }
 
   private JsonNode run(int rate) throws Exception {
-    List<String> words = new ArrayList<>(List.of(COMMAND.split(" ")));
-    words.addFirst(System.getProperty("fenceline.home") + "/bin/fenceline");
-    words.add("--rate=" + rate);
-    words.add("--scratch=" + directory);
-    Path output = directory.resolve("report.json");
-    Process bench =
-        new ProcessBuilder(words)
-            .redirectError(ProcessBuilder.Redirect.INHERIT)
-            .redirectOutput(output.toFile())
-            .start();
-    try {
-      assertThat(bench.waitFor(Duration.ofMinutes(3))).as("it ends").isTrue();
-    } finally {
-      bench.destroy();
-    }
-    System.out.println(Files.readString(output));
-    assertThat(bench.exitValue()).isZero();
-    return new JsonMapper().readTree(Files.readAllLines(output).getLast());
+    return Bench.run(COMMAND + " --rate=" + rate, directory);
   }
 }

@@ -214,7 +214,8 @@ final class Leader {
     sealing.step(nowNanos);
     if (renewer.takeTurn(nowNanos)) {
       if (ledger.founded()) {
-        expirer.step(nowNanos).ifPresent(renewer::propose);
+        boolean gently = intake.isServingRevokes(nowNanos) && appRevokes.isEmpty();
+        expirer.step(nowNanos, gently).ifPresent(renewer::propose);
         endSettler.step(nowNanos);
       }
     }

@@ -1,6 +1,7 @@
 package io.fenceline.log.feed;
 
-import io.fenceline.log.feed.CatchUpEncoder.TableSnapshot;
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,9 @@ final class Transfer {
   private final Subscriber subscriber;
 
   /** Set while the whole table is being sent. */
-  private @Nullable TableSnapshot snapshot;
+  private @Nullable TableImage image;
 
+  private int firstPage;
   private int nextPage;
   private boolean hasWrapped;
   private int nextApp;
@@ -46,15 +48,17 @@ final class Transfer {
         : ledger.grantCount() / 4;
   }
 
-  /** A whole table waits while ends are announced, since the ledger's cells lack them. */
+  /** False while the next part of a whole table cannot be had. */
   boolean canSend() {
-    return snapshot != null
-        || ledger.recent().reaches(subscriber.position())
-        || !ledger.endDates().hasAnnounced();
+    if (image == null) {
+      return ledger.recent().reaches(subscriber.position()) || ledger.endDates().knowsFedCells();
+    }
+    int page = nextPageOf(image);
+    return page < 0 || image.frame(page) != null;
   }
 
   boolean isDone() {
-    return snapshot == null && subscriber.position() == ledger.position();
+    return image == null && subscriber.position() == ledger.position();
   }
 
   /**
@@ -74,43 +78,48 @@ final class Transfer {
   }
 
   private void addNext(long nowNanos) {
-    if (snapshot == null && ledger.recent().reaches(subscriber.position())) {
+    if (image != null) {
+      addPart(image);
+    } else if (ledger.recent().reaches(subscriber.position())) {
       encoder.addBlock(subscriber);
-      return;
-    }
-    if (snapshot == null) {
-      snapshot = encoder.snapshot(nowNanos);
-      nextPage = snapshot.firstPage();
+    } else {
+      image = encoder.image(nowNanos);
+      firstPage = image.firstPage(nowNanos);
+      nextPage = firstPage;
       hasWrapped = false;
       nextApp = 0;
     }
-    int page = nextApp > 0 ? -1 : nextPageOf(snapshot);
+  }
+
+  private void addPart(TableImage of) {
+    int page = nextPageOf(of);
     if (page < 0) {
-      addApps(snapshot);
+      addApps(of);
     } else {
+      subscriber.hold(requireNonNull(of.frame(page)));
+      of.pageReached = page;
       nextPage = page + 1;
-      encoder.addPage(subscriber, page);
     }
   }
 
   /** -1 once it has been all the way round. */
-  private int nextPageOf(TableSnapshot of) {
-    if (!hasWrapped && encoder.nextPage(of, nextPage) < 0) {
+  private int nextPageOf(TableImage of) {
+    if (!hasWrapped && of.nextPage(nextPage) < 0) {
       hasWrapped = true;
       nextPage = 0;
     }
-    int page = encoder.nextPage(of, nextPage);
-    return hasWrapped && page >= of.firstPage() ? -1 : page;
+    int page = of.nextPage(nextPage);
+    return nextApp > 0 || (hasWrapped && page >= firstPage) ? -1 : page;
   }
 
-  private void addApps(TableSnapshot of) {
-    byte[] frame = encoder.apps(of, nextApp);
+  private void addApps(TableImage of) {
+    byte[] frame = of.frameOfApps(nextApp);
     nextApp += Cells.PAGE_CELLS;
-    if (nextApp < of.extent().appCount()) {
+    if (nextApp < of.extent.appCount()) {
       subscriber.hold(frame);
     } else {
-      subscriber.hold(frame, of.extent());
-      snapshot = null;
+      subscriber.hold(frame, of.extent);
+      image = null;
     }
   }
 }

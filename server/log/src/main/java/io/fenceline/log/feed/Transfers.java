@@ -4,7 +4,6 @@ import static com.google.common.base.Verify.verify;
 import static io.fenceline.protocol.AgentLinkTimings.REMINDER_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.fenceline.log.ledger.Cells;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.pb.TablePart;
@@ -35,7 +34,7 @@ final class Transfers {
   private static final int SENT_BYTES_PER_ROUND = 2 << 20;
 
   /** Encoding runs on the core's thread, where it delays the hosts that are serving. */
-  private static final int WORK_PER_ROUND = 3 * Cells.PAGE_CELLS;
+  private static final int WORK_PER_ROUND = 48 << 10;
 
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(4);
   private static final long STALLED_NANOS = MILLISECONDS.toNanos(3_000);
@@ -100,6 +99,7 @@ final class Transfers {
   }
 
   void round(long nowNanos) {
+    encoder.dropUnwantedImage(nowNanos);
     if (isIdle() || nowNanos - roundNanos < ROUND_NANOS) {
       return;
     }

@@ -29,6 +29,10 @@ public final class AppRevokes {
     }
   }
 
+  public boolean isEmpty() {
+    return held.isEmpty();
+  }
+
   public void step() {
     if (!held.isEmpty() && !ends.hasAnnounced()) {
       flush();

@@ -42,8 +42,10 @@ public final class Expirer {
   /**
    * Proposes what is due, and returns the time before which no end may be left for a renewal. It is
    * empty while an end is overdue and yet not sure to have come, since any renewal would be void.
+   *
+   * @param gently whether the receipts of announced ends should leave room for others
    */
-  public OptionalLong step(long nowNanos) {
+  public OptionalLong step(long nowNanos, boolean gently) {
     if (ends.nextMicros() == Long.MAX_VALUE) {
       return OptionalLong.of(0);
     }
@@ -60,7 +62,10 @@ public final class Expirer {
       proposedNanos = nowNanos;
       proposedThroughMicros = now.passedMicros();
       propose.accept(
-          Expiry.newBuilder().setPassedMicros(now.passedMicros()).setJumpMicros(now.jumpMicros()),
+          Expiry.newBuilder()
+              .setPassedMicros(now.passedMicros())
+              .setJumpMicros(now.jumpMicros())
+              .setGently(gently),
           () -> inFlight--);
     }
     if (!overdue) {

@@ -164,6 +164,11 @@ public final class Intake {
     checkState(inFlight >= 0 && bulkInFlight >= 0, "a request was settled twice");
   }
 
+  /** Whether a small revoke has come in the last twentieth of a second. */
+  public boolean isServingRevokes(long nowNanos) {
+    return noSmallRevokesFromNanos - nowNanos > QUIET_NANOS - QUIET_NANOS / 20;
+  }
+
   public void step(long nowNanos) {
     admitLargeRevokes(nowNanos);
     while (firstFits(bulk, nowNanos) && bulkFits(bulk.getFirst(), nowNanos)) {

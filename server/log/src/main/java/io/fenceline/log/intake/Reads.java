@@ -1,15 +1,12 @@
 package io.fenceline.log.intake;
 
 import io.fenceline.log.ledger.Ledger;
-import io.fenceline.log.ledger.Requests;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
-import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.ReplicatedLog;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -22,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * meanwhile share the next.
  */
 public final class Reads {
-  private static final long PATIENCE_MILLIS = 100;
+  private static final long PATIENCE_MILLIS = 300;
 
-  private record Read(Request request, Consumer<@Nullable Answer> then) {}
+  private record Read(
+      Request request, CompletableFuture<ReadAhead> ahead, Consumer<@Nullable Answer> then) {}
 
   private final ReplicatedLog log;
   private final Ledger ledger;
@@ -41,28 +39,27 @@ public final class Reads {
 
   /** The answer is null if no majority confirms that this node leads. */
   public void add(Request request, Consumer<@Nullable Answer> then) {
-    waiting.add(new Read(request, then));
+    // If the disk fails or hangs, the core's thread goes on and meets that, where it is noticed.
+    var ahead =
+        ledger
+            .readAheadOf(request)
+            .exceptionally(_ -> ReadAhead.NONE)
+            .completeOnTimeout(ReadAhead.NONE, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+    waiting.add(new Read(request, ahead, then));
   }
 
   public void step() {
     if (inRound == 0 && !waiting.isEmpty()) {
       inRound = waiting.size();
       var _ =
-          CompletableFuture.allOf(log.readIndex(), warm())
+          CompletableFuture.allOf(log.readIndex(), rowsRead())
               .whenComplete((_, cause) -> thread.execute(() -> end(cause == null)));
     }
   }
 
-  /** If the disk fails or hangs, the core's thread goes on and meets that, where it is noticed. */
-  private CompletableFuture<?> warm() {
-    List<Target> targets = new ArrayList<>();
-    waiting.forEach(read -> targets.addAll(Requests.targets(read.request())));
-    return targets.isEmpty()
-        ? CompletableFuture.completedFuture(true)
-        : ledger
-            .warm(targets)
-            .handle((_, _) -> true)
-            .completeOnTimeout(true, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+  private CompletableFuture<?> rowsRead() {
+    return CompletableFuture.allOf(
+        waiting.stream().map(Read::ahead).toArray(CompletableFuture[]::new));
   }
 
   /** Ends the term. A snapshot may replace the ledger after this. */
@@ -74,7 +71,7 @@ public final class Reads {
   private void end(boolean confirmed) {
     for (; inRound > 0; inRound--) {
       Read read = waiting.remove();
-      read.then().accept(confirmed ? ledger.read(read.request()) : null);
+      read.then().accept(confirmed ? ledger.read(read.request(), read.ahead().join()) : null);
     }
   }
 }

@@ -2,7 +2,6 @@ package io.fenceline.log.ledger;
 
 import io.fenceline.base.CellValues;
 import io.fenceline.log.Limits;
-import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.TablePart;
 
 /**
@@ -13,23 +12,23 @@ import io.fenceline.protocol.pb.TablePart;
 public final class Cells {
   public static final int PAGE_CELLS = 1 << 16;
 
-  private final int[][] pages =
-      new int[Math.ceilDiv(Limits.GRANTS + Limits.BATCH_ITEMS, PAGE_CELLS)][];
+  private final CellPage[] pages =
+      new CellPage[Math.ceilDiv(Limits.GRANTS + Limits.BATCH_ITEMS, PAGE_CELLS)];
 
   Cells() {}
 
   public int get(int grant) {
-    int[] page = pages[grant / PAGE_CELLS];
-    return page == null ? 0 : page[grant % PAGE_CELLS];
+    CellPage page = pages[grant / PAGE_CELLS];
+    return page == null ? 0 : page.get(grant % PAGE_CELLS);
   }
 
   /** Cells only rise, so what was stored about them may be read back in any order. */
   void raise(int grant, int cell) {
     if (cell > 0 && CellValues.later(get(grant), cell) != get(grant)) {
       if (pages[grant / PAGE_CELLS] == null) {
-        pages[grant / PAGE_CELLS] = new int[PAGE_CELLS];
+        pages[grant / PAGE_CELLS] = new CellPage();
       }
-      pages[grant / PAGE_CELLS][grant % PAGE_CELLS] = cell;
+      pages[grant / PAGE_CELLS].set(grant % PAGE_CELLS, cell);
     }
   }
 
@@ -45,23 +44,22 @@ public final class Cells {
 
   /** A page that {@link #nextPage} named, without the cells of grants from {@code limit} on. */
   public TablePart.Builder part(int page, int limit) {
-    int[] cells = pages[page];
+    CellPage cells = pages[page];
     TablePart.Builder part = TablePart.newBuilder().setFirst(page * PAGE_CELLS);
     int length = Math.min(PAGE_CELLS, limit - part.getFirst());
     for (int i = 0; i < length; i++) {
-      part.addEpochs(cells[i]);
+      part.addEpochs(cells.get(i));
     }
     return part;
   }
 
-  /** The same cells, packed. */
-  public TablePart.Builder packed(int page, int limit) {
-    int[] cells = pages[page];
-    int first = page * PAGE_CELLS;
-    CellPacker packer = new CellPacker();
-    for (int i = 0; i < Math.min(PAGE_CELLS, limit - first); i++) {
-      packer.add(first + i, cells[i]);
-    }
-    return TablePart.newBuilder().setPacked(packer.pack());
+  /** A copy of any page, for {@link CellPage#of}. */
+  byte[] stored(int page) {
+    return (pages[page] == null ? new CellPage() : pages[page]).stored();
+  }
+
+  /** Only before any of its cells is raised. Pages share nothing, so any thread may load one. */
+  void load(int page, byte[] stored) {
+    pages[page] = CellPage.of(stored);
   }
 }

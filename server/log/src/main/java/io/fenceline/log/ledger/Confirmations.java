@@ -42,7 +42,8 @@ record Confirmations(
   private static final int PAGE_BYTES = 1 << 20;
 
   /** All that a request confirms shares one position, or a nation's grants would take hours. */
-  void confirm(ConfirmRequest request, Moment ordered, Answer.Builder answer) throws Rejected {
+  void confirm(ConfirmRequest request, ReadAhead ahead, Moment ordered, Answer.Builder answer)
+      throws Rejected {
     requireNewExport(request);
     if (!recoveries.last().map(RecoveryState::getOpen).orElse(true)) {
       throw invalid("first apply what is known of the gap, with 'fenceline recover apply'");
@@ -50,7 +51,7 @@ record Confirmations(
     if (request.getExportedMicros() > ordered.getLatestMicros()) {
       throw invalid("the export's time has not come yet");
     }
-    Patients patients = patientsOf(request);
+    Patients patients = patientsOf(request, ahead);
     ends.admit(
         IntStream.range(0, request.getItemsCount())
             .boxed()
@@ -71,9 +72,9 @@ record Confirmations(
   }
 
   /** What {@link #confirm} would say of each item. */
-  List<ConfirmOutcome> preview(ConfirmRequest request) throws Rejected {
+  List<ConfirmOutcome> preview(ConfirmRequest request, ReadAhead ahead) throws Rejected {
     requireNewExport(request);
-    Patients patients = patientsOf(request);
+    Patients patients = patientsOf(request, ahead);
     return IntStream.range(0, request.getItemsCount())
         .mapToObj(i -> judge(request.getItems(i), patients.of(i), request.getExportedMicros()))
         .toList();
@@ -88,8 +89,9 @@ record Confirmations(
     }
   }
 
-  private Patients patientsOf(ConfirmRequest request) {
-    return new Patients(rows, Lists.transform(request.getItemsList(), ConfirmItem::getTarget));
+  private Patients patientsOf(ConfirmRequest request, ReadAhead ahead) {
+    List<Target> targets = Lists.transform(request.getItemsList(), ConfirmItem::getTarget);
+    return new Patients(rows, targets, ahead, Patient::read);
   }
 
   private LongStream endsOf(ConfirmItem item, Patient patient) {
@@ -170,6 +172,10 @@ record Confirmations(
     revokes.recent().endRevoke(ordered.getLatestMicros());
     revokes.revoked().accept(event);
     return event.getFirst();
+  }
+
+  static void touch(Rows rows, RecoveredQuery page) {
+    var _ = rows.patientsAfter(page.getAfterPatient(), PAGE_PATIENTS);
   }
 
   /** A page may be empty and still have a next one. */

@@ -21,6 +21,10 @@ record ConsentRecords(Rows rows, HeadRow.Builder head) {
     return found;
   }
 
+  static void touch(Rows rows, ConsentRows request) {
+    request.getRowsList().forEach(asked -> rows.get(Rows.key(Rows.CONSENT, asked.getKey())));
+  }
+
   /** A write that is sent twice is answered alike both times. */
   List<ConsentRow> write(ConsentRows request) {
     List<ConsentRow> written = new ArrayList<>();

@@ -97,6 +97,7 @@ public final class DoubtedEnds {
                 .setReason("its end came after a jump of the clocks")
                 .setRank(RANK)
                 .build(),
+            ReadAhead.NONE,
             ordered,
             answer);
       }

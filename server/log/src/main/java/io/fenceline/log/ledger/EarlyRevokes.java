@@ -35,6 +35,10 @@ final class EarlyRevokes {
     return stored == null ? 0 : Rows.parse(EarlyRevokesRow.parser(), stored).getRevokes();
   }
 
+  static void touch(Rows rows, Target target) {
+    var _ = rows.get(key(target));
+  }
+
   int of(Patient patient, Target target) {
     return patient.hasEarlyRevokes() ? of(target) : 0;
   }

@@ -30,8 +30,8 @@ import java.util.stream.LongStream;
  * more than telling them. So the ends that wait for a later batch are <em>announced</em>: the feed
  * raises their cells at once, to what their revokes will make them. Until those revokes, hosts are
  * ahead of the ledger, so such a grant must not be given a new end or ticket, and must not end in a
- * way that leaves its cell as it is. Nor may a host take a whole table, which would lack the
- * announcement.
+ * way that leaves its cell as it is. A whole table must have the announcement too: see {@link
+ * FedCells}.
  */
 public final class EndDates {
   /** Who revokes a grant at its end. No token can have this name. */
@@ -49,6 +49,9 @@ public final class EndDates {
   /** The ends that are revoked with each further message, which needs a revoke to carry it. */
   private static final int CARRIERS = 100;
 
+  /** The most that a gentle entry takes. Other receipts wait about a millisecond for them. */
+  private static final int GENTLE_BATCH = 400;
+
   private static final int FIRST_VERSION_OF_ROUNDS = 5;
 
   static final Rejection STILL_ENDING =
@@ -61,6 +64,7 @@ public final class EndDates {
   private final RevokeRequests revokes;
 
   private final StoredEnds stored;
+  private final FedCells fed;
 
   EndDates(Rows rows, Epochs epochs, RequestCosts costs, RevokeRequests revokes, Executor readers) {
     this.stored = new StoredEnds(rows, readers);
@@ -68,6 +72,17 @@ public final class EndDates {
     this.epochs = epochs;
     this.costs = costs;
     this.revokes = revokes;
+    fed = new FedCells(epochs.cells().cells());
+  }
+
+  /** Only while it {@link #knowsFedCells}. */
+  public FedCells fedCells() {
+    return fed;
+  }
+
+  /** Once this is true, it stays so. */
+  public boolean knowsFedCells() {
+    return fed.knowsAnnounced() || !hasAnnounced();
   }
 
   /** The earliest stored end, or the largest number if there is none. */
@@ -165,12 +180,16 @@ public final class EndDates {
 
   /** Leases wait for the announcement of a mass, so until that is done, few revokes are made. */
   void expire(Expiry expiry) {
+    if (!hasAnnounced()) {
+      fed.noneAreAhead();
+    }
     if (expiry.getEndingsCount() > 0) {
       revoke(expiry.getEndingsList(), expiry.getOrdered(), End.FIRST);
     } else if (hasDue(expiry.getPassedMicros())) {
       End below = End.place(expiry.getPassedMicros() + 1, 0).orLater(announcedBelow());
       boolean inRounds = RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_ROUNDS;
-      int most = inRounds && hasAnnounced() && canAnnounce(below, BATCH) ? CARRIERS : BATCH;
+      int batch = expiry.getGently() && hasAnnounced() ? GENTLE_BATCH : BATCH;
+      int most = inRounds && hasAnnounced() && canAnnounce(below, BATCH) ? CARRIERS : batch;
       revoke(takeBatch(below, most), expiry.getOrdered(), below);
       for (int round = 1; inRounds && round < ANNOUNCING_ROUNDS && canAnnounce(below, 1); round++) {
         revoke(takeBatch(below, CARRIERS), expiry.getOrdered(), below);
@@ -256,7 +275,9 @@ public final class EndDates {
           return;
         } else if (live) {
           int grant = end.grant();
-          revokes.recent().announce(grant, epochs.stamps().raised(epochs.cells().get(grant)));
+          int cell = epochs.stamps().raised(epochs.cells().get(grant));
+          revokes.recent().announce(grant, cell);
+          fed.announce(grant, cell);
         }
       }
       from = ends.size() < BATCH ? below : ends.getLast().next();

@@ -75,8 +75,8 @@ final class Grants {
     }
   }
 
-  List<GrantState> lookup(List<Target> targets) {
-    Patients patients = new Patients(rows, targets);
+  List<GrantState> lookup(List<Target> targets, ReadAhead ahead) {
+    Patients patients = new Patients(rows, targets, ahead, Patient::read);
     return IntStream.range(0, targets.size())
         .mapToObj(i -> state(patients.of(i), targets.get(i)))
         .toList();
@@ -176,7 +176,8 @@ final class Grants {
    */
   List<GrantState> again(List<GrantItem> items, CallRow first, long nowMicros) {
     Set<Integer> early = Set.copyOf(first.getEarlyList());
-    List<GrantState> states = new ArrayList<>(lookup(Lists.transform(items, GrantItem::getTarget)));
+    List<GrantState> states =
+        new ArrayList<>(lookup(Lists.transform(items, GrantItem::getTarget), ReadAhead.NONE));
     for (int i = 0; i < items.size(); i++) {
       GrantItem item = items.get(i);
       if (early.contains(i)

@@ -43,7 +43,8 @@ record HoldRequests(
     return key != null && revokes.keys().earlier(key) != null;
   }
 
-  void hold(HoldRequest request, Moment accepted, Answer.Builder answer) throws Rejected {
+  void hold(HoldRequest request, ReadAhead ahead, Moment accepted, Answer.Builder answer)
+      throws Rejected {
     HashedKey key = HashedKey.of(request);
     KeyRow earlier = key == null ? null : revokes.keys().earlier(key);
     if (key != null && earlier != null) {
@@ -52,7 +53,7 @@ record HoldRequests(
     }
     requireHoldsOn();
     List<Target> targets = request.getTargetsList();
-    Patients patients = new Patients(rows, targets);
+    Patients patients = new Patients(rows, targets, ahead, Patient::read);
     requireRoom(targets, patients);
 
     Revoked.Builder event = revokes.next(request.getRequester(), request.getRequested(), accepted);

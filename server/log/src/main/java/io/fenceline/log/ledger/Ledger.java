@@ -26,7 +26,6 @@ import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.protocol.pb.Tally;
-import io.fenceline.protocol.pb.Target;
 import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
@@ -126,7 +125,7 @@ public final class Ledger {
 
   /** The same, with other threads that read the store ahead of this one. */
   public Ledger(Store store, Consumer<Event> history, Retention retention, Executor readers) {
-    this.rows = new Rows(store, head);
+    this.rows = new Rows(store, head, readers);
     this.readers = readers;
     this.history = history;
     rows.scan(Rows.HEAD, HeadRow.parser(), head::mergeFrom);
@@ -217,13 +216,17 @@ public final class Ledger {
         : ReadAhead.of(entry, rows, apps, costs, keys, calls, asOf);
   }
 
-  /** Has other threads bring these patients' rows from the disk into the kernel's cache. */
-  public CompletableFuture<?> warm(List<Target> targets) {
-    return CompletableFuture.runAsync(
-        () ->
-            targets.stream().map(Target::getPatient).distinct().toList().parallelStream()
-                .forEach(patient -> rows.get(Rows.key(Rows.PATIENT, patient))),
-        readers);
+  /** Has other threads do the same for a read. */
+  public CompletableFuture<ReadAhead> readAheadOf(Request read) {
+    var entry = LogEntry.newBuilder().setRequest(OrderedRequest.newBuilder().setRequest(read));
+    return read.hasSync()
+        ? CompletableFuture.completedFuture(ReadAhead.NONE)
+        : CompletableFuture.supplyAsync(() -> readAhead(entry.build()), readers);
+  }
+
+  /** The threads that take slow work off the ledger's own. */
+  public Executor readers() {
+    return readers;
   }
 
   /**
@@ -277,12 +280,17 @@ public final class Ledger {
 
   /** Answers a read from the state as it is. Only once it {@link #canAnswerReads}. */
   public Answer read(Request request) {
+    return read(request, ReadAhead.NONE);
+  }
+
+  public Answer read(Request request, ReadAhead ahead) {
+    ahead.confirm(asOf(), epochs::isLive, numbers.pinned());
     Answer.Builder answer = Answer.newBuilder();
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
       answer.setRejection(excess);
     } else if (request.hasLookup()) {
-      answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList()));
+      answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList(), ahead));
     } else if (request.hasList() && grants.isEnding(request.getList())) {
       answer.setRejection(EndDates.STILL_ENDING);
     } else if (request.hasList()) {
@@ -300,12 +308,12 @@ public final class Ledger {
       answer.setRecovered(confirmations.list(request.getListRecovered()));
     } else if (request.hasConfirm()) {
       try {
-        answer.addAllConfirmed(confirmations.preview(request.getConfirm()));
+        answer.addAllConfirmed(confirmations.preview(request.getConfirm(), ahead));
       } catch (Rejected e) {
         answer.setRejection(e.rejection());
       }
     } else if (request.hasPreview()) {
-      List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList());
+      List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList(), ahead);
       answer.setTally(Revokes.tally(items));
       items.forEach(item -> answer.addLive(item.getEnded()));
       answer.addAllStillLive(
@@ -579,7 +587,8 @@ public final class Ledger {
         }
         // Older logs hold reads.
         case LOOKUP, PREVIEW, LIST, LIST_HOLDS, LIST_RECOVERED, READ_CONSENTS, SYNC -> {}
-        case CONFIRM -> confirmations.confirm(request.getConfirm(), ordered.getOrdered(), answer);
+        case CONFIRM ->
+            confirmations.confirm(request.getConfirm(), ahead, ordered.getOrdered(), answer);
         case OPEN_RECOVERY -> {
           applyOwed(ordered.getOrdered());
           recoveries.open();
@@ -589,7 +598,7 @@ public final class Ledger {
           recoveries.forgetGap();
           recoveries.last().ifPresent(answer::setRecovery);
         }
-        case HOLD -> holdRequests.hold(request.getHold(), ordered.getOrdered(), answer);
+        case HOLD -> holdRequests.hold(request.getHold(), ahead, ordered.getOrdered(), answer);
         case LIFT -> holdRequests.lift(request.getLift(), ordered.getOrdered(), answer);
         case FLEET_UPGRADED -> holds.reach(HoldsStage.HOLDS_STAGE_WAITING);
         case KIND_NOT_SET -> throw new IllegalStateException("a request is of an unknown kind");

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A stored queue of grants' numbers. What an entry adds can be taken from the next entry on. */
 final class NumberQueue {
+  private static final int ROWS_AHEAD = 64;
+
   private final Rows rows;
   private final byte family;
   private final FreeNumbers.Builder state;
@@ -19,6 +21,7 @@ final class NumberQueue {
     this.rows = rows;
     this.family = family;
     this.state = state;
+    touchNextRows();
   }
 
   int size() {
@@ -46,7 +49,18 @@ final class NumberQueue {
       rows.delete(key);
       state.setFirstRow(state.getFirstRow() + 1).setTaken(0);
       firstRow = null;
+      if (state.getFirstRow() % (ROWS_AHEAD / 2) == 0) {
+        touchNextRows();
+      }
     }
     return number;
+  }
+
+  private void touchNextRows() {
+    if (size() > 0) {
+      rows.touchSoon(
+          Rows.key(family, state.getFirstRow()),
+          Rows.key(family, state.getFirstRow() + ROWS_AHEAD));
+    }
   }
 }

@@ -7,6 +7,7 @@ import io.fenceline.protocol.pb.ClosedHold;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Hold;
 import io.fenceline.protocol.pb.HoldMark;
+import io.fenceline.protocol.pb.HoldQuery;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Target;
@@ -82,6 +83,18 @@ public final class OpenHolds {
   @Nullable Hold get(long id) {
     byte[] row = rows.get(key(Rows.OPEN_HOLD, id));
     return row == null ? null : Rows.parse(Hold.parser(), row);
+  }
+
+  /** Reads a hold's rows, and returns it unless it is closed. Any thread may call. */
+  static @Nullable Hold touch(Rows rows, long id) {
+    byte[] row =
+        rows.get(key(Rows.CLOSED_HOLD, id)) == null ? rows.get(key(Rows.OPEN_HOLD, id)) : null;
+    return row == null ? null : Rows.parse(Hold.parser(), row);
+  }
+
+  static void touch(Rows rows, HoldQuery page) {
+    byte[] first = key(Rows.OPEN_HOLD, Math.max(0, page.getAfter()));
+    var _ = rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), page.getLimit() + 1);
   }
 
   HoldMarks ofApps() {

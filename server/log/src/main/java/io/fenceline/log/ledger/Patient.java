@@ -197,6 +197,14 @@ final class Patient {
     return places;
   }
 
+  /** Builds the index now if so many searches would. */
+  void expectSearches(int count) {
+    if (size() >= SMALLEST_INDEXED && count > SCANS_BEFORE_INDEX) {
+      scans = count;
+      var _ = index();
+    }
+  }
+
   GrantRow get(int place) {
     return grants.get(place);
   }
@@ -270,7 +278,7 @@ final class Patient {
   }
 
   private PatientRow stored(Rows rows) {
-    byte[] stored = rows.get(key());
+    byte[] stored = name.isEmpty() ? null : rows.get(key());
     return stored == null ? PatientRow.getDefaultInstance() : parse(stored);
   }
 

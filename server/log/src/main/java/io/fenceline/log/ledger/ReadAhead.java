@@ -2,6 +2,8 @@ package io.fenceline.log.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Ending;
 import io.fenceline.protocol.pb.GrantRow;
@@ -11,7 +13,9 @@ import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -68,10 +72,13 @@ public final class ReadAhead {
 
   public static boolean serves(LogEntry entry) {
     Request request = entry.getRequest().getRequest();
-    return Requests.revokes(request) || request.hasGrant() || entry.hasTidy();
+    return Requests.isFed(request)
+        || request.hasGrant()
+        || request.hasWriteConsents()
+        || Requests.isRead(request)
+        || entry.hasTidy();
   }
 
-  /** Reads the rows, but for large ones, which a request may name many times. */
   static ReadAhead of(
       LogEntry entry,
       Rows rows,
@@ -88,6 +95,11 @@ public final class ReadAhead {
     List<Target> targets =
         entry.hasTidy() ? Tidying.targets(entry.getTidy()) : Requests.targets(request);
     ReadAhead ahead = new ReadAhead(targets.size(), asOf);
+    RareRows rare = new RareRows(rows, apps, costs);
+    rare.touch(request);
+    if (costs.hasLargeRows() && RequestCosts.excess(costs.of(request, Map.of())) == null) {
+      ahead.readLarge(targets, rows, costs);
+    }
     IntStream.range(0, Math.ceilDiv(targets.size(), SLICE))
         .parallel()
         .forEach(slice -> {
@@ -99,9 +111,16 @@ public final class ReadAhead {
                 ahead.read(i, targets.get(i), rows, apps);
               }
             }
+            Patient patient = ahead.patients[i];
+            if (patient != null) {
+              rare.touch(targets.get(i), patient, Requests.revokes(request) && !ahead.has(i));
+            }
+            rare.touchApp(targets.get(i).getApp());
             if (request.hasGroup()) {
               RevokeGroup group = request.getGroup();
               ahead.readKey(i, HashedKey.of(group.getRequester(), group.getRevokes(i)), keys);
+            } else if (i == 0 && request.hasHold()) {
+              ahead.readKey(0, HashedKey.of(request.getHold()), keys);
             } else if (i == 0) {
               RevokeRequest revoke = request.getRevoke();
               ahead.readKey(0, HashedKey.of(revoke.getRequester(), revoke), keys);
@@ -170,6 +189,23 @@ public final class ReadAhead {
     if (key != null && keys.stored(key, asOf.keyedRequests()) == null) {
       unusedKeys[item] = key;
     }
+  }
+
+  /** Each is read once, since a request may name it many times. */
+  private void readLarge(List<Target> targets, Rows rows, RequestCosts costs) {
+    Map<String, Patient> large = new HashMap<>();
+    Multiset<Patient> named = HashMultiset.create();
+    for (int i = 0; i < targets.size(); i++) {
+      if (costs.mayBeLarge(targets.get(i).getPatient())) {
+        patients[i] = large.computeIfAbsent(targets.get(i).getPatient(), Patient::new);
+        named.add(patients[i]);
+      }
+    }
+    large.values().parallelStream()
+        .forEach(patient -> {
+          patient.read(rows);
+          patient.expectSearches(named.count(patient));
+        });
   }
 
   /** Only a patient's first item is asked for the row, and its others usually follow that one. */

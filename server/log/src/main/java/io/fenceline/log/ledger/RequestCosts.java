@@ -94,6 +94,10 @@ public final class RequestCosts {
             .formatted(load, Limits.REQUEST_LOAD));
   }
 
+  boolean hasLargeRows() {
+    return filter != null;
+  }
+
   /** Any thread may call. It is true before the store holds a large row. */
   boolean mayBeLarge(String patient) {
     AtomicLongArray bits = filter;

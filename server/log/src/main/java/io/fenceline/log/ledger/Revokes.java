@@ -65,8 +65,8 @@ record Revokes(
   }
 
   /** What {@link #revoke} would say of each target, but for its epoch. It changes nothing. */
-  List<RevokedItem> preview(List<Target> targets) {
-    Patients patients = new Patients(rows, targets);
+  List<RevokedItem> preview(List<Target> targets, ReadAhead ahead) {
+    Patients patients = new Patients(rows, targets, ahead, Patient::read);
     Set<Integer> endedGrants = new HashSet<>();
     Map<App, Integer> leftInApp = new HashMap<>();
     List<RevokedItem> items = new ArrayList<>(targets.size());

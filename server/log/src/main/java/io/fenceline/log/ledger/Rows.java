@@ -10,6 +10,8 @@ import io.fenceline.protocol.pb.HeadRow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,11 +48,17 @@ final class Rows {
 
   private long commits;
   private final Store store;
+  private final Executor readers;
   private final HeadRow.Builder head;
   private final Spellings spellings;
   private final List<Store.Change> changes = new ArrayList<>();
 
   Rows(Store store, HeadRow.Builder head) {
+    this(store, head, Runnable::run);
+  }
+
+  Rows(Store store, HeadRow.Builder head, Executor readers) {
+    this.readers = readers;
     this.head = head;
     this.store = store;
     spellings = new Spellings(store);
@@ -105,6 +113,11 @@ final class Rows {
 
   List<Store.Put> range(byte[] from, byte[] to, int most) {
     return store.range(from, to, most);
+  }
+
+  /** Has another thread bring rows into the kernel's cache. Their own read meets any failure. */
+  void touchSoon(byte[] from, byte[] to) {
+    var _ = CompletableFuture.runAsync(() -> store.range(from, to, Short.MAX_VALUE), readers);
   }
 
   /** The names of the next patients in the store's order, which begins after the empty name. */

@@ -12,21 +12,25 @@ import io.fenceline.protocol.pb.Sweep;
 import io.fenceline.protocol.pb.TablePart;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.ForkJoinTask;
 import java.util.function.IntBinaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Keeps the cells in the store at the cost of one row for each log entry, however many it revokes.
  *
  * <p>That row lists the entry's changes. As changes gather, whole pages are written out in turn.
- * Once such a sweep has ended, the pages hold every change from before it began, so the next sweep
- * reuses those rows' keys. A row that is left over holds only lower cells, and does no harm.
+ * The row is keyed by the page whose turn is next. When the sweep comes round to that page again,
+ * the pages hold all that such rows did, and it reuses their keys. A row that is left over holds
+ * only lower cells, and does no harm.
  */
 final class StoredCells {
-  /** Sets what a revoke costs in writes against how much a start has to read. */
-  private static final int CHANGES_PER_PAGE = 8_192;
+  /** A start reads about so many changes. To keep to that, a larger table's pages come sooner. */
+  private static final int CHANGES_PER_SWEEP = 4 << 20;
+
+  private static final int MOST_CHANGES_PER_PAGE = 8_192;
+
+  /** The keys of earlier releases' rows of changes are all below this one. */
+  private static final int FIRST_SLOT = Integer.MIN_VALUE;
 
   /** What reading a row back costs, in changes. */
   private static final int ROW_WEIGHT = 16;
@@ -45,10 +49,7 @@ final class StoredCells {
     this.rows = rows;
     this.head = head;
     this.sweep = head.getSweepBuilder();
-    // Pages share no cells, so other cores may read them.
-    List<ForkJoinTask<?>> pages = new ArrayList<>();
-    rows.scan(Rows.PAGE, row -> pages.add(ForkJoinTask.adapt(() -> readPage(row)).fork()));
-    pages.forEach(ForkJoinTask::join);
+    IntStream.range(0, pages()).parallel().forEach(this::readPage);
     // Messages that are joined end to end parse as one, with no objects made for each.
     ByteArrayOutputStream changes = new ByteArrayOutputStream();
     rows.scan(
@@ -125,12 +126,12 @@ final class StoredCells {
     if (changed.getGrantsCount() == 0) {
       return;
     }
-    int slot = 2 * sweep.getRows() + (sweep.getOdd() ? 1 : 0);
+    int slot = FIRST_SLOT | sweep.getNextPage() << Short.SIZE | sweep.getRowsAtPage();
     rows.put(Rows.key(Rows.CHANGED_CELLS, slot), changed.build());
-    sweep.setRows(sweep.getRows() + 1);
+    sweep.setRowsAtPage(sweep.getRowsAtPage() + 1);
     sweep.setOwed(sweep.getOwed() + ROW_WEIGHT + changed.getGrantsCount());
     changed.clear();
-    while (sweep.getOwed() >= CHANGES_PER_PAGE) {
+    while (sweep.getOwed() >= changesPerPage()) {
       sweepOn();
     }
   }
@@ -143,22 +144,54 @@ final class StoredCells {
     }
   }
 
+  private int pages() {
+    return Math.ceilDiv(head.getGrantCount(), Cells.PAGE_CELLS);
+  }
+
+  private int changesPerPage() {
+    return Math.min(MOST_CHANGES_PER_PAGE, CHANGES_PER_SWEEP / pages());
+  }
+
   private void sweepOn() {
     int page = cells.nextPage(sweep.getNextPage());
+    sweep.setNextPage(page + 1).setRowsAtPage(0);
     if (page < 0) {
-      sweep.setOdd(!sweep.getOdd()).setNextPage(0).setRows(0).setOwed(0);
+      sweep.setOwed(0);
+      dropEarlierReleasesRows();
     } else {
       writePage(page);
-      sweep.setNextPage(page + 1).setOwed(sweep.getOwed() - CHANGES_PER_PAGE);
+      sweep.setOwed(sweep.getOwed() - changesPerPage());
+    }
+  }
+
+  private void dropEarlierReleasesRows() {
+    if (sweep.getBeganAfterThem()) {
+      rows.deleteRange(Rows.key(Rows.CHANGED_CELLS, 0), Rows.key(Rows.CHANGED_CELLS, FIRST_SLOT));
+      sweep.clearOdd().clearRows().clearBeganAfterThem();
+    } else {
+      sweep.setBeganAfterThem(rows.arePacked() && (sweep.getOdd() || sweep.getRows() > 0));
     }
   }
 
   private void writePage(int page) {
-    rows.put(Rows.key(Rows.PAGE, page), cells.part(page, Integer.MAX_VALUE).build());
+    byte[] row =
+        rows.arePacked()
+            ? cells.stored(page)
+            : cells.part(page, Integer.MAX_VALUE).build().toByteArray();
+    rows.add(new Store.Put(Rows.key(Rows.PAGE, page), row));
+  }
+
+  private void readPage(int page) {
+    byte[] row = rows.get(Rows.key(Rows.PAGE, page));
+    if (row != null && CellPage.isStoredIn(row)) {
+      cells.load(page, row);
+    } else if (row != null) {
+      readPageOfVersion1(row);
+    }
   }
 
   /** Reads a {@link TablePart} as a stream. Its parser would make a list of mostly zeroes first. */
-  private void readPage(byte[] row) {
+  private void readPageOfVersion1(byte[] row) {
     CodedInputStream in = CodedInputStream.newInstance(row);
     try {
       int grant = 0;

@@ -19,7 +19,8 @@ final class Bystander implements AutoCloseable {
 
   /** Returns once it can work. */
   Bystander(Path host) throws IOException, InterruptedException {
-    guard = Guard.open(GuardOptions.of(host, "bystander", "importer", "bench").withoutInterception());
+    guard =
+        Guard.open(GuardOptions.of(host, "bystander", "importer", "bench").withoutInterception());
     if (!guard.awaitLease(Duration.ofMinutes(2))) {
       throw new IllegalStateException("the guard in " + host + " got no lease");
     }

@@ -1,6 +1,5 @@
 package io.fenceline.bench.size;
 
-import java.util.Map;
 import com.google.common.io.MoreFiles;
 import io.fenceline.log.ledger.GeneratedRows;
 import io.fenceline.log.ledger.Store;
@@ -11,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -25,7 +25,9 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
 
-/** Adds generated grants to the snapshot of a stopped node, whose own few rows it holds meanwhile. */
+/**
+ * Adds generated grants to the snapshot of a stopped node, whose own few rows it holds meanwhile.
+ */
 final class GeneratedLedger implements Store {
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -75,7 +77,8 @@ final class GeneratedLedger implements Store {
     }
     try (IngestExternalFileOptions options = new IngestExternalFileOptions()) {
       if (links.length > 0) {
-        db.ingestExternalFile(List.of(links), options.setMoveFiles(true).setWriteGlobalSeqno(false));
+        db.ingestExternalFile(
+            List.of(links), options.setMoveFiles(true).setWriteGlobalSeqno(false));
       }
     }
   }
@@ -91,7 +94,7 @@ final class GeneratedLedger implements Store {
         IntStream.range(0, lately.length)
             .map(i -> lately[(int) Nation.pick(0, i, lately.length)])
             .toArray());
-    }
+  }
 
   private static void put(Map<byte[], byte[]> rows, RocksDB db) throws RocksDBException {
     try (WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {

@@ -82,7 +82,9 @@ record Nodes(ClusterFiles files, FencelineClient client) {
         .toList();
   }
 
-  /** Drops four in five of the ledgers' tables from the kernel's cache, and always the same ones. */
+  /**
+   * Drops four in five of the ledgers' tables from the kernel's cache, and always the same ones.
+   */
   void uncacheLedgers() throws IOException {
     for (String node : names()) {
       for (Path table : ledgerTables(node)) {
@@ -111,7 +113,8 @@ record Nodes(ClusterFiles files, FencelineClient client) {
 
   /** Only this program's own children, since a process id may have been used again. */
   private Optional<ProcessHandle> process(String node) throws IOException {
-    long pid = Long.parseLong(Files.readString(files.configFile(node).resolveSibling("pid")).strip());
+    long pid =
+        Long.parseLong(Files.readString(files.configFile(node).resolveSibling("pid")).strip());
     return ProcessHandle.of(pid)
         .filter(found -> found.parent().equals(Optional.of(ProcessHandle.current())));
   }

@@ -58,7 +58,13 @@ final class Peak {
   /** The calls in each second, and for how long they can go on. */
   record Rates(int revokes, int grants, int mostSeconds) {}
 
-  Peak(Nation nation, long grants, Rates rates, Profile profile, Bystander bystander, Findings findings)
+  Peak(
+      Nation nation,
+      long grants,
+      Rates rates,
+      Profile profile,
+      Bystander bystander,
+      Findings findings)
       throws IOException {
     this.nation = nation;
     this.grants = grants;
@@ -72,7 +78,8 @@ final class Peak {
         IntStream.range(0, Math.ceilDiv(receipts.length, SAMPLE))
             .mapToObj(n -> nation.target(revoked(n * SAMPLE)))
             .toList();
-    Lists.partition(sample, 10_000).forEach(some -> sampled.addAll(await(revoker.lookUpBatch(some))));
+    Lists.partition(sample, 10_000)
+        .forEach(some -> sampled.addAll(await(revoker.lookUpBatch(some))));
     start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
     OpenLoop revokes = new OpenLoop(rates.revokes());
     accepted = new Calls(revokes, receipts.length);

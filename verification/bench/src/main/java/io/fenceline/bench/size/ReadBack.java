@@ -57,9 +57,13 @@ final class ReadBack {
           long index = peak.revoked((int) n);
           int revokes = requireRight(index, state);
           findings.count("revokes_found", revokes);
-          findings.count("grants_revoked", revokes > 0 && nation.earlierRevokes(index) == 0 ? 1 : 0);
+          findings.count(
+              "grants_revoked", revokes > 0 && nation.earlierRevokes(index) == 0 ? 1 : 0);
         });
-    lookUp(peak.grantsSent, n -> peak.added((int) n).target(), (state, n) -> added(peak, (int) n, state));
+    lookUp(
+        peak.grantsSent,
+        n -> peak.added((int) n).target(),
+        (state, n) -> added(peak, (int) n, state));
     receipts(peak);
   }
 
@@ -76,7 +80,8 @@ final class ReadBack {
         count,
         n -> nation.target(first + n),
         (state, n) ->
-            findings.require(state.equals(new GrantState(1, null)), () -> "end " + n + " is " + state));
+            findings.require(
+                state.equals(new GrantState(1, null)), () -> "end " + n + " is " + state));
     findings.count("grants_ended", count);
   }
 
@@ -86,15 +91,23 @@ final class ReadBack {
     long receipts =
         before.position() + findings.count("revokes_found", 0) + findings.count("grants_ended", 0);
     long live =
-        before.grants() + loaded + findings.count("new_grants_live", 0) - findings.count("grants_revoked", 0);
+        before.grants()
+            + loaded
+            + findings.count("new_grants_live", 0)
+            - findings.count("grants_revoked", 0);
     findings.count("live_grants", now.grants());
     findings.require(now.openReceipts() == 0, () -> now.openReceipts() + " receipts are open");
-    findings.require(now.position() == receipts, () -> now.position() + " receipts, not " + receipts);
+    findings.require(
+        now.position() == receipts, () -> now.position() + " receipts, not " + receipts);
     findings.require(now.grants() == live, () -> now.grants() + " live grants, not " + live);
   }
 
-  private void grants(long count, LongUnaryOperator index) throws InterruptedException, ExecutionException {
-    lookUp(count, n -> nation.target(index.applyAsLong(n)), (state, n) -> requireRight(index.applyAsLong(n), state));
+  private void grants(long count, LongUnaryOperator index)
+      throws InterruptedException, ExecutionException {
+    lookUp(
+        count,
+        n -> nation.target(index.applyAsLong(n)),
+        (state, n) -> requireRight(index.applyAsLong(n), state));
   }
 
   /** Returns how many of the run's revokes it has had. */
@@ -135,7 +148,8 @@ final class ReadBack {
     Arrays.fill(calls, -1);
     for (int n = 0; n < peak.revokesSent; n++) {
       int id = Math.toIntExact(peak.receipts[n]);
-      findings.require(id <= position && calls[id] < 0, () -> "receipt " + id + " is lost or shared");
+      findings.require(
+          id <= position && calls[id] < 0, () -> "receipt " + id + " is lost or shared");
       if (0 < id && id <= position) {
         calls[id] = n;
       }
@@ -151,7 +165,8 @@ final class ReadBack {
             for (Receipt receipt : found) {
               int n = calls[++after];
               boolean same = n < 0 || receipt.target().equals(nation.target(peak.revoked(n)));
-              findings.require(receipt.id() == after && receipt.isComplete() && same, receipt::toString);
+              findings.require(
+                  receipt.id() == after && receipt.isComplete() && same, receipt::toString);
             }
             findings.count("receipts_read", found.size());
             after = found.isEmpty() ? end : after;

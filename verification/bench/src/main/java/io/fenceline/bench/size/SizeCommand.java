@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
 /** Starts a cluster on this machine, and gives it a nation's grants. */
 @Command(
     name = "size",
-    description = "Takes a large ledger through the peak and through faults, and reads it all back.")
+    description =
+        "Takes a large ledger through the peak and through faults, and reads it all back.")
 public final class SizeCommand implements Callable<Integer> {
   private static final String HOST = "host";
 
@@ -101,7 +102,8 @@ public final class SizeCommand implements Callable<Integer> {
     try (FencelineClient client = FencelineClient.open(profile)) {
       List<Grant> first =
           IntStream.range(0, Nation.APPS)
-              .mapToObj(app -> new Grant(new Target("first-" + app, Nation.appName(app), "labs"), 0))
+              .mapToObj(
+                  app -> new Grant(new Target("first-" + app, Nation.appName(app), "labs"), 0))
               .toList();
       await(client.grantBatch(first, false));
       client.revoke(first.getFirst().target()).await();

@@ -149,7 +149,9 @@ final class SizeRun implements AutoCloseable {
   private void sizes(ObjectNode report) throws IOException {
     String node = nodes.leader();
     long bytes = nodes.ledgerTables(node).stream().mapToLong(file -> file.toFile().length()).sum();
-    report.put("ledger_mb", bytes / 1_000_000).put("memory_mb", nodes.residentBytes(node) / 1_000_000);
+    report
+        .put("ledger_mb", bytes / 1_000_000)
+        .put("memory_mb", nodes.residentBytes(node) / 1_000_000);
   }
 
   private void newHosts(long count, ObjectNode report) throws IOException, InterruptedException {
@@ -177,7 +179,8 @@ final class SizeRun implements AutoCloseable {
     while (accepted.nanosToSuccess(sinceNanos, System.nanoTime()) < 0) {
       Thread.sleep(500);
     }
-    report.put("accepting_after_s", seconds(accepted.nanosToSuccess(sinceNanos, System.nanoTime())));
+    report.put(
+        "accepting_after_s", seconds(accepted.nanosToSuccess(sinceNanos, System.nanoTime())));
   }
 
   /** It has caught up once it is within a second of the leader, which is as fresh as its gauge. */
@@ -221,7 +224,8 @@ final class SizeRun implements AutoCloseable {
 
   private void loadMass(long count, ObjectNode report)
       throws InterruptedException, ExecutionException {
-    Instant end = Instant.now().plusSeconds(5 + count / SLOWEST_LOAD).truncatedTo(ChronoUnit.SECONDS);
+    Instant end =
+        Instant.now().plusSeconds(5 + count / SLOWEST_LOAD).truncatedTo(ChronoUnit.SECONDS);
     report.put("per_s", load(FIRST_OF_MASSES + inMasses, count, i -> nation.grant(i).until(end)));
     midnight = end;
     inMasses += count;

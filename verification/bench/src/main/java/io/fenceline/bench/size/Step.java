@@ -22,7 +22,8 @@ record Step(Kind kind, long amount) {
 
   static Step parse(String text) {
     List<String> parts = Splitter.on('=').limit(2).splitToList(text);
-    Kind kind = Kind.valueOf(CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_UNDERSCORE, parts.getFirst()));
+    Kind kind =
+        Kind.valueOf(CaseFormat.LOWER_HYPHEN.to(CaseFormat.UPPER_UNDERSCORE, parts.getFirst()));
     long amount = parts.size() == 1 ? 1 : (long) Double.parseDouble(parts.getLast());
     if (amount < 1) {
       throw new IllegalArgumentException("its amount must be at least 1");

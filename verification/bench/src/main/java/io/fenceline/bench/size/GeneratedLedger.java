@@ -52,7 +52,7 @@ final class GeneratedLedger implements Store {
     byte[] afterCells = {'h'};
     try (Options options = new Options()) {
       options.setDisableAutoCompactions(true).setMaxOpenFiles(100).setTargetFileSizeBase(16 << 20);
-      options.setCompressionType(CompressionType.ZSTD_COMPRESSION);
+      options.setCreateIfMissing(true).setCompressionType(CompressionType.ZSTD_COMPRESSION);
       try (RocksDB db = RocksDB.open(options, work.toString());
           Checkpoint checkpoint = Checkpoint.create(db)) {
         put(own.rows.headMap(afterCells), db);

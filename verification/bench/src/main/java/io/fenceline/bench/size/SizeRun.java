@@ -143,7 +143,7 @@ final class SizeRun implements AutoCloseable {
       }
       Thread.sleep(500);
     }
-    report.put("log_cores", nodes.cpu().minus(used).toMillis() / (10 * seconds) / 100.0);
+    report.put("log_cores", seconds(nodes.cpu().minus(used).toNanos() / seconds));
   }
 
   private void sizes(ObjectNode report) throws IOException {

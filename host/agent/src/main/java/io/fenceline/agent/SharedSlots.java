@@ -5,6 +5,7 @@ import io.fenceline.agent.shm.AgentSlot;
 import io.fenceline.guard.internal.linux.Descriptor;
 import io.fenceline.guard.internal.linux.Descriptor.Access;
 import io.fenceline.guard.internal.linux.LocalSocket;
+import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.linux.SharedMemory;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.FdBundle;
@@ -14,6 +15,8 @@ import io.fenceline.guard.internal.shm.WakeFutex;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -41,6 +44,9 @@ final class SharedSlots implements Slots, AutoCloseable {
 
   /** Those of all that the core has not been given yet. */
   private final Queue<Slot> undiscovered = new ConcurrentLinkedQueue<>();
+
+  /** Those that the core has been given, by their ids. */
+  private final Map<Long, Filled> given = new HashMap<>();
 
   private final AtomicBoolean fdStoreIsStale = new AtomicBoolean(true);
   private volatile String listenerError = "";
@@ -105,27 +111,55 @@ final class SharedSlots implements Slots, AutoCloseable {
   @Override
   public List<Found> discover() {
     List<Found> found = new ArrayList<>();
+    List<Slot> lanes = new ArrayList<>();
     for (Slot slot : List.copyOf(undiscovered)) {
       // In this order, since a guard may fill its slot in and then exit.
       boolean exited = slot.hasExited();
       if (AgentSlot.isFilledIn(slot.shared.memory())) {
         undiscovered.remove(slot);
-        read(slot, found);
+        if (AgentSlot.isLane(slot.shared.memory())) {
+          lanes.add(slot);
+        } else {
+          read(slot, found);
+        }
       } else if (exited) {
         undiscovered.remove(slot);
         slot.remove();
       }
     }
+    lanes.sort(Comparator.comparingInt(Slot::laneNumber));
+    lanes.forEach(this::addLane);
     updateFdStore();
     return found;
+  }
+
+  private void addLane(Slot lane) {
+    Memory memory = lane.shared.memory();
+    Filled owner = given.get(AgentSlot.slotOf(memory));
+    try {
+      if (owner == null) {
+        throw new DamagedFileException("its slot has gone");
+      }
+      owner.slot.addLane(memory, lane.shared::length, lane.id);
+      Slot replaced = owner.home.lanes.put(lane.laneNumber(), lane);
+      if (replaced != null) {
+        replaced.remove();
+      }
+    } catch (DamagedFileException e) {
+      LOG.info("Dropping a lane: {}", e.getMessage());
+      lane.remove();
+    }
   }
 
   private void read(Slot slot, List<Found> found) {
     try {
       SharedMemory shared = slot.shared;
+      shared.memory().compareAndSetLong(SlotLayout.LANE_KEY, 0, ids.nextLong());
       var contents =
           new AgentSlot(shared.memory(), shared::length, slot.id, generationFile.generation());
-      found.add(new Filled(slot, contents));
+      Filled filled = new Filled(slot, contents);
+      found.add(filled);
+      given.put(slot.id, filled);
     } catch (IOException e) {
       LOG.info("Dropping a slot: {}", e.getMessage());
       if (!(e instanceof DamagedFileException)) {
@@ -166,6 +200,9 @@ final class SharedSlots implements Slots, AutoCloseable {
     final Descriptor handle;
     final WakeFutex futex;
 
+    /** Its side lanes, by their numbers. */
+    final Map<Integer, Slot> lanes = new HashMap<>();
+
     Slot(long id, Descriptor source) throws IOException {
       this.id = id;
       shared = new SharedMemory(source.reopen(Access.WRITE), SlotLayout.MAPPED_BYTES, true);
@@ -184,7 +221,14 @@ final class SharedSlots implements Slots, AutoCloseable {
       return shared.descriptor().tryLock();
     }
 
+    int laneNumber() {
+      return AgentSlot.numberOf(shared.memory(), id);
+    }
+
     void remove() {
+      lanes.values().forEach(Slot::remove);
+      lanes.clear();
+      given.remove(id);
       GenerationFile.dismiss(shared.memory());
       all.remove(this);
       fdStoreIsStale.set(true);

@@ -37,6 +37,25 @@ class FrozenWorkerIT extends OnLiveHost {
     await().until(() -> log.components().isEmpty());
   }
 
+  @Test
+  void soIsOneInASideLaneThatTheNextAgentHasTakenOver() throws Exception {
+    Worker worker = host.worker("w").leased();
+    int component = log.component("w");
+    assertThat(worker.ask("lanes")).isEqualTo("ok");
+    host.agent().halt();
+    host.startAgent();
+    assertThat(host.agent().awaitServing(LiveHost.PATIENCE)).isTrue();
+    await().until(() -> worker.leased().ask("begin " + log.ticket(1)).equals("ok"));
+    worker.signal("STOP");
+
+    long held = log.revoke(1);
+    awaitOutcome(component, log.revoke(2), Outcome.BARRED);
+    assertThat(log.outcome(component, held) == Outcome.PENDING || !worker.process.isAlive())
+        .isTrue();
+    assertThat(worker.process.waitFor()).isEqualTo(KILLED);
+    await().until(() -> log.components().isEmpty());
+  }
+
   /** Nobody on the host can hear of a revoke, so the kill may need no process to run. */
   @Test
   void workerStoppedInsideAnEffectIsDeadByTheBoundThoughItsAgentIsSilentToo() throws Exception {

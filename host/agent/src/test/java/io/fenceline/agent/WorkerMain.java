@@ -14,6 +14,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.net.UnixDomainSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.channels.SocketChannel;
@@ -78,6 +80,7 @@ public final class WorkerMain {
       case "last" ->
           sendAndExit(Ticket.parse(words[1]), Path.of(words[2]), Boolean.parseBoolean(words[3]));
       case "spin" -> spin(Ticket.parse(words[1]));
+      case "lanes" -> growLanes();
       case "end" -> permit.close();
       case "hang" -> guard.run(Ticket.parse(words[1]), _ -> hang());
       case "stress" -> {
@@ -89,7 +92,25 @@ public final class WorkerMain {
     return "ok";
   }
 
-  /** Runs effects fast enough to be given a side lane. */
+  /** As contention would, which a starved machine may never show. */
+  private void growLanes() {
+    try {
+      Object lanes = guard;
+      for (String name : new String[] {"guardThread", "current", "sideLanes"}) {
+        Field field = lanes.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        lanes = field.get(lanes);
+      }
+      Method grow = lanes.getClass().getDeclaredMethod("tryAdd");
+      grow.setAccessible(true);
+      for (int added = 0; added < 2; ) {
+        added += (boolean) grow.invoke(lanes) ? 1 : 0;
+      }
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+
   private void spin(Ticket ticket) throws Refused {
     for (int i = 0; i < 200_000; i++) {
       guard.run(ticket, _ -> {});

@@ -22,6 +22,7 @@ final class Attachment implements AutoCloseable {
   final Table table;
   final WakeFutex futex;
   final GuardCore core;
+  final SideLanes sideLanes;
 
   private final GuardMapping mapping;
   private final KernelTimer timer;
@@ -52,6 +53,7 @@ final class Attachment implements AutoCloseable {
             options);
 
     core = new GuardCore(table, slot, timer, options.clock(), options.abortLead(), HOOKS);
+    sideLanes = new SideLanes(core, mapping.directory(), options.clock());
   }
 
   static Attachment open(GuardOptions options) throws IOException {
@@ -78,6 +80,7 @@ final class Attachment implements AutoCloseable {
   /** Only once the core is drained. */
   @Override
   public void close() {
+    sideLanes.close();
     timer.close();
     mapping.close();
   }

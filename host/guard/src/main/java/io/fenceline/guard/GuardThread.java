@@ -124,6 +124,7 @@ final class GuardThread implements Runnable {
     long wakeCount = attachment.futex.wakeCount();
     long sleepNanos = attachment.core.wake();
     onWake.run();
+    attachment.sideLanes.growIfWanted();
     long now = System.nanoTime();
     if (now - lookedAtNanos >= LinkTimings.MAX_SLEEP_NANOS) {
       lookedAtNanos = now;

@@ -18,7 +18,9 @@ import io.fenceline.sim.Host.TableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
@@ -37,6 +39,7 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
   final AgentCore core;
   private final Connections connections;
   private final List<SlotFile> opened = new ArrayList<>();
+  private final Map<Long, AgentSlot> byId = new HashMap<>();
   private long timerNanos = Long.MAX_VALUE;
   private long downNanos;
 
@@ -111,14 +114,29 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
       try {
         if (!opened.contains(slot)) {
           long generation = table.table().generation();
-          found.add(new Opened(slot, slot.open(generation)));
+          AgentSlot contents = slot.open(generation);
+          found.add(new Opened(slot, contents));
+          byId.put(slot.id(), contents);
           opened.add(slot);
         }
       } catch (IOException _) {
         host.slots.remove(slot);
       }
     }
+    List.copyOf(host.lanes).stream().filter(lane -> !opened.contains(lane)).forEach(this::addLane);
     return found;
+  }
+
+  private void addLane(SlotFile lane) {
+    opened.add(lane);
+    AgentSlot owner = byId.get(AgentSlot.slotOf(lane.memory()));
+    try {
+      if (owner != null) {
+        owner.addLane(lane.memory(), lane.length()::get, lane.id());
+      }
+    } catch (IOException _) {
+      host.lanes.remove(lane);
+    }
   }
 
   private TableWriter openTable() throws IOException {

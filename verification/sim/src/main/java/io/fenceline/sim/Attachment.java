@@ -8,11 +8,14 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.internal.core.GuardCore;
 import io.fenceline.guard.internal.core.GuardSlot;
 import io.fenceline.guard.internal.core.KillTimer;
+import io.fenceline.guard.internal.core.OfferedLane;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.sim.Host.SlotFile;
 import io.fenceline.sim.Host.TableFile;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a component: the product's guard core, its thread and its kernel timer. */
 final class Attachment implements Program.Onlooker {
@@ -41,6 +44,10 @@ final class Attachment implements Program.Onlooker {
   private long recordedAtResume = NOT_RESUMED;
   private int sleeps;
   private boolean signalled;
+  private @Nullable OfferedLane offered;
+
+  /** The file that was last offered as a lane, or else the slot. */
+  SlotFile newestLane;
 
   Attachment(String name, Worker worker, TableFile file, Timeline time) throws IOException {
     this.name = name;
@@ -62,7 +69,22 @@ final class Attachment implements Program.Onlooker {
             hook -> program.after(0, hook));
     program.onlookers.add(this);
     worker.host.slots.add(slot);
+    newestLane = slot;
     signal();
+  }
+
+  /** Asks for a side lane, which new effects use once the agent has taken it. */
+  void offerLane() {
+    if (offered == null && core.sideLanes() < 3) {
+      SlotFile lane = SlotFile.create(time.random.nextLong(), program, () -> {});
+      try {
+        offered = new OfferedLane(core, lane.memory(), (_, _) -> {}, lane::lengthen, lane.id());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      worker.host.lanes.add(lane);
+      newestLane = lane;
+    }
   }
 
   /** Notes what the guard can see, just before it is called. Returns the table's position. */
@@ -114,6 +136,11 @@ final class Attachment implements Program.Onlooker {
       return;
     }
     long beganNanos = time.now();
+    OfferedLane lane = offered;
+    if (lane != null && lane.isTaken()) {
+      core.addLane(lane, new Timer());
+      offered = null;
+    }
     look();
     long sleepNanos = core.isRetired() ? core.sweep() : core.wake();
     if (core.isRetired()) {

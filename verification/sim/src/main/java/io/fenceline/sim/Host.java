@@ -43,6 +43,7 @@ final class Host {
 
   final Machine machine;
   final List<SlotFile> slots = new ArrayList<>();
+  final List<SlotFile> lanes = new ArrayList<>();
   final List<Worker> workers = new ArrayList<>();
   @Nullable TableFile table;
 

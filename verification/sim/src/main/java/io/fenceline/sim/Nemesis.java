@@ -293,6 +293,7 @@ final class Nemesis {
     if (slot != null && !world.client.jobs.isEmpty() && worker.program.awake()) {
       Client.Job job = world.client.jobs.getLast();
       worker.program.run(() -> worker.keepBusy(job));
+      worker.program.run(worker::askForLane);
       putBack(worker.host, slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
       worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
       worker.program.pause(time.chance(0.5) ? nanos : 0);
@@ -302,7 +303,9 @@ final class Nemesis {
 
   private void loseFile(Host host) {
     host.damaged();
-    if (host.slots.isEmpty() || time.chance(0.3)) {
+    if (!host.lanes.isEmpty() && time.chance(0.5)) {
+      host.lanes.remove(time.pick(host.lanes));
+    } else if (host.slots.isEmpty() || time.chance(0.3)) {
       host.table = null;
     } else {
       host.slots.remove(time.pick(host.slots));

@@ -101,9 +101,16 @@ final class Worker {
     }
   }
 
-  /** Its guard's slot, if it has one. */
+  /** As when its threads wait for each other. Only on its own thread. */
+  void askForLane() {
+    if (current != null) {
+      current.offerLane();
+    }
+  }
+
+  /** Where its guard shows new effects, if it has a guard. */
   Host.@Nullable SlotFile slot() {
-    return current == null ? null : current.slot;
+    return current == null ? null : current.newestLane;
   }
 
   /** Whether its guard would let a valid job through. */

@@ -137,7 +137,7 @@ final class GuardState {
         boolean exited = checkForExit(file, limits.nowNanos());
         gone = slot.released() ? Cause.CAUSE_RELEASED : exited ? Cause.CAUSE_EXITED : gone;
       }
-      anyOpen = slot.entriesUsed() > 0;
+      anyOpen = slot.isAnyOpen();
       holds.dropEnded(slot);
       killDeadline.read(slot);
       readAnswers(slot, table);
@@ -400,7 +400,7 @@ final class GuardState {
    */
   boolean addOpenCells(Set<Integer> cells) {
     return withSlot(slot -> {
-      for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
+      for (int i = slot.lastUsed(); i >= 0; i = slot.previous(i)) {
         AgentSlot.Entry entry = slot.entry(i);
         if (entry != null) {
           cells.add(entry.grant());

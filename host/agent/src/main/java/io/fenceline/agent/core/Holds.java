@@ -73,7 +73,7 @@ final class Holds {
      * Skips for good the entries that have closed, so each is passed once however often it runs.
      */
     boolean isOpen(AgentSlot slot, int[] marks) throws DamagedFileException {
-      for (high = Math.min(high, slot.entriesUsed() - 1); high >= low; high--) {
+      for (high = slot.usedBefore(high + 1); high >= low; high = slot.previous(high)) {
         AgentSlot.Entry entry = slot.entry(high);
         if (entry != null && marks[high] == markOf(entry) && isOn(entry)) {
           return true;
@@ -155,7 +155,7 @@ final class Holds {
   private @Nullable Map<Integer, Span> findStale(AgentSlot slot, Table table, Changes changes)
       throws DamagedFileException {
     Map<Integer, Span> stale = null;
-    for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
+    for (int i = slot.lastUsed(); i >= 0; i = slot.previous(i)) {
       int grant = slot.grant(i);
       boolean wide = grant == SlotLayout.EVERY_GRANT;
       AgentSlot.Entry entry =
@@ -194,7 +194,8 @@ final class Holds {
   /** A guard that slept from a hold until its lift rightly goes on, and nothing waits for that. */
   private void unmarkLifted(AgentSlot slot, Table table) throws DamagedFileException {
     for (int i = liftable.nextSetBit(0); i >= 0; i = liftable.nextSetBit(i + 1)) {
-      AgentSlot.Entry entry = i < Math.min(marks.length, slot.entriesUsed()) ? slot.entry(i) : null;
+      AgentSlot.Entry entry =
+          i < marks.length && slot.usedBefore(i + 1) == i ? slot.entry(i) : null;
       if (entry == null || marks[i] != markOf(entry)) {
         liftable.clear(i);
       } else if (verdict(entry, table) == Table.Verdict.CURRENT) {
@@ -222,7 +223,7 @@ final class Holds {
     slot.shown();
     unmarkLifted(slot, table);
     Span all = new Span(ANY_CELL);
-    for (int i = slot.entriesUsed() - 1; i >= 0; i--) {
+    for (int i = slot.lastUsed(); i >= 0; i = slot.previous(i)) {
       AgentSlot.Entry entry = slot.entry(i);
       if (entry != null && markIfStale(i, entry, table)) {
         all.include(i);

@@ -40,7 +40,7 @@ final class OpenGrants {
 
   private static CellFilter filterOf(AgentSlot slot, int used) throws DamagedFileException {
     CellFilter filter = new CellFilter(used);
-    for (int i = 0; i < used; i++) {
+    for (int i = slot.lastUsed(); i >= 0; i = slot.previous(i)) {
       filter.add(slot.grant(i));
     }
     return filter;

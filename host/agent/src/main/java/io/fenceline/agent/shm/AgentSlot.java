@@ -4,16 +4,19 @@ import io.fenceline.base.Texts;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
 import io.fenceline.guard.internal.shm.DamagedFileException;
-import io.fenceline.guard.internal.shm.PageCounts;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The agent's side of a guard's slot. It can answer, and has no way to acknowledge. */
+/**
+ * The agent's side of a guard's slot, with its side lanes. It can answer, and has no way to
+ * acknowledge. The side lanes' entries are numbered after all those that the slot itself can have.
+ */
 public final class AgentSlot {
   /** A ticket that the guard shows as open. */
   public record Entry(int grant, int app, int stamp) {}
@@ -22,12 +25,15 @@ public final class AgentSlot {
   private static final long MAX_MILLIS = 1L << 40;
 
   private final Memory memory;
-  private final LongSupplier length;
+  private final AgentEntries first;
   private final long id;
   private final List<String> texts;
   private final boolean isRevised;
   private final boolean knowsHolds;
-  private long shown;
+  private AgentEntries[] sides = {};
+
+  /** For each count of those, the word by which the guard would name them. */
+  private final long[] lanesWords = new long[SlotLayout.MAX_SIDE_LANES + 1];
 
   /** The supplier gives the length of the slot's file. */
   public AgentSlot(Memory memory, LongSupplier length, long id, long generation)
@@ -36,10 +42,9 @@ public final class AgentSlot {
     long revision = CheckedWords.read(memory, SlotLayout.REVISION, id, Integer.MAX_VALUE);
     isRevised = revision >= 1;
     knowsHolds = revision >= 2;
-    if (length.getAsLong() < SlotLayout.entry(maxEntries())) {
-      throw new DamagedFileException("the slot is shorter than its entries");
-    }
-    this.length = length;
+    first =
+        new AgentEntries(
+            memory, length, id, isRevised ? SlotLayout.MAX_ENTRIES : SlotLayout.MAX_OPEN_TICKETS);
     this.memory = memory;
     this.id = id;
     byte[] raw = SlotLayout.rawTexts(memory);
@@ -56,8 +61,50 @@ public final class AgentSlot {
     CheckedWords.write(memory, SlotLayout.AGENT_REVISION, id, SlotLayout.LATEST_REVISION);
   }
 
-  private int maxEntries() {
-    return isRevised ? SlotLayout.MAX_ENTRIES : SlotLayout.MAX_OPEN_TICKETS;
+  /** Whether a guard has filled this in as a side lane, and not as a slot. */
+  public static boolean isLane(Memory memory) {
+    return SlotLayout.LANE_FORMAT.matches(memory);
+  }
+
+  /** The id of the slot that a side lane says it belongs to. */
+  public static long slotOf(Memory lane) {
+    return CheckedWords.get(lane, SlotLayout.LANE_OF);
+  }
+
+  /** A side lane's place among its slot's, or -1 if that is damaged. */
+  public static int numberOf(Memory lane, long laneId) {
+    return (int)
+        CheckedWords.read(lane, SlotLayout.LANE_NUMBER, laneId, SlotLayout.MAX_SIDE_LANES - 1);
+  }
+
+  /**
+   * Reads that side lane too from now on. Give them in the order of their numbers. It may take the
+   * place of the last one, if the guard has given that up unused.
+   */
+  public void addLane(Memory lane, LongSupplier length, long laneId) throws DamagedFileException {
+    int number = numberOf(lane, laneId);
+    boolean replaces = number == sides.length - 1 && number >= SlotLayout.lanesIn(lanesWord());
+    if ((number != sides.length && !replaces)
+        || CheckedWords.get(lane, SlotLayout.BINDING)
+            != SlotLayout.laneBinding(memory, laneId, number)) {
+      throw new DamagedFileException("the lane is damaged, or is not its slot's next");
+    }
+    AgentEntries entries = new AgentEntries(lane, length, laneId, SlotLayout.LANE_ENTRIES);
+    sides = Arrays.copyOf(sides, number + 1);
+    sides[number] = entries;
+    lanesWords[number + 1] = SlotLayout.lanesWord(lanesWords[number], laneId);
+    CheckedWords.write(lane, SlotLayout.AGENT_REVISION, laneId, SlotLayout.LATEST_REVISION);
+  }
+
+  private long lanesWord() throws DamagedFileException {
+    return read(SlotLayout.RELEASED, CheckedWords.MAX_VALUE) / 2;
+  }
+
+  private void requireLanes(long word) throws DamagedFileException {
+    int count = SlotLayout.lanesIn(word);
+    if (count > sides.length || word != lanesWords[count]) {
+      throw new DamagedFileException("one of the slot's lanes is missing");
+    }
   }
 
   /** Whether the guard has written its part, which ends with the first word. */
@@ -111,9 +158,14 @@ public final class AgentSlot {
     return read(SlotLayout.ASKED_AT, MAX_MILLIS);
   }
 
-  /** When its kill timer fires, on that clock, or 0 if it is not armed. */
+  /** When its first kill timer fires, on that clock, or 0 if none is armed. */
   public long killAtMillis() throws DamagedFileException {
-    return read(SlotLayout.KILL_AT, MAX_MILLIS);
+    long earliest = read(SlotLayout.KILL_AT, MAX_MILLIS);
+    for (AgentEntries side : sides) {
+      long millis = side.read(SlotLayout.KILL_AT, MAX_MILLIS);
+      earliest = millis > 0 && (earliest == 0 || millis < earliest) ? millis : earliest;
+    }
+    return earliest;
   }
 
   /**
@@ -123,16 +175,12 @@ public final class AgentSlot {
    *     back
    */
   public long shown() throws DamagedFileException {
-    return requireShown(0);
-  }
-
-  private long requireShown(long least) throws DamagedFileException {
-    long now = read(SlotLayout.SHOWN, CheckedWords.MAX_VALUE);
-    if (now < Math.max(least, shown) || PageCounts.anyLost(memory, id, entriesUsed())) {
-      throw new DamagedFileException("the slot has lost an effect that it showed");
+    long count = first.shown();
+    for (AgentEntries side : sides) {
+      long own = side.shown();
+      count = (count + (own & ~1)) | (own & 1);
     }
-    shown = now;
-    return now;
+    return count;
   }
 
   /**
@@ -141,9 +189,13 @@ public final class AgentSlot {
    * @return false if that holds only as far as the guard had acknowledged before this call
    */
   public boolean isComplete() throws DamagedFileException {
-    long bytes = length.getAsLong();
-    requireShown(SlotLayout.leastShown(bytes));
-    return SlotLayout.isExact(bytes);
+    // Before the slot's own count, which shows whether this word has gone back.
+    requireLanes(lanesWord());
+    boolean complete = first.isComplete();
+    for (AgentEntries side : sides) {
+      complete &= side.isComplete();
+    }
+    return complete;
   }
 
   /** Whether the component waits to hear of any revoke. */
@@ -152,7 +204,9 @@ public final class AgentSlot {
   }
 
   public boolean released() throws DamagedFileException {
-    return read(SlotLayout.RELEASED, 1) == 1;
+    long word = read(SlotLayout.RELEASED, CheckedWords.MAX_VALUE);
+    requireLanes(word / 2);
+    return word % 2 == 1;
   }
 
   /** The table cell that the guard last found damaged. */
@@ -161,9 +215,59 @@ public final class AgentSlot {
     return cell == SlotLayout.NO_SUSPECT ? OptionalInt.empty() : OptionalInt.of((int) cell);
   }
 
-  /** Every entry from this index on is free. */
+  /** How many entries a walk from {@link #lastUsed} comes to. Some of them may be free. */
   public int entriesUsed() throws DamagedFileException {
-    return (int) read(SlotLayout.ENTRIES_USED, maxEntries());
+    int used = first.used();
+    for (AgentEntries side : sides) {
+      used += side.used();
+    }
+    return used;
+  }
+
+  /**
+   * False only if nothing was open at one moment. The lanes are read in turn, and meanwhile an
+   * effect in one may start another, in a lane that has been read, and end.
+   */
+  public boolean isAnyOpen() throws DamagedFileException {
+    if (sides.length == 0) {
+      return first.used() > 0;
+    }
+    long before = shown();
+    return entriesUsed() > 0 || shown() != before;
+  }
+
+  /** The last entry that may be in use, or -1. */
+  public int lastUsed() throws DamagedFileException {
+    return usedBefore(Integer.MAX_VALUE);
+  }
+
+  /** The last entry before that one which may be in use, or -1. */
+  public int usedBefore(int index) throws DamagedFileException {
+    for (int number = sides.length - 1; number >= 0; number--) {
+      int start = SlotLayout.MAX_ENTRIES + number * SlotLayout.LANE_ENTRIES;
+      int used = index > start ? sides[number].used() : 0;
+      if (used > 0) {
+        return Math.min(index, start + used) - 1;
+      }
+    }
+    return Math.min(index, first.used()) - 1;
+  }
+
+  /** The next step of a walk from {@link #lastUsed}. It reads the slot only between two lanes. */
+  public int previous(int index) throws DamagedFileException {
+    return within(index) > 0 || index == 0 ? index - 1 : usedBefore(index);
+  }
+
+  private AgentEntries laneOf(int index) {
+    return index < SlotLayout.MAX_ENTRIES
+        ? first
+        : sides[(index - SlotLayout.MAX_ENTRIES) / SlotLayout.LANE_ENTRIES];
+  }
+
+  private static int within(int index) {
+    return index < SlotLayout.MAX_ENTRIES
+        ? index
+        : (index - SlotLayout.MAX_ENTRIES) % SlotLayout.LANE_ENTRIES;
   }
 
   /**
@@ -171,20 +275,12 @@ public final class AgentSlot {
    * possible only if the first has closed and the second will be checked after this call began.
    */
   public @Nullable Entry entry(int index) throws DamagedFileException {
-    long offset = SlotLayout.entry(index);
-    int grant = grant(index);
-    if (grant < 0) {
-      return null;
-    }
-    return new Entry(
-        grant,
-        (int) read(offset + 8, Integer.MAX_VALUE),
-        (int) read(offset + 16, Integer.MAX_VALUE));
+    return laneOf(index).entry(within(index));
   }
 
   /** An entry's grant alone, or -1 if it is free. */
   public int grant(int index) throws DamagedFileException {
-    return (int) (read(SlotLayout.entry(index), 1L << 31) - 1);
+    return laneOf(index).grant(within(index));
   }
 
   /** From the next fence on, the guard starts nothing on a table that is older than this. */
@@ -200,10 +296,6 @@ public final class AgentSlot {
   }
 
   private long read(long offset, long max) throws DamagedFileException {
-    long value = CheckedWords.read(memory, offset, id, max);
-    if (value < 0) {
-      throw new DamagedFileException("the slot is damaged at byte " + offset);
-    }
-    return value;
+    return first.read(offset, max);
   }
 }

@@ -19,9 +19,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** What an empty effect on a hot grant costs, on one thread and on eight. */
+/** What an empty effect costs, on one thread and on as many as the property "threads" says. */
 public final class EffectsBench {
-  private static final int THREADS = 8;
+  private static final int THREADS = Integer.getInteger("threads", 4);
   private static final int PASSES = 5;
   private static final long PASS_NANOS = 300_000_000;
   private static final int BATCH = 1_000;
@@ -37,7 +37,7 @@ public final class EffectsBench {
     OVERLAPPED,
     RECEIVER,
     CHECK,
-    /** No guard: shows what the machine lets eight threads do. */
+    /** No guard: shows what the machine lets the threads do. */
     CLOCK
   }
 
@@ -52,7 +52,7 @@ public final class EffectsBench {
         Callable<Double> work = () -> rate(guard, ticket, kind);
         double one = medianRate(platform, 1, work);
         System.out.printf(
-            "%-10s %4.0f ns; %d threads do %.1f times as many, and virtual ones %.1f%n",
+            "%-10s %4.0f ns; %d threads do %.2f times as many, and virtual ones %.1f%n",
             kind,
             1e9 / one,
             THREADS,
@@ -75,7 +75,7 @@ public final class EffectsBench {
   private static double medianRate(ExecutorService pool, int threads, Callable<Double> work)
       throws Exception {
     double[] rates = new double[PASSES];
-    for (int pass = -2; pass < PASSES; pass++) {
+    for (int pass = -4; pass < PASSES; pass++) {
       List<Future<Double>> running = new ArrayList<>();
       for (int i = 0; i < threads; i++) {
         running.add(pool.submit(work));

@@ -1,13 +1,16 @@
 package io.fenceline.guard.internal.core;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.base.Clock;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.internal.shm.Table;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * A guard's lease from its agent: read the clock, ask, and count the answer from that reading. One
- * thread at a time asks and takes answers, and any thread may look.
+ * thread at a time asks. Any thread may take the answer, and none waits for another.
  */
 final class GuardLease {
   /** Far enough in the past that no subtraction overflows. */
@@ -15,16 +18,17 @@ final class GuardLease {
 
   private static final long ANSWER_POLL_NANOS = 50_000_000;
 
+  private record Request(long serial, long atNanos) {}
+
+  /** What all answers up to that request's have given. */
+  private record Held(Request request, long endNanos, long position) {}
+
   private final GuardSlot slot;
   private final Clock clock;
 
-  private volatile long serial;
-  private long askedAtNanos = NEVER;
-  private volatile boolean awaitingAnswer;
-  private volatile long endNanos = NEVER;
-  private volatile long renewedAtNanos = NEVER;
-  private volatile long position;
-  private volatile long grantedSerial;
+  private final AtomicReference<Held> held =
+      new AtomicReference<>(new Held(new Request(0, NEVER), NEVER, 0));
+  private volatile Request asked = new Request(0, NEVER);
   private final AtomicLong recalledSerial = new AtomicLong();
 
   GuardLease(GuardSlot slot, Clock clock) {
@@ -32,8 +36,12 @@ final class GuardLease {
     this.clock = clock;
   }
 
+  private Held held() {
+    return requireNonNull(held.get());
+  }
+
   long endNanos() {
-    return endNanos;
+    return held().endNanos;
   }
 
   /**
@@ -41,11 +49,11 @@ final class GuardLease {
    */
   boolean fits(Table table) {
     // Each is read before the table, since both may rise meanwhile.
-    long least = Math.max(position, slot.scannedPosition());
+    long least = Math.max(held().position, slot.scannedPosition());
     long seen = slot.acknowledged();
     return seen >= 0
         && Math.max(least, seen) <= table.position()
-        && serial <= table.leaseSerial()
+        && asked.serial <= table.leaseSerial()
         && recalledSerial.get() <= table.recalledSerial();
   }
 
@@ -55,55 +63,57 @@ final class GuardLease {
     if (recalled > recalledSerial.get()) {
       recalledSerial.accumulateAndGet(recalled, Math::max);
     }
-    return grantedSerial <= recalledSerial.get();
+    return held().request.serial <= recalledSerial.get();
   }
 
   /** Whether the agent that recalled it has stopped waiting for the effects that are open. */
   boolean isFinallyRecalled(Table table) {
-    return grantedSerial <= table.finallyRecalledSerial();
+    return held().request.serial <= table.finallyRecalledSerial();
   }
 
   boolean hasAnswer() {
-    return awaitingAnswer && slot.answerNanos(serial) >= 0;
+    long serial = asked.serial;
+    return serial > held().request.serial && slot.answerNanos(serial) >= 0;
   }
 
   /** When the last request that was granted was made. */
   long renewedAtNanos() {
-    return renewedAtNanos;
+    return held().request.atNanos;
   }
 
   /** When an effect that starts from now on may first need aborting, on this lease or the next. */
   long nextAbortNanos(long abortLeadNanos, long nowNanos) {
-    if (endNanos - abortLeadNanos > nowNanos) {
-      return endNanos - abortLeadNanos;
+    Held now = held();
+    Request last = asked;
+    if (now.endNanos - abortLeadNanos > nowNanos) {
+      return now.endNanos - abortLeadNanos;
     }
     boolean answerMayCount =
-        awaitingAnswer && nowNanos - askedAtNanos < LeaseTerms.MAX_LEASE_MILLIS * 1_000_000L;
+        last.serial > now.request.serial
+            && nowNanos - last.atNanos < LeaseTerms.MAX_LEASE_MILLIS * 1_000_000L;
     return answerMayCount ? nowNanos + ANSWER_POLL_NANOS : Long.MAX_VALUE;
   }
 
   void askIfOffered(long offeredSerial) {
-    if (offeredSerial > serial) {
-      serial = offeredSerial;
-      askedAtNanos = clock.bootNanos();
-      awaitingAnswer = true;
-      slot.ask(serial, askedAtNanos);
+    if (offeredSerial > asked.serial) {
+      Request next = new Request(offeredSerial, clock.bootNanos());
+      asked = next;
+      slot.ask(next.serial, next.atNanos);
     }
   }
 
-  /** Takes the answer if there is one, and says whether it made the lease longer. */
-  boolean takeAnswer() {
-    long leftNanos = awaitingAnswer ? slot.answerNanos(serial) : -1;
-    long answerPosition = leftNanos < 0 ? -1 : slot.answerPosition();
-    if (answerPosition < 0) {
-      return false;
+  /** Takes the answer, if there is one. */
+  void takeAnswer() {
+    Request last = asked;
+    for (Held before = held(); last.serial > before.request.serial; before = held()) {
+      long leftNanos = slot.answerNanos(last.serial);
+      long answerPosition = leftNanos < 0 ? -1 : slot.answerPosition();
+      if (answerPosition < 0) {
+        return;
+      }
+      long endNanos = Math.max(before.endNanos, last.atNanos + leftNanos);
+      held.compareAndSet(
+          before, new Held(last, endNanos, Math.max(before.position, answerPosition)));
     }
-    renewedAtNanos = askedAtNanos;
-    position = Math.max(position, answerPosition);
-    long before = endNanos;
-    endNanos = Math.max(endNanos, askedAtNanos + leftNanos);
-    grantedSerial = serial;
-    awaitingAnswer = false;
-    return endNanos > before;
   }
 }

@@ -40,6 +40,13 @@ public final class KernelTimer implements KillTimer, AutoCloseable {
     this.clock = clock;
   }
 
+  /** One that cannot fail later for want of a timer. */
+  public static KernelTimer createNow(Clock clock) {
+    KernelTimer timer = new KernelTimer(clock);
+    timer.id = create();
+    return timer;
+  }
+
   /** Throws unless such a timer would end this process. */
   public static void checkUsable() {
     if (ProcessHandle.current().pid() == 1) {

@@ -57,12 +57,12 @@ public final class Origin {
   }
 
   /**
-   * Where that core's slot shows their tickets. The caller holds the lane's monitor.
+   * Where those lanes show their tickets.
    *
    * @param options those of the new effect. A commit or a send also works for the direct effects
    *     around it, which would otherwise fill the guard and leave none of them room to finish.
    */
-  static Map<Ticket, Integer> entriesIn(GuardCore core, EffectOptions options) {
+  static Map<Ticket, Integer> entriesIn(List<Lane> lanes, EffectOptions options) {
     NestedPermit around = NestedPermit.current();
     List<OpenEffect> lenders = new ArrayList<>(entered());
     if (around != null && options.enforcement() == Enforcement.RECEIVER) {
@@ -71,7 +71,7 @@ public final class Origin {
     Map<Ticket, Integer> entries = new HashMap<>();
     for (OpenEffect effect : lenders) {
       for (int i = 0;
-          core.equals(effect.core) && !effect.closed && i < effect.tickets.size();
+          lanes.contains(effect.lane) && !effect.closed && i < effect.tickets.size();
           i++) {
         entries.put(effect.tickets.get(i), effect.entries[i]);
       }

@@ -37,9 +37,28 @@ public final class SlotLayout {
 
   /**
    * Revision 1 has the pages' counts, the entries that they take, and the guard's times. A guard of
-   * revision 2 knows holds.
+   * revision 2 knows holds, and one of revision 3 may have side lanes.
    */
-  public static final int LATEST_REVISION = 2;
+  public static final int LATEST_REVISION = 3;
+
+  /**
+   * A side lane: a file of its own with more entries of one slot, so that threads need not share a
+   * lock. Of a slot's words, it has those of the entries, their count and the kill timer.
+   */
+  public static final Format LANE_FORMAT = new Format("lane", 0x4e4c4c46, 1);
+
+  public static final int FIRST_REVISION_WITH_LANES = 3;
+  public static final int MAX_SIDE_LANES = 16;
+
+  /** What fits into a side lane's one page. */
+  public static final int LANE_ENTRIES = 128;
+
+  /** A number that only a slot's guard and agent can read, so that no other adds a lane to it. */
+  public static final long LANE_KEY = 32;
+
+  // A side lane names its slot's id, and its own place among that slot's side lanes.
+  public static final long LANE_OF = 16;
+  public static final long LANE_NUMBER = 24;
 
   /** Ties the slot to its id, its table's generation and its texts. */
   public static final long BINDING = 8;
@@ -48,7 +67,13 @@ public final class SlotLayout {
   public static final long ACKNOWLEDGED = 64;
   public static final long ASKED = 72;
   public static final long ENTRIES_USED = 80;
+
+  /**
+   * Twice the slot's {@link #lanesWord}, and one more once the guard has been released. An agent
+   * that knows no lanes reads this before each report, and takes more than 1 for damage.
+   */
   public static final long RELEASED = 88;
+
   public static final long SUSPECT = 96;
 
   /** How many effects the guard has shown. The length of the file holds a copy. */
@@ -145,6 +170,24 @@ public final class SlotLayout {
 
   public static long binding(long id, long generation, byte[] rawTexts) {
     return CheckedWords.hash(CheckedWords.hash(id, generation), Arrays.hashCode(rawTexts));
+  }
+
+  public static boolean agentKnowsLanes(Memory memory, long id) {
+    return CheckedWords.read(memory, AGENT_REVISION, id, Integer.MAX_VALUE)
+        >= FIRST_REVISION_WITH_LANES;
+  }
+
+  public static long laneBinding(Memory slot, long laneId, long number) {
+    return CheckedWords.hash(CheckedWords.hash(laneId, CheckedWords.get(slot, LANE_KEY)), number);
+  }
+
+  /** Names a slot's side lanes by their count and a digest, given the word for all but the last. */
+  public static long lanesWord(long before, long laneId) {
+    return (CheckedWords.hash(before, laneId) >>> 25) << Byte.SIZE | (lanesIn(before) + 1);
+  }
+
+  public static int lanesIn(long lanesWord) {
+    return (int) lanesWord & 0xff;
   }
 
   /** The length of a slot's file that records that count of shown effects. */

@@ -13,7 +13,7 @@
  */
 
 bool revoked;   /* the key's grant */
-bool open;      /* an effect that needs that grant */
+bool writing;   /* an effect that needs that grant */
 bool stored;    /* a value under the key */
 bool destroyed;
 
@@ -23,9 +23,9 @@ active proctype Writer() {
 #ifdef CHECK_ONLY_WHEN_ENCRYPTING
      stored = true
 #else
-     open = true;
+     writing = true;
      if :: !revoked -> stored = true :: else fi;
-     open = false
+     writing = false
 #endif
   :: stored -> stored = false /* it is rewritten or purged */
   od
@@ -40,7 +40,7 @@ active proctype Counter() {
   revoked;
 #endif
 #ifndef COUNT_AT_ONCE
-  !open;
+  !writing;
 #endif
   !stored;
   destroyed = true

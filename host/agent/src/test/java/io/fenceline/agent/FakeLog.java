@@ -18,6 +18,7 @@ import io.fenceline.protocol.pb.Renew;
 import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.Silence;
+import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class FakeLog {
   private boolean guardsUpgraded;
   private boolean sendsTicketKey;
   private List<Integer> stillOpen = List.of();
+  private List<TablePart> table = List.of();
 
   public FakeLog(Clock clock, int leaseMillis, int grants) {
     this.clock = clock;
@@ -93,6 +95,9 @@ public final class FakeLog {
         subscriber = link;
         sendRoster(from);
         long after = message.getSubscribe().getPosition();
+        if (after == 0) {
+          table.forEach(part -> link.accept(ToAgent.newBuilder().setTablePart(part).build()));
+        }
         feeds.stream().filter(feed -> feed.getThrough() > after).forEach(this::send);
         send(feed(position).build());
       }
@@ -102,6 +107,13 @@ public final class FakeLog {
       case REPORT -> report = message.getReport();
       default -> {}
     }
+  }
+
+  /** Starts the history with a whole table, of whose cells {@link #ticket} knows nothing. */
+  public synchronized void startFrom(List<TablePart> parts) {
+    table = parts;
+    position = parts.getLast().getPosition();
+    grants = parts.getLast().getGrantCount();
   }
 
   public synchronized void admitClockFault() {

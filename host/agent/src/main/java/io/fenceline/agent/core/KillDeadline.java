@@ -30,10 +30,8 @@ final class KillDeadline {
   private long originNanos = NEVER;
 
   void read(AgentSlot slot) throws DamagedFileException {
-    if (slot.showsTimes()) {
-      askedAtMillis = slot.askedAtMillis();
-      killAtMillis = slot.killAtMillis();
-    }
+    askedAtMillis = slot.askedAtMillis();
+    killAtMillis = slot.killAtMillis();
   }
 
   /** The clock must have been read after {@link #read}. */

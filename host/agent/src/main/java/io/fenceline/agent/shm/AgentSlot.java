@@ -28,7 +28,6 @@ public final class AgentSlot {
   private final AgentEntries first;
   private final long id;
   private final List<String> texts;
-  private final boolean isRevised;
   private final boolean knowsHolds;
   private AgentEntries[] sides = {};
 
@@ -40,11 +39,13 @@ public final class AgentSlot {
       throws IOException {
     SlotLayout.FORMAT.check(memory);
     long revision = CheckedWords.read(memory, SlotLayout.REVISION, id, Integer.MAX_VALUE);
-    isRevised = revision >= 1;
+    if (revision < 1) {
+      throw CheckedWords.get(memory, SlotLayout.REVISION) == 0
+          ? new IOException("its guard is from before release 0.4.0")
+          : new DamagedFileException("the slot's revision is damaged");
+    }
     knowsHolds = revision >= 2;
-    first =
-        new AgentEntries(
-            memory, length, id, isRevised ? SlotLayout.MAX_ENTRIES : SlotLayout.MAX_OPEN_TICKETS);
+    first = new AgentEntries(memory, length, id, SlotLayout.MAX_ENTRIES);
     this.memory = memory;
     this.id = id;
     byte[] raw = SlotLayout.rawTexts(memory);
@@ -146,11 +147,6 @@ public final class AgentSlot {
   /** One of 0.4.0 does not, and goes on starting effects inside those that are open. */
   public boolean heedsFinalRecalls() {
     return knowsHolds;
-  }
-
-  /** Whether it has {@link #askedAtMillis} and {@link #killAtMillis}. One of 0.3.0 has not. */
-  public boolean showsTimes() {
-    return isRevised;
   }
 
   /** The guard's clock at its latest request, from an origin of its own, or 0 if it made none. */

@@ -219,7 +219,7 @@ public final class TableWriter {
     }
     write(TableLayout.RECALLED, recalledSerial);
     write(TableLayout.LEASE_SERIAL, leaseSerial);
-    // Pairs with the fence in GuardSlot.show, as in advance.
+    // Pairs with the fence in GuardEntries.show, as in advance.
     VarHandle.fullFence();
   }
 
@@ -328,7 +328,7 @@ public final class TableWriter {
     write(TableLayout.SUM_FRACTION, sumOfCells % REVOKE_WEIGHT);
     write(TableLayout.SUM_OF_CELLS, sumOfCells / REVOKE_WEIGHT);
     write(TableLayout.POSITION, position);
-    // Pairs with the fence in GuardSlot.show: one side always sees the other's write.
+    // Pairs with the fence in GuardEntries.show: one side always sees the other's write.
     VarHandle.fullFence();
   }
 

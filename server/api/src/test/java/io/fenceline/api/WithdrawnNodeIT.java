@@ -67,7 +67,8 @@ class WithdrawnNodeIT extends OnOwnNodes {
 
   private boolean holds(String node, String text) throws IOException {
     try (DirectoryStream<Path> logs =
-        Files.newDirectoryStream(config(node).raft().resolve("data/entries"), "*.{log,sst}")) {
+        Files.newDirectoryStream(
+            config(node).raft().resolve("data/entries"), "{*.log,*.sst,tail}")) {
       for (Path file : logs) {
         if (Bytes.indexOf(Files.readAllBytes(file), text.getBytes(UTF_8)) >= 0) {
           return true;

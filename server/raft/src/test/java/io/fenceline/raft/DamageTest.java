@@ -85,6 +85,9 @@ class DamageTest {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       List<String> accepted = cluster.commit(50);
       cluster.assertAgree(cluster.nodes, accepted);
+      // A stop moves the tail into the database, in one write.
+      cluster.nodes.forEach(Node::stop);
+      cluster.start();
       // A write that is cut short has not returned, so it has not been noted as synced.
       Map<Node, byte[]> notes = new HashMap<>();
       for (Node node : cluster.nodes) {
@@ -134,8 +137,8 @@ class DamageTest {
 
       flipABit(file(node, "vote"));
       assertThatThrownBy(node::start).hasMessageContainingAll("vote", "checksum", "backup");
-      Files.writeString(file(node, "format"), "fenceline log 2\n");
-      assertThatThrownBy(node::start).hasMessageContainingAll("version 2", "version 1");
+      Files.writeString(file(node, "format"), "fenceline log 3\n");
+      assertThatThrownBy(node::start).hasMessageContainingAll("version 3", "version 1 or 2");
       assertThat(node.directory.resolve("damaged-1")).doesNotExist();
     }
   }

@@ -11,21 +11,26 @@ final class Checksums {
   /** The bytes, followed by their CRC-32C. */
   static byte[] seal(byte[] content) {
     byte[] sealed = Arrays.copyOf(content, content.length + Integer.BYTES);
-    ByteBuffer.wrap(sealed).putInt(content.length, checksum(content, content.length));
+    ByteBuffer.wrap(sealed).putInt(content.length, checksum(content, 0, content.length));
     return sealed;
   }
 
   static byte[] unseal(byte[] sealed, Object what) throws CorruptionException {
     int length = sealed.length - Integer.BYTES;
-    if (length < 0 || ByteBuffer.wrap(sealed).getInt(length) != checksum(sealed, length)) {
+    if (length < 0 || !isSealed(sealed, 0, length)) {
       throw new CorruptionException(what + " does not match its checksum");
     }
     return Arrays.copyOf(sealed, length);
   }
 
-  private static int checksum(byte[] bytes, int length) {
+  /** Whether so many bytes are followed by their CRC-32C. */
+  static boolean isSealed(byte[] bytes, int from, int length) {
+    return ByteBuffer.wrap(bytes).getInt(from + length) == checksum(bytes, from, length);
+  }
+
+  private static int checksum(byte[] bytes, int from, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
+    crc.update(bytes, from, length);
     return (int) crc.getValue();
   }
 }

@@ -32,11 +32,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DataDirectory implements AutoCloseable {
   private static final int VERSION = 1;
+
+  /** From a start until an orderly stop. An earlier release would overlook the newest entries. */
+  private static final int VERSION_WITH_TAIL = 2;
+
   private static final Pattern FORMAT = Pattern.compile("fenceline log ([0-9]{1,6})\n");
 
   private final Path root;
   private final FileChannel lock;
   private volatile boolean repairing;
+  private boolean hasTail;
 
   public DataDirectory(Path directory) throws IOException {
     root = Files.createDirectories(directory).toRealPath();
@@ -117,7 +122,7 @@ public final class DataDirectory implements AutoCloseable {
     Path file = data().resolve("format");
     if (Files.notExists(file) && Files.notExists(entries())) {
       Files.createDirectories(snapshots());
-      DurableFiles.replace(file, ("fenceline log " + VERSION + "\n").getBytes(ISO_8859_1));
+      setHasTail(false);
       for (Path directory = root; directory != null; directory = directory.getParent()) {
         if (Files.isWritable(directory) && Files.isReadable(directory)) {
           DurableFiles.sync(directory);
@@ -129,11 +134,24 @@ public final class DataDirectory implements AutoCloseable {
     if (!format.matches()) {
       throw new CorruptionException(file + " is missing or unreadable");
     }
-    if (Integer.parseInt(format.group(1)) != VERSION) {
+    int version = Integer.parseInt(format.group(1));
+    hasTail = version == VERSION_WITH_TAIL;
+    if (version != VERSION && !hasTail) {
       throw new IOException(
-          "%s holds version %s of the log's format, and this program reads version %d"
-              .formatted(root, format.group(1), VERSION));
+          "%s holds version %d of the log's format, and this program reads version %d or %d"
+              .formatted(root, version, VERSION, VERSION_WITH_TAIL));
     }
+  }
+
+  /** Whether some entries may be only in a {@link Tail}. Only after {@link #prepare}. */
+  boolean hasTail() {
+    return hasTail;
+  }
+
+  void setHasTail(boolean now) throws IOException {
+    String format = "fenceline log " + (now ? VERSION_WITH_TAIL : VERSION) + "\n";
+    DurableFiles.replace(data().resolve("format"), format.getBytes(ISO_8859_1));
+    hasTail = now;
   }
 
   /** Moves all data out of the way, and returns where it is now. */

@@ -141,13 +141,23 @@ final class EntryDb implements AutoCloseable {
     });
   }
 
+  /** 0 if it is empty. */
+  long lastIndex() throws IOException {
+    return use(() -> {
+      try (RocksIterator entries = db.newIterator()) {
+        entries.seekToLast();
+        entries.status();
+        return entries.isValid() ? ByteBuffer.wrap(entries.key()).getLong() : 0L;
+      }
+    });
+  }
+
   /** Writes all or none, and syncs. One thread at a time. */
   void put(List<LogEntry> entries) throws IOException {
     use(() -> {
       try (WriteBatch batch = new WriteBatch()) {
         for (LogEntry entry : entries) {
-          batch.put(
-              key(entry.getId().getIndex()), Checksums.seal(V2Encoder.INSTANCE.encode(entry)));
+          batch.put(key(entry.getId().getIndex()), encode(entry));
         }
         db.write(synced, batch);
         syncedSequence.write(db.getLatestSequenceNumber());
@@ -218,9 +228,21 @@ final class EntryDb implements AutoCloseable {
     }
   }
 
-  private LogEntry decode(long index, byte[] stored) throws CorruptionException {
+  static byte[] encode(LogEntry entry) {
+    return Checksums.seal(V2Encoder.INSTANCE.encode(entry));
+  }
+
+  static LogEntry decode(byte[] stored) throws CorruptionException {
     LogEntry entry = V2Decoder.INSTANCE.decode(Checksums.unseal(stored, "a log entry"));
-    if (entry == null || entry.getId().getIndex() != index) {
+    if (entry == null) {
+      throw new CorruptionException("a log entry is damaged");
+    }
+    return entry;
+  }
+
+  private LogEntry decode(long index, byte[] stored) throws CorruptionException {
+    LogEntry entry = decode(stored);
+    if (entry.getId().getIndex() != index) {
       throw new CorruptionException(
           "entry " + index + " of the log in " + directory + " is damaged");
     }

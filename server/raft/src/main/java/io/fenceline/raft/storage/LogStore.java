@@ -26,11 +26,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The Raft library's log, on {@link EntryDb}. Unlike the library's own store it names the cause of
+ * The Raft library's log, on {@link Entries}. Unlike the library's own store it names the cause of
  * a failure, checks every entry at the start, and compacts off the thread that appends.
  */
 public final class LogStore implements LogStorage, AutoCloseable {
-  private final EntryDb db;
+  private final Entries kept;
   private final RetainedEntries retained;
   private final DiskMonitor disk;
   private final RestartMark mark;
@@ -54,16 +54,21 @@ public final class LogStore implements LogStorage, AutoCloseable {
   /** The library keeps this up to date, with the latest snapshot and each change of members. */
   private volatile ConfigurationManager members = new ConfigurationManager();
 
-  LogStore(Path directory, boolean mayBeNew, DiskMonitor disk, RestartMark mark, Replica replica)
+  LogStore(
+      DataDirectory directory,
+      boolean mayBeNew,
+      DiskMonitor disk,
+      RestartMark mark,
+      Replica replica)
       throws IOException {
     this.mark = mark;
-    this.db = new EntryDb(directory, mayBeNew);
-    this.retained = new RetainedEntries(db, directory);
+    this.kept = new Entries(directory, mayBeNew);
+    this.retained = new RetainedEntries(kept, directory.entries());
     this.disk = disk;
     try {
-      scan(directory, replica);
+      scan(directory.entries(), replica);
     } catch (IOException e) {
-      db.close();
+      kept.close();
       throw e;
     }
   }
@@ -71,17 +76,18 @@ public final class LogStore implements LogStorage, AutoCloseable {
   private void scan(Path directory, Replica replica) throws IOException {
     var indexes = new LongSummaryStatistics();
     long from = retained.storedEnd();
-    db.forEachFrom(
-        from,
-        entry -> {
-          indexes.accept(entry.getId().getIndex());
-          stored = LogEnd.of(entry.getId());
-          if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
-            configurations.add(entry);
-          } else if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
-            replica.found(entry.getId().getIndex(), entry.getData().asReadOnlyBuffer());
-          }
-        });
+    kept.db()
+        .forEachFrom(
+            from,
+            entry -> {
+              indexes.accept(entry.getId().getIndex());
+              stored = LogEnd.of(entry.getId());
+              if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+                configurations.add(entry);
+              } else if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
+                replica.found(entry.getId().getIndex(), entry.getData().asReadOnlyBuffer());
+              }
+            });
     if (indexes.getCount() > 0) {
       first = indexes.getMin();
       last = indexes.getMax();
@@ -138,7 +144,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
       return cached;
     }
     try {
-      return db.get(index);
+      return kept.get(index);
     } catch (IOException e) {
       disk.fail(e);
       throw new LogEntryCorruptedException(e);
@@ -170,7 +176,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
 
   private void put(List<LogEntry> entries) throws IOException {
     verify(entries.getFirst().getId().getIndex() == last + 1, "the log has no gap");
-    db.put(entries);
+    kept.append(entries);
     ConfigurationEntry latest = latestConfiguration();
     if (!latest.getId().equals(configured.id())) {
       configured = new Configured(latest.getId().copy(), Membership.of(latest));
@@ -189,8 +195,8 @@ public final class LogStore implements LogStorage, AutoCloseable {
 
   @Override
   public boolean truncateSuffix(long lastKept) {
-    LogEntry kept = lastKept < first ? null : getEntry(lastKept);
-    stored = kept == null ? LogEnd.EMPTY : LogEnd.of(kept.getId());
+    LogEntry end = lastKept < first ? null : getEntry(lastKept);
+    stored = end == null ? LogEnd.EMPTY : LogEnd.of(end.getId());
     return drop(lastKept + 1, lastKept);
   }
 
@@ -204,7 +210,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
   private boolean drop(long from, long newLast) {
     newest = null;
     last = newLast;
-    return disk.sync(() -> db.delete(from, Long.MAX_VALUE));
+    return disk.sync(() -> kept.deleteFrom(from));
   }
 
   public RetainedEntries retained() {
@@ -228,6 +234,6 @@ public final class LogStore implements LogStorage, AutoCloseable {
 
   @Override
   public void close() {
-    db.close();
+    kept.close();
   }
 }

@@ -39,7 +39,7 @@ public final class RetainedEntries {
     }
   }
 
-  private final EntryDb db;
+  private final Entries entries;
   private final Path directory;
   private final Deque<Batch> oldestFirst = new ConcurrentLinkedDeque<>();
   private volatile long forgottenBefore;
@@ -47,14 +47,14 @@ public final class RetainedEntries {
   /** The end of the latest batch. */
   private long end = 1;
 
-  RetainedEntries(EntryDb db, Path directory) {
-    this.db = db;
+  RetainedEntries(Entries entries, Path directory) {
+    this.entries = entries;
     this.directory = directory;
   }
 
   /** Null if it is no longer kept. Any thread may call. */
   public @Nullable LogEntry get(long index) throws IOException {
-    return index < forgottenBefore ? null : db.get(index);
+    return index < forgottenBefore ? null : entries.get(index);
   }
 
   /** Keeps this entry and all later ones for a while, whatever their age. Any thread may call. */
@@ -81,7 +81,7 @@ public final class RetainedEntries {
 
   /** For a start that finds no other entries, after which the log could go on from any index. */
   void deleteAll() throws IOException {
-    db.delete(0, storedEnd());
+    entries.deleteBefore(storedEnd());
     Files.deleteIfExists(endFile());
     DurableFiles.sync(directory);
   }
@@ -107,12 +107,12 @@ public final class RetainedEntries {
       deleteBefore = batch.end;
     }
     if (deleteBefore > 0) {
-      db.delete(0, deleteBefore);
-      db.reclaim(deleteBefore);
+      entries.deleteBefore(deleteBefore);
+      entries.db().reclaim(deleteBefore);
     }
     if (first > end) {
       DurableFiles.replace(endFile(), Checksums.seal(Longs.toByteArray(first)));
-      oldestFirst.add(new Batch(first, db.approximateBytes(end, first), nowNanos));
+      oldestFirst.add(new Batch(first, entries.db().approximateBytes(end, first), nowNanos));
       end = first;
     }
   }

@@ -21,6 +21,7 @@ public final class StoppedLog {
   private final Path snapshot;
   private final Path entries;
   private final long snapshotIndex;
+  private final boolean hasTail;
 
   /** Copies from the node's directory into a new one. It fails if the node is running. */
   public StoppedLog(Path directory, Path scratch) throws IOException {
@@ -31,6 +32,7 @@ public final class StoppedLog {
         throw new IOException(directory + " holds no log");
       }
       data.prepare();
+      hasTail = data.hasTail();
       FileUtils.copyDirectory(data.entries().toFile(), entries.toFile());
       snapshotIndex = SnapshotFiles.latest(data.snapshots());
       if (snapshotIndex > 0) {
@@ -60,6 +62,9 @@ public final class StoppedLog {
   public void forEach(Consumer<Replica.Entry> action) throws IOException {
     long[] last = {snapshotIndex};
     try (EntryDb db = new EntryDb(entries, false)) {
+      if (hasTail) {
+        Entries.takeInTail(entries, db);
+      }
       db.forEachFrom(
           snapshotIndex + 1,
           entry -> {

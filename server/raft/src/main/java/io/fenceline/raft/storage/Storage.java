@@ -95,9 +95,7 @@ public final class Storage extends DefaultJRaftServiceFactory {
     FileUtils.deleteDirectory(
         Files.createDirectories(directory.snapshots()).resolve("temp").toFile());
     snapshotIndex = SnapshotFiles.latest(directory.snapshots());
-    log =
-        new LogStore(
-            directory.entries(), vote.getTerm() == 0 && snapshotIndex == 0, disk, mark, replica);
+    log = new LogStore(directory, vote.getTerm() == 0 && snapshotIndex == 0, disk, mark, replica);
     try {
       if ((snapshotIndex > 0 || log.getLastLogIndex() > 0) && vote.getTerm() == 0) {
         throw new CorruptionException(directory.vote() + " is missing");

@@ -1,0 +1,141 @@
+package io.fenceline.raft.storage;
+
+import com.alipay.sofa.jraft.entity.LogEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running node's entries: the newest in a {@link Tail}, and the others in an {@link EntryDb}.
+ * Every receipt waits for two small appends, and the database takes two syncs for each, one of them
+ * with metadata. So it gets them hundreds at a time. journal/one-sync.md has the figures.
+ *
+ * <p>Invariant: the tail's file holds no entry that has been cut off the end of the log. Those that
+ * follow the database's last are therefore the rest of the log.
+ */
+final class Entries implements AutoCloseable {
+  static final String TAIL = "tail";
+
+  /** Beyond this, writing the bytes three times costs more than the second sync. */
+  private static final int SMALL_BYTES = 64 << 10;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Entries.class);
+
+  private final DataDirectory directory;
+  private final Path tailFile;
+  private final EntryDb db;
+  private final NavigableMap<Long, LogEntry> onlyInTail = new ConcurrentSkipListMap<>();
+  private Tail tail;
+  private boolean closed;
+
+  /** Without {@code mayBeNew}, a directory that holds no database is damaged. */
+  Entries(DataDirectory directory, boolean mayBeNew) throws IOException {
+    this.directory = directory;
+    tailFile = directory.entries().resolve(TAIL);
+    db = new EntryDb(directory.entries(), mayBeNew);
+    try {
+      if (directory.hasTail()) {
+        takeInTail(directory.entries(), db);
+      }
+      tail = new Tail(tailFile);
+      directory.setHasTail(true);
+    } catch (IOException | RuntimeException e) {
+      db.close();
+      throw e;
+    }
+  }
+
+  /** Adds to a database what a crash has left in the tail beside it. */
+  static void takeInTail(Path directory, EntryDb db) throws IOException {
+    NavigableMap<Long, LogEntry> found = new TreeMap<>();
+    for (byte[] item : Tail.read(directory.resolve(TAIL))) {
+      LogEntry entry = EntryDb.decode(item);
+      found.put(entry.getId().getIndex(), entry);
+    }
+    List<LogEntry> rest = List.copyOf(found.tailMap(db.lastIndex(), false).values());
+    if (!rest.isEmpty()) {
+      db.put(rest);
+    }
+  }
+
+  /** Until the first {@link #append}, it has every entry. */
+  EntryDb db() {
+    return db;
+  }
+
+  /** Any thread may call. An entry leaves the map only after the database has it. */
+  @Nullable LogEntry get(long index) throws IOException {
+    LogEntry recent = onlyInTail.get(index);
+    return recent != null ? recent : db.get(index);
+  }
+
+  /** Writes all or none, and syncs. */
+  synchronized void append(List<LogEntry> entries) throws IOException {
+    if (isSmall(entries) && tail.append(entries.stream().map(EntryDb::encode).toList())) {
+      entries.forEach(entry -> onlyInTail.put(entry.getId().getIndex(), entry));
+    } else {
+      moveToDb(entries);
+    }
+  }
+
+  /** Deletes this entry and all later ones, all or none, and syncs. */
+  synchronized void deleteFrom(long index) throws IOException {
+    if (closed) {
+      throw new IOException(tailFile + " is closed");
+    }
+    moveToDb(List.of());
+    tail.close();
+    tail = new Tail(tailFile);
+    db.delete(index, Long.MAX_VALUE);
+  }
+
+  void deleteBefore(long index) throws IOException {
+    if (onlyInTail.lowerKey(index) != null) {
+      moveToDb(List.of());
+    }
+    db.delete(0, index);
+  }
+
+  /** Leaves the database alone with the whole log, as earlier releases need it. */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try (db) {
+      tail.close();
+      moveToDb(List.of());
+      directory.setHasTail(false);
+      Files.delete(tailFile);
+    } catch (IOException e) {
+      LOG.warn("the next start must take in {}: {}", tailFile, e.toString());
+    }
+  }
+
+  private synchronized void moveToDb(List<LogEntry> later) throws IOException {
+    List<LogEntry> all = new ArrayList<>(onlyInTail.values());
+    all.addAll(later);
+    if (!all.isEmpty()) {
+      db.put(all);
+      onlyInTail.clear();
+      tail.rewind();
+    }
+  }
+
+  private static boolean isSmall(List<LogEntry> entries) {
+    long bytes = 0;
+    for (LogEntry entry : entries) {
+      bytes += entry.getData() == null ? 0 : entry.getData().remaining();
+    }
+    return bytes <= SMALL_BYTES;
+  }
+}

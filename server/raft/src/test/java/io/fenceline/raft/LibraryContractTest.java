@@ -7,6 +7,7 @@ import com.alipay.sofa.jraft.ReplicatorGroup;
 import com.alipay.sofa.jraft.core.NodeImpl;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.RaftOutter.EntryMeta;
+import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.rpc.RpcRequestClosure;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
@@ -24,6 +25,7 @@ import io.fenceline.raft.transport.PeerTimings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.reflect.Field;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -150,6 +152,44 @@ class LibraryContractTest {
         .untilAsserted(() -> jraft.add(newcomer).get(20, TimeUnit.SECONDS));
 
     assertThat(jraft.membership().current()).contains(newcomer);
+  }
+
+  @Test
+  void aFollowerIsSentManySmallAppendsUnansweredButFewLargeOnes() {
+    peers.lead();
+    jraft.readIndex().join();
+    peers.script = call -> entriesIn(call) > 0 ? null : ScriptedPeers.agree(call);
+    await().until(() -> entriesSentTo(leader) == jraft.node().getLastLogIndex());
+    peers.calls.clear();
+
+    for (int count = 1; count <= 21; count++) {
+      propose(count <= 20 ? 100 : 300_000);
+      int expected = count;
+      await().until(() -> entriesSentTo(leader) == expected);
+    }
+    long last = jraft.node().getLastLogIndex();
+    propose(100);
+    await().until(() -> jraft.node().getLastLogIndex() > last);
+
+    assertThat(entriesSentTo(leader)).isEqualTo(21);
+    assertThat(peers.calls)
+        .as("the thread that appends an entry sends it too")
+        .anyMatch(call -> entriesIn(call) > 0 && call.thread().startsWith("JRaft-NodeImpl"));
+  }
+
+  private void propose(int bytes) {
+    jraft.node().apply(new Task(ByteBuffer.allocate(bytes), _ -> {}));
+  }
+
+  private int entriesSentTo(Member follower) {
+    return peers.calls.stream()
+        .filter(call -> call.to().equals(follower))
+        .mapToInt(LibraryContractTest::entriesIn)
+        .sum();
+  }
+
+  private static int entriesIn(Call call) {
+    return call.request() instanceof AppendEntriesRequest append ? append.getEntriesCount() : 0;
   }
 
   private boolean isForARead(Call call) {

@@ -39,7 +39,9 @@ public record Membership(Set<Member> current, Set<Member> old) {
   }
 
   public Set<Member> all() {
-    return Stream.concat(current.stream(), old.stream()).collect(toUnmodifiableSet());
+    return old.isEmpty()
+        ? current
+        : Stream.concat(current.stream(), old.stream()).collect(toUnmodifiableSet());
   }
 
   public boolean isQuorum(Predicate<Member> in) {

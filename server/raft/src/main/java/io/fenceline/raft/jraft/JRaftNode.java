@@ -16,6 +16,7 @@ import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesResponse;
 import com.alipay.sofa.jraft.rpc.RpcRequests.RequestVoteRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.TimeoutNowRequest;
+import com.alipay.sofa.jraft.util.ThreadPoolsFactory;
 import com.alipay.sofa.jraft.util.Utils;
 import com.alipay.sofa.jraft.util.concurrent.DefaultFixedThreadsExecutorGroupFactory;
 import com.alipay.sofa.jraft.util.concurrent.FixedThreadsExecutorGroup;
@@ -50,6 +51,10 @@ public final class JRaftNode {
   private static final FixedThreadsExecutorGroup ONE_THREAD =
       DefaultFixedThreadsExecutorGroupFactory.INSTANCE.newExecutorGroup(
           1, "raft-heartbeat-answers", Utils.MAX_APPEND_ENTRIES_TASKS_PER_THREAD);
+
+  static {
+    ThreadPoolsFactory.registerThreadPool(GROUP, new LibraryPool());
+  }
 
   /** Something that may soon pass is in the way, such as an earlier operation of the same kind. */
   public static final class BusyException extends IllegalStateException {
@@ -157,11 +162,10 @@ public final class JRaftNode {
     options.setRpcProcessorThreadPoolSize(12);
     options.setTimerPoolSize(2);
     options.setAppendEntriesExecutors(ONE_THREAD);
-    var raft = options.getRaftOptions();
+    var raft = new AppendWindow.Options();
+    options.setRaftOptions(raft);
     raft.setSync(true);
     raft.setMaxByteCountPerRpc(SnapshotSender.CHUNK_BYTES);
-    // The leader fills this window for a lagging follower under a lock that heartbeats also need.
-    raft.setMaxReplicatorInflightMsgs(8);
     raft.setMaxEntriesSize(256);
     raft.setMaxAppendBufferSize(4 << 20);
     raft.setApplyBatch(256);

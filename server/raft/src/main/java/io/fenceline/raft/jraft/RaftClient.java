@@ -7,12 +7,15 @@ import com.alipay.sofa.jraft.option.RpcOptions;
 import com.alipay.sofa.jraft.rpc.InvokeCallback;
 import com.alipay.sofa.jraft.rpc.InvokeContext;
 import com.alipay.sofa.jraft.rpc.RpcClient;
+import com.alipay.sofa.jraft.rpc.RpcRequests.AppendEntriesRequest;
 import com.alipay.sofa.jraft.rpc.RpcRequests.ErrorResponse;
 import com.alipay.sofa.jraft.util.Endpoint;
 import io.fenceline.raft.group.Member;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The library's view of {@link Outbound}. */
@@ -28,6 +31,7 @@ final class RaftClient implements RpcClient {
 
   private static final ScopedValue<List<Runnable>> HELD_BACK = ScopedValue.newInstance();
 
+  private final Map<Endpoint, AppendWindow> windows = new ConcurrentHashMap<>();
   private @Nullable Outbound outbound;
 
   /** Runs a call into the library, and only then sends what it asked for on this thread. */
@@ -69,9 +73,12 @@ final class RaftClient implements RpcClient {
       InvokeContext context,
       InvokeCallback callback,
       long timeoutMillis) {
+    InvokeCallback counted =
+        request instanceof AppendEntriesRequest append && append.getEntriesCount() > 0
+            ? windows.computeIfAbsent(to, _ -> new AppendWindow()).sending(append, callback)
+            : callback;
     Runnable send =
-        () ->
-            Objects.requireNonNull(outbound).call(Member.of(to), request, callback, timeoutMillis);
+        () -> Objects.requireNonNull(outbound).call(Member.of(to), request, counted, timeoutMillis);
     if (HELD_BACK.isBound()) {
       HELD_BACK.get().add(send);
     } else {

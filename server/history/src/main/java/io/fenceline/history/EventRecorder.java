@@ -219,7 +219,9 @@ final class EventRecorder {
       }
       if (revokes.size() <= RecordCache.ENTRY_REVOKES
           && encoded.packed.length <= RecordCache.CHUNK_BYTES) {
-        recent.chunks.put(chunk.last(), chunk);
+        int weight =
+            Math.max(chunk.revokes().size(), encoded.packed.length / RecordCache.REVOKE_BYTES);
+        recent.chunks.put(chunk.last(), chunk, weight);
       }
     }
     long last = revokes.getLast().id();

@@ -15,24 +15,32 @@ final class RecordCache {
   /** The largest chunk that is kept when it is recorded. Any single revoke is smaller. */
   static final int CHUNK_BYTES = 16 << 10;
 
+  /** A chunk with long names counts as a revoke for each so many bytes. */
+  static final int REVOKE_BYTES = 256;
+
   /** Larger entries are batches, whose receipts nobody is about to read. */
   static final int ENTRY_REVOKES = 512;
 
   /** The last values put, by key. Any thread may call. */
   static final class Window<T> {
     private final ConcurrentSkipListMap<Long, T> values = new ConcurrentSkipListMap<>();
-    private final Deque<Long> ages = new ArrayDeque<>();
+    private final Deque<Map.Entry<Long, Integer>> weights = new ArrayDeque<>();
     private final int limit;
+    private int total;
 
     Window(int limit) {
       this.limit = limit;
     }
 
-    synchronized void put(long key, T value) {
+    void put(long key, T value) {
+      put(key, value, 1);
+    }
+
+    synchronized void put(long key, T value, int weight) {
       values.put(key, value);
-      ages.add(key);
-      if (ages.size() > limit) {
-        values.remove(ages.remove());
+      weights.add(Map.entry(key, weight));
+      for (total += weight; total > limit; total -= weights.remove().getValue()) {
+        values.remove(weights.element().getKey());
       }
     }
 
@@ -44,9 +52,9 @@ final class RecordCache {
 
   /**
    * Of small requests only: copying a batch's revokes would be most of the collector's work. It
-   * holds the revokes that wait out a lease at the storm's rate.
+   * counts revokes, and holds those that wait out a lease at 10,000 a second.
    */
-  final Window<Chunk> chunks = new Window<>(4_096);
+  final Window<Chunk> chunks = new Window<>(48_000);
 
   /** Chunks that were read back from the store, since a batch's receipts are read in a row. */
   final Window<Chunk> rereadChunks = new Window<>(64);

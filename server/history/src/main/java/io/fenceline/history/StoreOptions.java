@@ -50,6 +50,7 @@ final class StoreOptions {
           .setMaxBackgroundJobs(4)
           // Each snapshot adds a small file that spans all keys, to be merged with the first level.
           .setMaxBytesForLevelBase(32 * MIB)
+          .setLevel0FileNumCompactionTrigger(8)
           .setTargetFileSizeBase(32 * MIB)
           .setAvoidUnnecessaryBlockingIO(true)
           .setMaxOpenFiles(64)

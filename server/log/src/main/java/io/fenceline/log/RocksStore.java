@@ -13,10 +13,12 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -32,6 +34,13 @@ final class RocksStore implements Store, AutoCloseable {
     RocksDB.loadLibrary();
   }
 
+  /**
+   * A block that is not here costs a system call, a checksum and decompression, which is most of a
+   * revoke's work. A gigabyte holds the patients of about 30 million grants.
+   */
+  private static final long CACHE_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 4, 2L << 30);
+
+  private final Cache blocks = new LRUCache(CACHE_BYTES);
   private final BloomFilter filter = new BloomFilter(10);
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final CompressionOptions compression = new CompressionOptions().setLevel(1);
@@ -65,9 +74,8 @@ final class RocksStore implements Store, AutoCloseable {
           // Deletes compacted files in the background, and not in the last read that used them.
           .setAvoidUnnecessaryBlockingIO(true)
           .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
-          // Patients are read at random, and the kernel's cache holds far more of them.
           .setTableFormatConfig(
-              new BlockBasedTableConfig().setNoBlockCache(true).setFilterPolicy(filter));
+              new BlockBasedTableConfig().setBlockCache(blocks).setFilterPolicy(filter));
   private final RocksDB db;
 
   RocksStore(Path directory) throws IOException {
@@ -91,7 +99,7 @@ final class RocksStore implements Store, AutoCloseable {
   @Override
   public void scan(byte family, BiConsumer<byte[], byte[]> visitor) {
     try (Slice end = new Slice(new byte[] {(byte) (family + 1)});
-        ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+        ReadOptions bounded = new ReadOptions().setFillCache(false).setIterateUpperBound(end);
         RocksIterator rows = db.newIterator(bounded)) {
       for (rows.seek(new byte[] {family}); rows.isValid(); rows.next()) {
         visitor.accept(rows.key(), rows.value());
@@ -106,7 +114,7 @@ final class RocksStore implements Store, AutoCloseable {
   public List<Put> range(byte[] from, byte[] to, int most) {
     List<Put> found = new ArrayList<>();
     try (Slice end = new Slice(to);
-        ReadOptions bounded = new ReadOptions().setIterateUpperBound(end);
+        ReadOptions bounded = new ReadOptions().setFillCache(false).setIterateUpperBound(end);
         RocksIterator rows = db.newIterator(bounded)) {
       for (rows.seek(from); rows.isValid() && found.size() < most; rows.next()) {
         found.add(new Put(rows.key(), rows.value()));
@@ -151,6 +159,7 @@ final class RocksStore implements Store, AutoCloseable {
     batch.close();
     unlogged.close();
     filter.close();
+    blocks.close();
     compression.close();
   }
 

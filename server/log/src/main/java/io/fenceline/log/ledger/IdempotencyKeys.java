@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class IdempotencyKeys {
 
   /** Many more than keys are in flight. A key that shares one with another is only read again. */
-  private static final int BUCKETS = 1 << 16;
+  private static final int BUCKETS = 1 << 18;
 
   /** For each bucket of hashes, the count of keyed requests when it last got a key. */
   private final long[] lastUsed = new long[BUCKETS];
@@ -36,7 +36,7 @@ final class IdempotencyKeys {
   }
 
   /** A request's key, hashed with its owner, and the fingerprint of its targets and case. */
-  record HashedKey(HashCode hash, long fingerprint, long fingerprintAsSpelled) {
+  record HashedKey(HashCode hash, int bucket, long fingerprint, long fingerprintAsSpelled) {
     /** Null if the request has no key. */
     static @Nullable HashedKey of(String requester, RevokeRequest request) {
       if (request.getIdempotencyKey().isEmpty()) {
@@ -48,8 +48,10 @@ final class IdempotencyKeys {
       String reference = request.getCaseReference() + (request.hasBar() ? "\0bar" : "");
       long ofCase =
           reference.isEmpty() ? 0 : Hashing.murmur3_128().hashString(reference, UTF_8).asLong();
+      HashCode hash = Hashing.sha256().hashString(name, UTF_8);
       return new HashedKey(
-          Hashing.sha256().hashString(name, UTF_8),
+          hash,
+          hash.asInt() & (BUCKETS - 1),
           targets ^ ofCase,
           (request.hasFingerprintAsSpelled() ? request.getFingerprintAsSpelled() : targets)
               ^ ofCase);
@@ -86,7 +88,7 @@ final class IdempotencyKeys {
 
   /** Whether a key that was unused after so many keyed requests is certainly unused still. */
   boolean isStillUnused(HashedKey key, long keyedRequests) {
-    return lastUsed[bucket(key)] <= keyedRequests;
+    return lastUsed[key.bucket()] <= keyedRequests;
   }
 
   /** The key's row, if it was among the first so many. Any thread may call. */
@@ -98,12 +100,8 @@ final class IdempotencyKeys {
   KeyRow remember(HashedKey key, KeyRow.Builder outcome) {
     KeyRow row = outcome.setFingerprint(key.fingerprint()).build();
     head.setKeyedRequests(generations.put(key.hash().asBytes(), row, head.getKeyedRequests()));
-    lastUsed[bucket(key)] = head.getKeyedRequests();
+    lastUsed[key.bucket()] = head.getKeyedRequests();
     return row;
-  }
-
-  private static int bucket(HashedKey key) {
-    return key.hash().asInt() & (BUCKETS - 1);
   }
 
   static long fingerprint(List<Target> targets) {

@@ -1,8 +1,7 @@
 package io.fenceline.log.ledger;
 
-import com.google.common.primitives.Bytes;
 import com.google.protobuf.MessageLite;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,10 @@ record KeyGenerations(Rows rows, byte family, long keysPerGeneration) {
   }
 
   private byte[] rowKey(int generation, byte[] hash) {
-    return Bytes.concat(Rows.key(family, generation), Arrays.copyOf(hash, HASH_BYTES));
+    return ByteBuffer.allocate(1 + Integer.BYTES + HASH_BYTES)
+        .put(family)
+        .putInt(generation)
+        .put(hash, 0, Math.min(hash.length, HASH_BYTES))
+        .array();
   }
 }

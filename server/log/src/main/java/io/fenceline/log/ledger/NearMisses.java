@@ -137,7 +137,7 @@ final class NearMisses {
   private List<GrantRow> liveUnder(Patient patient, Target target) {
     loadLeft -= Math.max(RequestCosts.OF_AN_ITEM, patient.load());
     List<GrantRow> live = new ArrayList<>();
-    for (int place : epochs.find(patient, target.toBuilder().clearScope().build())) {
+    for (int place : patient.findInAnyScope(target, epochs.apps().named(target.getApp()))) {
       if (epochs.isLive(patient.get(place))) {
         live.add(patient.get(place));
       }

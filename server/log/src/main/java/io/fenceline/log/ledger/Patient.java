@@ -26,6 +26,7 @@ final class Patient {
   private record Key(int app, String scope) {}
 
   private final String name;
+  private final byte[] key;
   private final List<GrantRow> grants = new ArrayList<>();
   private @Nullable Map<Key, List<Integer>> index;
   private int scans;
@@ -49,6 +50,7 @@ final class Patient {
 
   Patient(String name) {
     this.name = name;
+    key = Rows.key(Rows.PATIENT, name);
   }
 
   /** The patient whose row this is. */
@@ -187,12 +189,16 @@ final class Patient {
    * grant has several only if entries of version 1 spelled it in several ways.
    */
   List<Integer> find(Target target, List<App> apps) {
+    return find(target, apps, target.getScope());
+  }
+
+  private List<Integer> find(Target target, List<App> apps, String scope) {
     List<Integer> places = new ArrayList<>(1);
     if (target.getApp().isEmpty()) {
       IntStream.range(0, size()).forEach(places::add);
     }
     for (App app : apps) {
-      find(app.number, target.getScope(), places);
+      addPlaces(app.number, scope, places);
     }
     return places;
   }
@@ -203,6 +209,10 @@ final class Patient {
       scans = count;
       var _ = index();
     }
+  }
+
+  List<Integer> findInAnyScope(Target target, List<App> apps) {
+    return find(target, apps, "");
   }
 
   GrantRow get(int place) {
@@ -243,7 +253,7 @@ final class Patient {
     return size() - 1;
   }
 
-  private void find(int app, String scope, List<Integer> places) {
+  private void addPlaces(int app, String scope, List<Integer> places) {
     if (!scope.isEmpty() && size() >= SMALLEST_INDEXED && ++scans > SCANS_BEFORE_INDEX) {
       places.addAll(index().getOrDefault(new Key(app, scope), List.of()));
       return;
@@ -312,6 +322,6 @@ final class Patient {
   }
 
   byte[] key() {
-    return Rows.key(Rows.PATIENT, name);
+    return key;
   }
 }

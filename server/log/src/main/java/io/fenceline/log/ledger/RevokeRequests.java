@@ -14,6 +14,7 @@ import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.StillLive;
+import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -175,19 +176,19 @@ record RevokeRequests(
     List<RevokedItem> items =
         revokes.revoke(targets, ahead.only(fresh), accepted.getLatestMicros());
     for (int n = 0; n < fresh.size(); n++) {
-      KeyRow.Builder row =
-          KeyRow.newBuilder()
-              .setFirstPosition(first + n)
-              .setTally(Revokes.tally(items.subList(n, n + 1)));
-      outcomes[fresh.get(n)] =
-          Answer.newBuilder().setFirstPosition(first + n).setTally(row.getTally()).build();
+      Tally tally = Revokes.tallyOfOne(items.get(n));
+      KeyRow.Builder row = KeyRow.newBuilder().setFirstPosition(first + n).setTally(tally);
+      if (answered) {
+        outcomes[fresh.get(n)] =
+            Answer.newBuilder().setFirstPosition(first + n).setTally(tally).build();
+      }
       HashedKey key = keyOf[fresh.get(n)];
       if (key != null) {
         usedHere.put(key.hash(), keys.remember(key, row));
       }
     }
     NearMisses nearMisses = revokes.nearMisses();
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; answered && i < count; i++) {
       Answer outcome = outcomes[i];
       if (outcome == null) {
         HashedKey key = requireNonNull(keyOf[i]);
@@ -195,7 +196,7 @@ record RevokeRequests(
       }
       int item = i;
       List<StillLive> near =
-          answered && !outcome.hasRejection()
+          !outcome.hasRejection()
               ? nearMisses.of(
                   group.getRevokes(i).getTargetsList(),
                   outcome.getTally(),

@@ -31,6 +31,8 @@ record Revokes(
     RecentRevokes recent,
     GrantNumbers numbers) {
 
+  private static final Tally ENDED_ONE = Tally.newBuilder().setEnded(1).build();
+
   /** Gives each target the next position. */
   List<RevokedItem> revoke(List<Target> targets, ReadAhead ahead, long acceptedMicros) {
     numbers.raiseWith(targets.size());
@@ -135,6 +137,10 @@ record Revokes(
 
   NearMisses nearMisses() {
     return new NearMisses(rows, epochs);
+  }
+
+  static Tally tallyOfOne(RevokedItem item) {
+    return item.getEnded() == 1 && item.getKnown() ? ENDED_ONE : tally(List.of(item));
   }
 
   static Tally tally(List<RevokedItem> items) {

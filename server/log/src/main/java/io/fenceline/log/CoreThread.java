@@ -24,6 +24,9 @@ final class CoreThread implements Executor, AutoCloseable {
   private static final int OFFER_LIMIT = 100_000;
   private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** Whatever cannot wait for so long must say when it is due. */
+  private static final long SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private static final long CALLS_TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -138,6 +141,8 @@ final class CoreThread implements Executor, AutoCloseable {
     try {
       while (running) {
         Runnable task = tasks.poll(idleNanos, TimeUnit.NANOSECONDS);
+        // What has come together shares the next step.
+        steppedNanos = System.nanoTime();
         for (; task != null && running; task = tasks.poll()) {
           task.run();
           stepIfDue();
@@ -153,7 +158,7 @@ final class CoreThread implements Executor, AutoCloseable {
   }
 
   private void stepNow() {
-    idleNanos = Math.min(STEP_NANOS, step.getAsLong());
+    idleNanos = Math.min(SLEEP_NANOS, step.getAsLong());
     steppedNanos = System.nanoTime();
     watch.stepped();
   }

@@ -49,6 +49,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   private @Nullable Identity peer;
   private @Nullable Future<?> ticker;
   private boolean tooSlowToOpen;
+  private long unusedMillis;
 
   Connection(Predicate<String> withdrawn, AdaptiveTimeout timeout) {
     this.withdrawn = withdrawn;
@@ -85,6 +86,7 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
     Frame frame = Frame.newBuilder().setCall(call).setKind(kind).setBody(body).build();
     // Always by way of the queue, or a write on the connection's own thread could overtake others.
     return execute(() -> {
+      unusedMillis = kind == Kind.KIND_KEEPALIVE ? unusedMillis : 0;
       Frame small = FrameCompression.deflate(frame, isOnSlowPath());
       if (sendInPieces(small)) {
         queuedBytes.addAndGet(-cost);
@@ -150,11 +152,22 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   public final void channelActive(ChannelHandlerContext context) {
-    ticker =
-        context
-            .executor()
-            .scheduleWithFixedDelay(
-                this::watch, PeerTimings.KEEPALIVE, PeerTimings.KEEPALIVE, MILLISECONDS);
+    watchLater();
+  }
+
+  private void watchLater() {
+    int millis =
+        peer != null && unusedMillis > PeerTimings.CALL_TIMEOUT
+            ? PeerTimings.UNUSED_KEEPALIVE
+            : PeerTimings.KEEPALIVE;
+    Runnable check =
+        () -> {
+          unusedMillis += millis;
+          readIdle.countCheck(millis);
+          watchLater();
+          watch();
+        };
+    ticker = channel().eventLoop().schedule(check, millis, MILLISECONDS);
   }
 
   @Override
@@ -212,7 +225,6 @@ abstract class Connection extends SimpleChannelInboundHandler<Frame> {
   }
 
   private void watch() {
-    readIdle.countCheck();
     if (readIdle.millis()
         >= (peer == null ? handshakeMillis() : PeerTimings.CONNECTION_SILENCE)
             + 2L * timeout.extraMillis()) {

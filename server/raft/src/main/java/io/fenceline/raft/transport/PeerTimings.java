@@ -23,6 +23,9 @@ public final class PeerTimings {
   /** Between keep-alives, and between checks of a connection's timeouts. */
   static final int KEEPALIVE = CONNECTION_SILENCE / 10;
 
+  /** The same for a connection that has lately carried nothing else, as most never do. */
+  static final int UNUSED_KEEPALIVE = 3 * KEEPALIVE;
+
   /** Shorter than TCP's first retransmission of a SYN, so that a healed split is found sooner. */
   static final int CONNECT_TIMEOUT = LONGEST_LEADER_SILENCE;
 

@@ -8,21 +8,23 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
  * pause of this process is not held against the other end.
  */
 final class ReadIdleTimer extends ChannelInboundHandlerAdapter {
-  private volatile int checks;
+  /** Negative until the first check, which may come right after the last byte. */
+  private volatile long millis = -1;
 
-  /** Any thread may call. The first check may have come right after the last byte. */
+  /** Any thread may call. */
   long millis() {
-    return Math.max(0, checks - 1L) * PeerTimings.KEEPALIVE;
+    return Math.max(0, millis);
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the connection's thread writes.
-  void countCheck() {
-    checks++;
+  /** Only the connection's thread may call. */
+  void countCheck(int periodMillis) {
+    long before = millis;
+    millis = before < 0 ? 0 : before + periodMillis;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
-    checks = 0;
+    millis = -1;
     context.fireChannelRead(bytes);
   }
 }

@@ -28,7 +28,7 @@ _REPORT = "FL100"
 _UNCHECKED = "FL003"
 _MISSING = ("3F000", "42883")
 _TEXT_ARRAY = 1009
-_TICKET = re.compile(r"fl1_[\w-]{32}", re.ASCII)
+TICKET = re.compile(r"fl1_[\w-]{32}", re.ASCII)
 
 # JSON may take several bytes for a character.
 _REPORT_CHARACTERS_A_CALL = 150_000
@@ -65,6 +65,7 @@ class Statement:
         self._names: list[str] = []
         self._values: list[tuple[Any, ...]] = []
         self.count = 0
+        self.origins: list[str] = []
         self._failure: psycopg.Error | None = None
         self._step: dict[str, Any] = {}
 
@@ -94,19 +95,8 @@ class Statement:
         return int(self._step.get("held", 0))
 
     def rows(self) -> list[Row]:
-        columns: list[int] = self._step["ticket_columns"]
-        rows = []
-        for values in self._values:
-            row = Row(zip(self._names, values))
-            own = (ticket for column in columns for ticket in values[column - 1] or [])
-            row.tickets = list(dict.fromkeys(own)) if columns else self._step["read"]
-            # Programs hand this column on, so it must also cover a joined or a counted row.
-            shown = row.get("tickets", ())
-            if shown is None or isinstance(shown, list):
-                if len(row.tickets) > len(shown or []) or not set(shown or []) >= set(row.tickets):
-                    row["tickets"] = row.tickets
-            rows.append(row)
-        return rows
+        step = self._step
+        return make_rows(self._names, self._values, step["ticket_columns"], step["read"])
 
     def _shielded(self, helper: ThreadPoolExecutor, is_query: bool) -> dict[str, Any]:
         """Keeps the step off the main thread, where signal handlers run.
@@ -175,7 +165,9 @@ class Statement:
         result = cursor.pgresult
         origins = []
         if self._values and result is not None:
-            arrays = [i for i in range(result.nfields) if result.ftype(i) == _TEXT_ARRAY]
+            places = range(result.nfields)
+            self.origins = [f"{result.ftable(i)}:{result.ftablecol(i)}" for i in places]
+            arrays = [i for i in places if result.ftype(i) == _TEXT_ARRAY]
             origins = [[i + 1, result.ftable(i), result.ftablecol(i)] for i in arrays]
         self._values += _loaded(cursor, stream)
         if not origins:
@@ -193,6 +185,24 @@ class Statement:
         for part in earlier:
             self._api.call("POST", path, {"reports": part, "more": True})
         return self._api.call("POST", path, reply)
+
+
+def make_rows(
+    names: list[str], result: list[tuple[Any, ...]], columns: list[int], read: list[str]
+) -> list[Row]:
+    """Each row gets the tickets in those columns, or if there are none, all that were read."""
+    rows = []
+    for values in result:
+        row = Row(zip(names, values))
+        own = (ticket for column in columns for ticket in values[column - 1] or [])
+        row.tickets = list(dict.fromkeys(own)) if columns else read
+        # Programs hand this column on, so it must also cover a joined or a counted row.
+        shown = row.get("tickets", ())
+        if shown is None or isinstance(shown, list):
+            if len(row.tickets) > len(shown or []) or not set(shown or []) >= set(row.tickets):
+                row["tickets"] = row.tickets
+        rows.append(row)
+    return rows
 
 
 def raise_if_unchecked(failure: psycopg.Error) -> None:
@@ -226,8 +236,8 @@ def _bound(parameters: Parameters) -> list[str]:
     """The tickets in those parameters that hold nothing else."""
     values = parameters.values() if isinstance(parameters, Mapping) else parameters or []
     texts = [str(value) for value in values if isinstance(value, (str, list))]
-    lists = [text for text in texts if not _TICKET.sub("", text).strip("{}[],'\" ")]
-    return list(dict.fromkeys(_TICKET.findall(" ".join(lists))))[:_MOST_BOUND]
+    lists = [text for text in texts if not TICKET.sub("", text).strip("{}[],'\" ")]
+    return list(dict.fromkeys(TICKET.findall(" ".join(lists))))[:_MOST_BOUND]
 
 
 def _in_parts(reports: list[str]) -> Iterator[list[str]]:

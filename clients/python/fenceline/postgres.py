@@ -9,8 +9,9 @@ import psycopg
 from psycopg.pq import TransactionStatus
 from psycopg.rows import tuple_row
 
-from ._api import READY, Error, Held, Refused, Revoked, listed
+from ._api import Error, Refused, Revoked, listed
 from ._lasting import require_none, searching
+from ._short import ShortRun, Verdicts, find_revoked
 from ._sidecar import Sidecar
 from ._statement import Parameters, Row, Statement, raise_if_unchecked
 
@@ -54,13 +55,13 @@ class Database:
     """A psycopg connection, with no transaction open between calls."""
 
     def __init__(self, sidecar: Sidecar, connection: psycopg.Connection[Any]) -> None:
-        self._sidecar = sidecar
         self._api = sidecar._api
         self._connection = connection
         self._tickets: list[str] = []
         self._written: set[str] = set()
         self._unsettled = 0
         self._protocol: dict[str, Any] = {}
+        self._verdicts = Verdicts()
 
     @contextmanager
     def transaction(self, tickets: Iterable[str]) -> Iterator[None]:
@@ -68,12 +69,9 @@ class Database:
         own = listed(tickets)
         self._require_idle()
         # Rows that are rolled back still reach the heap and the WAL.
-        self._api.call("GET", READY)
-        if self._sidecar.find_revoked(own):
+        if find_revoked(self._api, own):
             raise Revoked("the grant has been revoked")
-        if self._sidecar.find_held(own):
-            raise Held("the grant is on hold")
-        self._protocol = self._api.call("GET", "/v1/postgres")
+        self._protocol = self._protocol or self._api.call("GET", "/v1/postgres")
         committed = False
         try:
             # Inside this, psycopg refuses a commit of the caller's own.
@@ -99,23 +97,48 @@ class Database:
         if not self._tickets:
             raise Error("write to a protected table inside Database.transaction")
         self._require_open()
-        check = Statement(self._api, self._connection, self._protocol, statement, parameters)
         self._unsettled += 1
         try:
-            # After a failure, the savepoint takes back what has not been checked.
-            with _without_values(), self._connection.transaction():
-                require_none(self._connection, statement)
-                with searching(self._connection, False):
-                    self._written.update(check.run(self._tickets))
+            with _without_values(), searching(self._connection, False):
+                count = self._write(statement, parameters)
         except psycopg.Error:
             self._unsettled -= 1
             raise
         self._unsettled -= 1
+        return count
+
+    def _write(self, statement: str, parameters: Parameters) -> int:
+        short = self._short(statement, parameters)
+        if short.insert(self._written):
+            return 1
+        check = Statement(self._api, self._connection, self._protocol, statement, parameters)
+        # After a failure, the savepoint takes back what has not been checked.
+        with self._connection.transaction():
+            require_none(self._connection, statement)
+            self._written.update(check.run(self._tickets))
+            short.note_reported([])
         return check.count
 
     def select(self, query: str, parameters: Parameters = None) -> list[Row]:
         """What the query would give if all revoked rows had been deleted."""
-        return self._query(query, parameters, False).rows()
+        self._require_idle()
+        short = self._short(query, parameters)
+        with _without_values():
+            rows = short.select()
+        if rows is None:
+            check = self._query(query, parameters, False)
+            rows = check.rows()
+            # Only a row shows where its columns are from.
+            if rows:
+                with _without_values():
+                    short.note_reported(check.origins)
+        return rows
+
+    def _short(self, sql: str, parameters: Parameters) -> ShortRun:
+        self._protocol = self._protocol or self._api.call("GET", "/v1/postgres")
+        return ShortRun(
+            self._verdicts, self._api, self._connection, self._protocol, sql, parameters
+        )
 
     def select_without_held(
         self, query: str, parameters: Parameters = None

@@ -88,6 +88,35 @@ class Tables(unittest.TestCase):
         self.assertEqual(count, admin.execute(statement, parameters).rowcount)
         self.assert_reads_alike(ALL)
 
+    def test_a_repeated_query_needs_no_reports_until_its_table_changes(self) -> None:
+        near = "SELECT * FROM labs WHERE id BETWEEN %(id)s AND %(id)s + 1 ORDER BY id"
+        page = "SELECT * FROM labs WHERE id >= %(id)s ORDER BY id LIMIT 2"
+        for first in range(20, 10, -1):
+            self.assert_reads_alike(near, {"id": first})
+            self.assert_reads_alike(page, {"id": first})
+        with patch.object(Statement, "run", side_effect=AssertionError("it had reports")):
+            self.assert_reads_alike(near, {"id": 5})
+            self.assertEqual(self.database.select(page, {"id": 6})[1].tickets, OTHER)
+        self.assert_reads_alike(page, {"id": 5})
+        admin.execute("INSERT INTO public.labs_stored VALUES (0, 'doubted', 0, %s)", [HELD])
+        self.assertRaises(fenceline.Held, self.database.select, near, {"id": 0})
+        self.assert_reads_alike(near, {"id": 8})
+        admin.execute("GRANT SELECT ON public.labs TO PUBLIC")
+        self.addCleanup(admin.execute, "REVOKE SELECT ON public.labs FROM PUBLIC")
+        self.assertRaisesRegex(ValueError, "PUBLIC", self.database.select, near, {"id": 8})
+
+    def test_nor_does_a_repeated_insert_until_it_meets_a_row(self) -> None:
+        for key in range(-1, -6, -1):
+            self.assert_writes_alike(INSERT, [key, "new", 1, OTHER])
+        with patch.object(Statement, "run", side_effect=AssertionError("it had reports")):
+            with self.database.transaction(LIVE):
+                self.assertEqual(self.database.write(INSERT, [-6, "new", 1, OTHER]), 1)
+                self.assertEqual(self.database._written, set(OTHER))
+        admin.execute(INSERT, [-6, "new", 1, OTHER])
+        with self.assertRaises(fenceline.Revoked), self.database.transaction(LIVE):
+            self.database.write(INSERT, [-7, "new", 1, DEAD])
+        self.assert_writes_alike(INSERT, [5, "new", 1, OTHER])
+
     def test_paging_gives_every_live_row(self) -> None:
         page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"
         rows: list[Any] = []

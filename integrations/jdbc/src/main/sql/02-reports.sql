@@ -14,7 +14,7 @@ LANGUAGE plpgsql AS $$
 BEGIN
   RETURN set_config('fenceline.mode', mode, true) || set_config('fenceline.page', 'i0' || E'\n', true)
     || set_config('fenceline.options', jsonb_object(options::text[])::text, true)
-    || set_config('fenceline.uses', '', true) || set_config('fenceline.baseline', '', true)
+    || set_config('fenceline.uses', '', true) || set_config('fenceline.baseline', CASE WHEN 'vouched' = ANY (options::text[]) THEN 'unneeded' ELSE '' END, true)
     || set_config('fenceline.keys', '', true) || set_config('fenceline.ordered', '', true)
     || set_config('fenceline.parents', '{}', true) || set_config('fenceline.known', known, true)
     || set_config('fenceline.sent', CASE WHEN 'numbered' = ANY (options::text[]) THEN '0' ELSE '' END, true)

@@ -261,7 +261,7 @@ DECLARE
   lasting text;
 BEGIN
   IF current_setting('fenceline.sent', true) <> '' AND current_setting('fenceline.undoable', true) IS DISTINCT FROM mark
-      AND fenceline_guard.option('searched') IS NULL THEN
+      AND NOT current_setting('fenceline.options')::jsonb ?| '{searched,vouched}' THEN
     lasting := fenceline_guard.lasting_call(current_query());
     IF lasting IS NOT NULL THEN
       RAISE INFO USING ERRCODE = 'FL100', MESSAGE = 'E' || lasting;

@@ -39,7 +39,9 @@ DECLARE
   may_return boolean;
   done boolean;
 BEGIN
-  IF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
+  IF TG_OP = 'INSERT' AND fenceline_guard.has_mark() AND pg_trigger_depth() = 1 THEN
+    RETURN NULL;
+  ELSIF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
     -- The table may have been given one since the client looked.
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgconstrrelid <> 0 AND tgtype & 4 <> 0) THEN
       RAISE 'this table has a foreign key, so the write must be checked' USING ERRCODE = 'FL003';

@@ -85,7 +85,7 @@ BEGIN
   PERFORM fenceline_guard.renew_passes(part);
   -- A row that is being written has no place yet, and the triggers see to it.
   EXECUTE format($p$DROP POLICY IF EXISTS fenceline ON %1$s; CREATE POLICY fenceline ON %1$s AS RESTRICTIVE
-    USING (CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
+    USING (fenceline_guard.is_vouched() OR CASE WHEN ctid = '(4294967295,0)' OR current_setting('fenceline.making_room', true) = 'on' OR %3$s THEN true
       WHEN (SELECT fenceline_guard.open_table(%1$L, 'policy')) THEN %2$s END) WITH CHECK (true)$p$,
     part, fenceline_guard.filter_sql('late'), exempt);
 END $$;
@@ -257,7 +257,7 @@ BEGIN
     EXECUTE format('ALTER TABLE %s RENAME TO %I', part, left(own.relname, 56) || '_stored');
   END IF;
   EXECUTE format('CREATE OR REPLACE VIEW %s WITH (security_invoker = %L) AS SELECT * FROM %s'
-    ' WHERE (SELECT fenceline_guard.open_table(%3$L, %L)) AND %s AND %s; ALTER VIEW %1$s OWNER TO %7$s',
+    ' WHERE fenceline_guard.is_vouched() OR (SELECT fenceline_guard.open_table(%3$L, %L)) AND %s AND %s; ALTER VIEW %1$s OWNER TO %7$s',
     shown, invoker::text, part, CASE WHEN invoker THEN 'invoker' ELSE 'view' END,
     fenceline_guard.filter_sql('early'), fenceline_guard.filter_sql('late'), own.relowner::regrole);
   -- Without these, SET x = DEFAULT would give null.

@@ -97,20 +97,15 @@ LANGUAGE sql STABLE SET jit = off AS $$
     JOIN pg_class v ON v.oid = coalesce(t.shown, c.oid) JOIN pg_namespace n ON n.oid = v.relnamespace
   WHERE fault IS NOT NULL OR t.stored IS NOT NULL $$;
 
--- After each checked statement: refuses a transaction that has used an unsafe table, other than to
--- change its schema. The search is made only for a relation that a quick look cannot clear.
-CREATE OR REPLACE FUNCTION fenceline_guard.require_safe() RETURNS boolean
+-- Refuses the use of these relations if one leads to an unsafe table. The search is made only for a
+-- relation that a quick look cannot clear.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_safe(used oid[], written oid[]) RETURNS boolean
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
-  used oid[];
-  written oid[];
   doubtful oid[];
   part regclass;
   fault text;
 BEGIN
-  SELECT array_agg(relation), array_agg(relation) FILTER (WHERE writes) INTO used, written FROM (
-    SELECT relation, bool_or(mode = 'RowExclusiveLock') AS writes FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
-    GROUP BY relation HAVING bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))) AS locked;
   doubtful := ARRAY(SELECT c.oid FROM pg_class c WHERE c.oid = ANY (used) AND CASE
     WHEN relkind = 'm' THEN true
     WHEN relkind = 'v' THEN (SELECT bool_or(refclassid = 'pg_class'::regclass AND fenceline_guard.is_protected(refobjid))
@@ -129,4 +124,17 @@ BEGIN
   END IF;
   PERFORM fenceline_guard.require_defaults(oid) FROM pg_class WHERE oid = ANY (written) AND relkind = 'v';
   RETURN true;
+END $$;
+
+-- After each checked statement: the same for all that its transaction has used, other than to change its schema.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_safe() RETURNS boolean
+LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+  used oid[];
+  written oid[];
+BEGIN
+  SELECT array_agg(relation), array_agg(relation) FILTER (WHERE writes) INTO used, written FROM (
+    SELECT relation, bool_or(mode = 'RowExclusiveLock') AS writes FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
+    GROUP BY relation HAVING bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))) AS locked;
+  RETURN fenceline_guard.require_safe(used, written);
 END $$;

@@ -5,6 +5,9 @@
 -- A second transaction then makes it durable, and whoever may have seen the rows waits for that one.
 -- It holds the advisory lock (2115829761, the first one's id). A session's lock spans the gap between
 -- the two. A failure can leave that behind, so its key says when it was taken, and it counts for 5 s.
+-- Throughout, each commit also shares one lock with all others, so a reader can see at once that there is none.
+
+CREATE OR REPLACE FUNCTION fenceline_guard.commits_key() RETURNS int8 LANGUAGE sql IMMUTABLE AS 'SELECT 2115829761::int8 << 32';
 
 -- The first half of such a key: a mark, and the second.
 CREATE OR REPLACE FUNCTION fenceline_guard.gap_mark() RETURNS int8
@@ -20,27 +23,55 @@ CREATE OR REPLACE FUNCTION fenceline_guard.is_recent_id(low oid) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   SELECT abs(fenceline_guard.whole_id(low) - pg_snapshot_xmax(pg_current_snapshot())::text::int8) < 1000000 $$;
 
--- Before the commit. It first lets go of what an earlier one has left.
+-- Before the commit. Once in a second, it first lets go of what earlier ones have left.
 CREATE OR REPLACE FUNCTION fenceline_guard.hold_readers() RETURNS void
-LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-  key int8 := fenceline_guard.gap_mark() << 32 | pg_current_xact_id_if_assigned()::text::int8 % 4294967296;
-BEGIN
-  PERFORM pg_advisory_unlock(classid::int8 << 32 | objid::int8) FROM pg_locks
-  WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND objsubid = 1 AND classid::int8 >> 16 = x'7E1C'::int8
-    AND fenceline_guard.is_recent_id(objid);
-  PERFORM pg_advisory_lock(key), set_config('fenceline.gap', concat(key), false);
-END $$;
-
--- First in the second transaction.
-CREATE OR REPLACE FUNCTION fenceline_guard.hold_readers_until_flushed() RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  key int8 := nullif(current_setting('fenceline.gap'), '');
+  key int8 := fenceline_guard.gap_mark() << 32 | pg_current_xact_id_if_assigned()::text::int8 % 4294967296;
+  done text;
 BEGIN
-  PERFORM pg_advisory_xact_lock(2115829761, key::bit(32)::int);
-  PERFORM pg_advisory_unlock(key);
+  IF (nullif(current_setting('fenceline.gap', true), '')::int8 >> 32 = key >> 32) IS NOT TRUE THEN
+    LOOP
+      EXIT WHEN (SELECT bool_or(CASE mode WHEN 'ShareLock' THEN pg_advisory_unlock_shared(held) ELSE pg_advisory_unlock(held) END)
+        FROM pg_locks, CAST(classid::int8 << 32 | objid::int8 AS int8) AS held WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND objsubid = 1
+          AND (classid::int8 >> 16 = x'7E1C'::int8 AND fenceline_guard.is_recent_id(objid) OR held = fenceline_guard.commits_key())) IS NOT TRUE;
+    END LOOP;
+  END IF;
+  done := concat(pg_advisory_lock(key), set_config('fenceline.gap', concat(key), false));
 END $$;
+
+-- Last before the commit, which must come by that time on this clock. It gives the limit for locks, which
+-- CommitWindow.commit explains. The first look at the clock spares a late commit the session's locks.
+CREATE OR REPLACE FUNCTION fenceline_guard.close_window(last_millis int8, window_millis int) RETURNS text
+LANGUAGE plpgsql AS $$
+DECLARE
+  rest int8 := last_millis - (date_part('epoch', clock_timestamp()) * 1000)::int8;
+  done text;
+BEGIN
+  IF rest BETWEEN 0 AND window_millis THEN
+    done := concat(fenceline_guard.hold_readers(), pg_advisory_lock_shared(fenceline_guard.commits_key()), set_config('synchronous_commit', 'off', true));
+    rest := last_millis - (date_part('epoch', clock_timestamp()) * 1000)::int8;
+  END IF;
+  RETURN CASE WHEN rest > window_millis THEN '-1' ELSE (rest | 1)::text END;
+END $$;
+
+-- The second transaction, which writes to the WAL alone. A cancelled wait for a standby shows only as a warning.
+CREATE OR REPLACE FUNCTION fenceline_guard.make_durable(durability text) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  key int8 := nullif(current_setting('fenceline.gap'), '')::int8;
+  done text;
+BEGIN
+  done := concat(pg_advisory_xact_lock(2115829761, key::bit(32)::int), pg_advisory_xact_lock_shared(fenceline_guard.commits_key()),
+    pg_advisory_unlock(key), pg_advisory_unlock_shared(fenceline_guard.commits_key()),
+    set_config('synchronous_commit', durability, true), set_config('client_min_messages', 'warning', true),
+    pg_logical_emit_message(true, 'fenceline', ''::text));
+END $$;
+
+-- Whether no guarded commit is under way in this database. Another reader's look can make it say no.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_all_durable() RETURNS boolean
+LANGUAGE sql AS $$
+  SELECT CASE WHEN pg_try_advisory_lock(fenceline_guard.commits_key()) THEN pg_advisory_unlock(fenceline_guard.commits_key()) ELSE false END $$;
 
 -- After a statement: waits for each commit that it may have seen. It has seen none unless it says so,
 -- or its transaction has used a declared table.
@@ -52,7 +83,7 @@ DECLARE
   in_gap oid[];
   used oid[];
 BEGIN
-  LOOP
+  WHILE NOT fenceline_guard.is_all_durable() LOOP
     SELECT array_agg(objid) FILTER (WHERE objsubid = 2 AND classid = 2115829761 AND mode = 'ExclusiveLock'),
         array_agg(objid) FILTER (WHERE CASE WHEN objsubid = 1 AND classid::int8 >> 16 = x'7E1C'::int8 AND pid <> pg_backend_pid()
             AND (fenceline_guard.gap_mark() - classid::int8) & 65535 <= 5 AND fenceline_guard.is_recent_id(objid)

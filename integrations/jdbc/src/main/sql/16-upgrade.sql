@@ -2,7 +2,7 @@
 -- Grants, and the tables of earlier versions.
 
 -- A component looks for the mark of the version that it was made for.
-CREATE OR REPLACE FUNCTION fenceline_guard.serves_version_4() RETURNS boolean LANGUAGE sql AS 'SELECT true';
+CREATE OR REPLACE FUNCTION fenceline_guard.serves_version_5() RETURNS boolean LANGUAGE sql AS 'SELECT true';
 
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fenceline_guard TO PUBLIC;
 
@@ -12,9 +12,18 @@ DO $$
 DECLARE
   parts regclass[] := ARRAY(SELECT stored FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
     WHERE pg_has_role(relowner, 'USAGE') AND fenceline_guard.is_protected(stored) AND fenceline_guard.is_outdated(stored));
+  -- Before version 5, no statement could do without the filters.
+  filtered regclass[] := ARRAY(SELECT polrelid FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
+    WHERE polname = 'fenceline' AND pg_has_role(relowner, 'USAGE') AND fenceline_guard.is_protected(polrelid) AND NOT EXISTS (
+      SELECT FROM pg_depend WHERE (classid, objid, refclassid, refobjid) = (p.tableoid, p.oid, 'pg_proc'::regclass, 'fenceline_guard.is_vouched'::regproc)));
   refusal text;
 BEGIN
-  PERFORM fenceline_guard.lock_all(parts), fenceline_guard.spare_outdated(parts);
+  PERFORM fenceline_guard.lock_all(parts || filtered), fenceline_guard.spare_outdated(parts);
+  EXECUTE coalesce((SELECT string_agg(format('ALTER POLICY fenceline ON %s USING (fenceline_guard.is_vouched() OR %s)', polrelid::regclass, pg_get_expr(polqual, polrelid)), ';')
+    FROM pg_policy WHERE polrelid = ANY (filtered) AND polname = 'fenceline'), '');
+  EXECUTE coalesce((SELECT string_agg(format('CREATE OR REPLACE VIEW %s %s AS %s', shown, 'WITH (' || array_to_string(reloptions, ',') || ')',
+      regexp_replace(pg_get_viewdef(shown), '\n  WHERE ', ' WHERE fenceline_guard.is_vouched() OR ')), ';')
+    FROM fenceline_guard.tables JOIN pg_class v ON v.oid = shown WHERE stored = ANY (filtered) AND pg_has_role(relowner, 'USAGE')), '');
   PERFORM fenceline_guard.add_triggers(stored, CASE WHEN shown IS NULL THEN format('fenceline_guard.is_admitted(%L::regclass)', stored) ELSE 'false' END)
   FROM fenceline_guard.tables WHERE stored = ANY (parts);
   FOR refusal IN SELECT part || ': ' || why FROM unnest(parts) AS part, fenceline_guard.ignored(part) AS why WHERE why IS NOT NULL LOOP

@@ -138,14 +138,26 @@ final class Borrowed implements AutoCloseable {
 
   private Lineage execute(DriverStatement driver, String sql, List<DriverStatement.Entry> batch)
       throws SQLException, Refused {
+    var request =
+        new Request(null, List.of(), !batch.isEmpty(), 1, batch.size() > 1, Request.Caller.LOCAL);
+    return execution(driver, sql, batch).forTable(request);
+  }
+
+  /** Says whether the short path has stored all the rows of a batch. If not, it has stored none. */
+  boolean insertShort(PreparedStatement statement, String sql) throws SQLException, Refused {
+    var driver = new DriverStatement(session.driver, statement);
+    return execution(driver, sql, driver.batch()).runShort() != null;
+  }
+
+  private Execution execution(
+      DriverStatement driver, String sql, List<DriverStatement.Entry> batch) {
     PreparedStatement statement = (PreparedStatement) driver.statement;
-    DriverStatement.Execute run = batch.isEmpty() ? statement::execute : statement::executeBatch;
-    var request = new StatementCheck.Request(null, List.of(), !batch.isEmpty(), 1, false);
+    Call call =
+        batch.isEmpty()
+            ? new Call(Call.Wanted.EITHER, statement::execute, () -> {})
+            : new Call(Call.Wanted.COUNTS, statement::executeBatch, () -> {});
     session.transaction().hasRun = true;
-    var execution = new Execution(session, driver, sql, batch, run);
-    Lineage lineage = execution.checked(request, "").lineage();
-    execution.requireNoComplaint();
-    return lineage;
+    return Execution.ofTable(session, driver, sql, batch, call);
   }
 
   /** Commits, unless that is for the caller to do. */

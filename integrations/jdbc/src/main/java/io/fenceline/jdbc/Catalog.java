@@ -113,6 +113,16 @@ final class Catalog {
       Pattern notifying,
       String notifyingTables,
       long loadedNanos) {
+    /** Whether the functions are installed, and no table is faulty. */
+    boolean isSound() {
+      for (Table table : tables) {
+        if (table.fault != null) {
+          return false;
+        }
+      }
+      return isInstalled;
+    }
+
     List<Table> faulty() {
       return tables.stream().filter(table -> table.fault != null).toList();
     }

@@ -58,6 +58,7 @@ final class ConnectionProxy extends Forwarder {
       case "commit", "rollback" -> end(method, arguments);
       case "unwrap" -> {
         // What is done on the driver's own connection, such as COPY, is not seen here.
+        session.expose();
         if (!session.pooled.getAutoCommit()) {
           session.joinThread();
           session.transaction().hasRun = true;

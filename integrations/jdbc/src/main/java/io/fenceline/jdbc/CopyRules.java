@@ -4,48 +4,42 @@ import io.fenceline.base.Ticket;
 import io.fenceline.jdbc.Reports.Fact;
 import java.sql.SQLException;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one run of a statement from storing a row's values without that row's tickets. */
 final class CopyRules {
-  private final StatementServer server;
   private final Reports reports;
-  private final int statements;
+  private final Request request;
 
-  CopyRules(StatementServer server, Reports reports, int statements) {
-    this.server = server;
+  CopyRules(Reports reports, Request request) {
     this.reports = reports;
-    this.statements = statements;
+    this.request = request;
+  }
+
+  boolean needsPlan() {
+    return mayReadOnlyConflicts()
+        || (!reports.returned.isEmpty() && !reports.has(Fact.NESTED_READ));
   }
 
   /** Leaves in the reports, as read, just the rows whose values the statement could pass on. */
-  void settleWhatWasRead() throws SQLException {
-    if (readsOnlyConflicts()) {
+  void settleWhatWasRead(@Nullable Plan plan) {
+    if (mayReadOnlyConflicts() && plan != null && !plan.readsProtected()) {
       reports.read.clear();
     }
-    addReturnedToRead();
+    // The row that an upsert meets is read, if its values can go on to another write.
+    reports.read.addAll(reports.returnedNested);
+    if (plan == null || reports.has(Fact.NESTED_READ) || !plan.isOneWrite()) {
+      reports.read.addAll(reports.returned);
+    }
   }
 
   /** A policy also sees the row that an upsert collides with, which is not thereby copied. */
-  private boolean readsOnlyConflicts() throws SQLException {
-    boolean mayBe =
-        reports.has(Fact.INSERTED)
-            && statements == 1
-            && !reports.has(Fact.NESTED_READ)
-            && !reports.read.isEmpty()
-            && reports.touched.containsAll(reports.read);
-    Plan plan = mayBe ? Plan.parse(server.explain()) : null;
-    return plan != null && !plan.readsProtected();
-  }
-
-  /** The row that an upsert meets is read, if its values can go on to another write. */
-  private void addReturnedToRead() throws SQLException {
-    reports.read.addAll(reports.returnedNested);
-    if (!reports.returned.isEmpty()) {
-      Plan plan = reports.has(Fact.NESTED_READ) ? null : Plan.parse(server.explain());
-      if (plan == null || !plan.isOneWrite()) {
-        reports.read.addAll(reports.returned);
-      }
-    }
+  private boolean mayReadOnlyConflicts() {
+    return reports.has(Fact.INSERTED)
+        && request.statements() == 1
+        && !reports.has(Fact.NESTED_READ)
+        && !reports.read.isEmpty()
+        && reports.touched.containsAll(reports.read);
   }
 
   /** Only an update that uses one table once is sure to keep each row's values in that row. */
@@ -66,7 +60,9 @@ final class CopyRules {
       throws SQLException {
     for (String row : rows) {
       if (!Set.copyOf(TicketsColumn.parse(row)).containsAll(needed)) {
-        throw server.isBatch() ? new StatementCheck.NeedsSplitting() : SqlStates.unchecked(refusal);
+        throw request.isBatch()
+            ? new StatementCheck.NeedsSplitting()
+            : SqlStates.unchecked(refusal);
       }
     }
   }

@@ -1,9 +1,12 @@
 package io.fenceline.jdbc;
 
+import static io.fenceline.jdbc.Internals.field;
+import static io.fenceline.jdbc.Internals.get;
+import static io.fenceline.jdbc.Internals.set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.jdbc.StatementServer.Answer;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -13,8 +16,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
+import org.postgresql.core.CachedQuery;
 import org.postgresql.core.NativeQuery;
 import org.postgresql.core.ParameterList;
 import org.postgresql.core.Parser;
@@ -25,8 +30,11 @@ import org.postgresql.core.ResultHandlerBase;
 import org.postgresql.core.SqlCommand;
 import org.postgresql.core.Tuple;
 import org.postgresql.core.v3.BatchedQuery;
+import org.postgresql.jdbc.AutoSave;
 import org.postgresql.jdbc.PgResultSet;
 import org.postgresql.jdbc.PgStatement;
+import org.postgresql.jdbc.PreferQueryMode;
+import org.postgresql.jdbc.ResultWrapper;
 import org.postgresql.util.PSQLWarning;
 
 /**
@@ -35,12 +43,21 @@ import org.postgresql.util.PSQLWarning;
  * since it bound them.
  */
 final class DriverStatement {
-  private static final Field BATCH_QUERIES = field("PgStatement", "batchStatements");
-  private static final Field BATCH_PARAMETERS = field("PgStatement", "batchParameters");
-  private static final Field PARAMETERS = field("PgPreparedStatement", "preparedParameters");
-  private static final Field DESCRIBES_FIRST = field("PgStatement", "forceBinaryTransfers");
-  private static final Field ROW = field("PgResultSet", "thisRow");
-  private static final Field CURSOR = field("PgResultSet", "cursor");
+  private static final String STATEMENT = "jdbc.PgStatement";
+  private static final String PREPARED = "jdbc.PgPreparedStatement";
+  private static final Field BATCH_QUERIES = field(STATEMENT, "batchStatements");
+  private static final Field BATCH_PARAMETERS = field(STATEMENT, "batchParameters");
+  private static final Field DESCRIBES_FIRST = field(STATEMENT, "forceBinaryTransfers");
+  private static final Field RESULT = field(STATEMENT, "result");
+  private static final Field FIRST_UNCLOSED = field(STATEMENT, "firstUnclosedResult");
+  private static final Field KEYS = field(STATEMENT, "generatedKeys");
+  private static final Method FORGET_RESULTS = Internals.method(STATEMENT, "closeForNextExecution");
+  private static final Method START_TIMER = Internals.method(STATEMENT, "startTimer");
+  private static final Method STOP_TIMER = Internals.method(STATEMENT, "killTimerTask");
+  private static final Field QUERY = field(PREPARED, "preparedQuery");
+  private static final Field PARAMETERS = field(PREPARED, "preparedParameters");
+  private static final Field ROW = field("jdbc.PgResultSet", "thisRow");
+  private static final Field CURSOR = field("jdbc.PgResultSet", "cursor");
 
   /** One statement of a batch. It has no parameters if it was added as text. */
   record Entry(Query query, @Nullable ParameterList parameters) {}
@@ -79,6 +96,55 @@ final class DriverStatement {
 
   @Nullable ParameterList parameters() {
     return statement instanceof PreparedStatement ? get(PARAMETERS, statement) : null;
+  }
+
+  @Nullable Query prepared() {
+    CachedQuery cached = statement instanceof PreparedStatement ? get(QUERY, statement) : null;
+    return cached == null ? null : cached.query;
+  }
+
+  /** A prepared statement's text as the server gets it, or else the given one. */
+  String numbered(String sql) {
+    Query prepared = prepared();
+    return prepared == null ? sql : prepared.getNativeSql();
+  }
+
+  /** Whether the server keeps its plans. If not, vouching costs more than it saves. */
+  boolean keepsPlans() {
+    return statement.getPrepareThreshold() > 0
+        && connection.getPreferQueryMode() != PreferQueryMode.SIMPLE
+        && connection.getQueryExecutor().getAutoSave() == AutoSave.NEVER;
+  }
+
+  /** Makes a call that the statement's time limit and its {@code cancel} can end. */
+  void timed(Execute call) throws SQLException {
+    Forwarder.call(statement, START_TIMER, Forwarder.NO_ARGUMENTS);
+    try {
+      call.call();
+    } finally {
+      Forwarder.call(statement, STOP_TIMER, Forwarder.NO_ARGUMENTS);
+    }
+  }
+
+  void forgetResults() throws SQLException {
+    Forwarder.call(statement, FORGET_RESULTS, Forwarder.NO_ARGUMENTS);
+  }
+
+  /** Leaves the statement as if it had given this itself. */
+  void setResult(Trip.Result given) throws SQLException {
+    ResultWrapper result = new ResultWrapper(given.count(), 0);
+    if (!given.fields().isEmpty()) {
+      var fields = given.fields().toArray(new org.postgresql.core.Field[0]);
+      var rows =
+          new ResultWrapper(statement.createResultSet(given.query(), fields, given.rows(), null));
+      if (statement.wantsGeneratedKeysAlways) {
+        set(KEYS, statement, rows);
+      } else {
+        result = rows;
+      }
+    }
+    set(RESULT, statement, result);
+    set(FIRST_UNCLOSED, statement, result);
   }
 
   static boolean isUnfinished(ResultSet rows) throws SQLException {
@@ -167,12 +233,19 @@ final class DriverStatement {
     } catch (SQLException failed) {
       failure = failed;
     }
-    List<String> reports = new ArrayList<>();
     SQLWarning first = statement.isClosed() ? null : statement.getWarnings();
     if (first != null) {
       statement.clearWarnings();
     }
-    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+    return new Answer(
+        takeNotices(Stream.iterate(first, Objects::nonNull, SQLWarning::getNextWarning).toList()),
+        failure);
+  }
+
+  /** Returns the reports among these, and gives the statement the others as its warnings. */
+  List<String> takeNotices(List<SQLWarning> notices) {
+    List<String> reports = new ArrayList<>();
+    for (SQLWarning warning : notices) {
       if (!(warning instanceof PSQLWarning notice)) {
         statement.addWarning(new SQLWarning(warning.getMessage(), warning.getSQLState()));
       } else if (Reports.STATE.equals(notice.getSQLState())) {
@@ -181,33 +254,6 @@ final class DriverStatement {
         statement.addWarning(new PSQLWarning(notice.getServerErrorMessage()));
       }
     }
-    return new Answer(reports, failure);
-  }
-
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // Each field has one type.
-  private static <T> @Nullable T get(Field field, Object owner) {
-    try {
-      return (T) field.get(owner);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("the field was made accessible", e);
-    }
-  }
-
-  private static void set(Field field, Object owner, @Nullable Object value) {
-    try {
-      field.set(owner, value);
-    } catch (IllegalAccessException e) {
-      throw new LinkageError("the field was made accessible", e);
-    }
-  }
-
-  private static Field field(String type, String name) {
-    try {
-      Field field = Class.forName("org.postgresql.jdbc." + type).getDeclaredField(name);
-      field.setAccessible(true);
-      return field;
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Fenceline needs version 42.7 of the PostgreSQL driver", e);
-    }
+    return reports;
   }
 }

@@ -4,21 +4,19 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Observing;
 import io.fenceline.jdbc.Reports.Fact;
-import io.fenceline.jdbc.StatementCheck.Outcome;
-import io.fenceline.jdbc.StatementCheck.Request;
-import io.fenceline.jdbc.StatementCheck.Work;
-import io.fenceline.jdbc.StatementServer.Answer;
-import io.fenceline.jdbc.StatementServer.Rows;
-import java.nio.charset.StandardCharsets;
+import io.fenceline.jdbc.Request.Work;
+import io.fenceline.jdbc.Step.Reply;
+import io.fenceline.jdbc.Step.Rows;
 import java.sql.CallableStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGResultSetMetaData;
@@ -28,11 +26,11 @@ import org.postgresql.jdbc.PgStatement;
 import org.postgresql.util.PSQLState;
 
 /**
- * One execution of a statement or a batch on a session. It runs either under a {@link
- * StatementCheck} or bare. Safety never depends on that choice, since the server refuses a bare
- * statement that uses a protected table, and a commit that is not ours.
+ * One execution of a statement or a batch on a session. It runs by a verdict's short path, under a
+ * {@link StatementCheck}, or bare. Safety never depends on that choice, since the server refuses a
+ * bare statement that uses a protected table, and a commit that is not ours.
  */
-final class Execution implements StatementServer {
+final class Execution {
   /** The states of a statement that cannot run in a transaction, such as VACUUM. */
   private static final Set<String> NEEDS_NO_TRANSACTION = Set.of("25001", "2D000");
 
@@ -43,13 +41,22 @@ final class Execution implements StatementServer {
   private final DriverStatement driver;
   private final String sql;
   private final List<DriverStatement.Entry> batch;
-  private final DriverStatement.Execute execute;
+  private final Call call;
+
+  /** Whether nothing had run in the transaction but what the server has vouched for. */
+  private final boolean followsVouched;
+
+  private @Nullable VouchedRun vouched;
   private boolean isSeveral;
 
   /** Whether it does more than control the transaction and its settings. */
   private boolean mayRead;
 
   private boolean ownsTransaction;
+
+  /** Whether the library has written the statement, and no application's SQL goes with it. */
+  private boolean isOfTable;
+
   private boolean isKnownPlannable;
 
   /** The driver's own complaint about a run that the server finished, as that it gave no rows. */
@@ -60,25 +67,55 @@ final class Execution implements StatementServer {
    *
    * @param sql of the statement, or of all of a batch that was added as text
    * @param batch its entries, or none for a single statement
-   * @param execute runs it, as often as is needed
    */
   Execution(
       Session session,
       DriverStatement driver,
       String sql,
       List<DriverStatement.Entry> batch,
-      DriverStatement.Execute execute) {
+      Call call) {
     this.session = session;
     this.driver = driver;
     this.sql = sql;
     this.batch = batch;
-    this.execute = execute;
+    this.call = call;
+    followsVouched = session.isIdle() || session.transaction().isAllVouched;
+    session.transaction().isAllVouched = false;
+  }
+
+  static Execution ofTable(
+      Session session,
+      DriverStatement driver,
+      String sql,
+      List<DriverStatement.Entry> batch,
+      Call call) {
+    var execution = new Execution(session, driver, sql, batch, call);
+    execution.isOfTable = true;
+    return execution;
+  }
+
+  /** For a statement of a {@link GuardedTable}'s, in the open transaction. */
+  Lineage forTable(Request request) throws SQLException, Refused {
+    Lineage lineage = runShort();
+    if (lineage == null) {
+      lineage = checked(request);
+      requireNoComplaint();
+    }
+    return lineage;
   }
 
   /** For a statement of the application's, whose result its transaction then depends on. */
   Lineage forApplication(@Nullable Work work, List<Ticket> bound, boolean writes)
       throws SQLException, Refused {
-    Lineage lineage = route(new Request(work, bound, writes, Math.max(1, batch.size()), false));
+    Lineage lineage =
+        route(
+            new Request(
+                work,
+                bound,
+                writes,
+                Math.max(1, batch.size()),
+                batch.size() > 1,
+                Request.Caller.LOCAL));
     requireNoComplaint();
     return lineage;
   }
@@ -86,7 +123,7 @@ final class Execution implements StatementServer {
   /**
    * Such a run stands, as it would without the check, and so it is checked before this is thrown.
    */
-  void requireNoComplaint() throws SQLException {
+  private void requireNoComplaint() throws SQLException {
     if (complaint != null) {
       throw complaint;
     }
@@ -94,6 +131,10 @@ final class Execution implements StatementServer {
 
   private Lineage route(Request request) throws SQLException, Refused {
     Transaction transaction = session.transaction();
+    if (sql.startsWith(Verdict.MARK)) {
+      throw SqlStates.unchecked(
+          "this text would get a plan that has no filters; remove its first comment");
+    }
     SqlText text = new SqlText(sql);
     boolean isControl = batch.isEmpty() && text.isControl();
     if (!isControl) {
@@ -102,6 +143,10 @@ final class Execution implements StatementServer {
     session.joinThread();
     session.checkThread();
     transaction.usedProtected |= !request.bound().isEmpty();
+    Lineage lineage = isControl ? null : runShort();
+    if (lineage != null) {
+      return lineage;
+    }
     List<NativeQuery> parts = sql.indexOf(';') >= 0 ? driver.split(sql) : List.of();
     isSeveral = parts.size() > 1;
     mayRead =
@@ -169,9 +214,8 @@ final class Execution implements StatementServer {
   }
 
   private Lineage bareFirst(Request request) throws SQLException, Refused {
-    Answer answer = withRemedy(driver.run(execute));
-    Reports reports = new Reports(null);
-    reports.add(answer.reports());
+    Answer answer = withRemedy(driver.run(call.execute()));
+    Reports reports = Reports.of(answer.reports());
     if (!reports.has(Fact.UNCHECKED) || answer.failure() == null || !session.isIdle()) {
       answer.orThrow();
       return Lineage.NONE;
@@ -187,7 +231,10 @@ final class Execution implements StatementServer {
   private Lineage inOwnTransaction(Request request, boolean isControl)
       throws SQLException, Refused {
     ownsTransaction = true;
-    return session.inOwnTransaction(() -> inTransaction(request, isControl));
+    return session.inOwnTransaction(() -> {
+      Lineage lineage = isControl ? null : runShort();
+      return lineage != null ? lineage : inTransaction(request, isControl);
+    });
   }
 
   private Lineage inTransaction(Request request, boolean isControl) throws SQLException, Refused {
@@ -207,13 +254,13 @@ final class Execution implements StatementServer {
       return bare();
     }
     // Until something has run there is nothing to commit, and the isolation level can be set.
-    String first =
-        ownsTransaction || (isControl && !transaction.hasRun) ? "" : transaction.forbidCommit();
+    boolean forbids = forbidsCommit() && (transaction.hasRun || !isControl);
     transaction.hasRun |= !isControl;
     // Nothing shows a notification before the commit sends it.
     transaction.namedNotification |= !isControl && mayNotify();
     transaction.wrote |= transaction.namedNotification;
     if (isControl || !session.source.catalog.listing(session.driver).isInstalled()) {
+      String first = forbids ? transaction.forbidCommit() : "";
       if (!first.isEmpty()) {
         send(first).orThrow();
       }
@@ -223,32 +270,99 @@ final class Execution implements StatementServer {
       run(false).orThrow();
       return Lineage.NONE;
     }
-    Outcome outcome = checked(request, first);
-    transaction.join(outcome.lineage().shared());
-    return outcome.lineage();
+    Lineage lineage = checked(request);
+    transaction.join(lineage.shared());
+    return lineage;
+  }
+
+  private boolean forbidsCommit() {
+    return !ownsTransaction && !isOfTable;
+  }
+
+  /** Null unless the statement has a short path, and its run there stands. */
+  @Nullable Lineage runShort() throws SQLException, Refused {
+    boolean commitsItself = session.driver.getAutoCommit();
+    if (commitsItself && !session.isIdle()) {
+      return null;
+    } else if (vouched == null) {
+      vouched = VouchedRun.of(session, driver, sql, batch, call);
+    }
+    if (vouched == null || (commitsItself && vouched.verdict().writes())) {
+      return null;
+    }
+    Transaction transaction = session.transaction();
+    transaction.hasRun |= !commitsItself;
+    Lineage lineage = vouched.runShort(forbidsCommit());
+    if (lineage != null && !commitsItself) {
+      transaction.join(lineage.shared());
+      transaction.isAllVouched = followsVouched;
+    }
+    return lineage;
   }
 
   /** Runs it under a check, in the open transaction. */
-  Outcome checked(Request request, String first) throws SQLException, Refused {
-    Transaction transaction = session.transaction();
+  private Lineage checked(Request request) throws SQLException, Refused {
+    if (vouched != null && !vouched.isLost()) {
+      StatementCheck check = newCheck(request.vouched(), new Study(vouched.verdict()));
+      Answer first = vouched.runReported(check.start(""), forbidsCommit(), () -> run(false));
+      if (first != null) {
+        Lineage lineage = follow(check, () -> replyToRun(first));
+        session.transaction().isAllVouched = followsVouched;
+        return lineage;
+      }
+    }
+    vouched = null;
     if (Observing.isOn()) {
       Rehearsal.once(session, sql, request, this::planOf);
     }
-    var check =
-        new StatementCheck(
-            session.source.guard, this, request, transaction.hidden, HeldRows.current());
+    StatementCheck check = newCheck(request, new Study());
+    String forbid = forbidsCommit() ? session.transaction().forbidCommit() : "";
+    return follow(check, () -> perform(check.start(forbid.isEmpty() ? "" : forbid + "; ")));
+  }
+
+  private StatementCheck newCheck(Request request, Study study) {
+    return new StatementCheck(
+        session.source.guard, request, study, session.transaction().hidden, HeldRows.current());
+  }
+
+  private Lineage follow(StatementCheck check, Session.Call<Reply> firstRun)
+      throws SQLException, Refused {
+    Transaction transaction = session.transaction();
     try {
-      Outcome outcome = check.run(first);
-      transaction.join(outcome.commitUnder());
-      transaction.wrote |= outcome.hasWritten();
-      transaction.seemsUnwritten = !outcome.hasWritten();
-      return outcome;
+      Step step = check.next(Objects.requireNonNull(firstRun.call()));
+      while (!(step instanceof Step.Done done)) {
+        step = check.next(perform(step));
+      }
+      transaction.join(done.commitUnder());
+      transaction.wrote |= done.hasWritten();
+      transaction.seemsUnwritten = !done.hasWritten();
+      if (check.wasLarge()) {
+        session.source.verdicts.noteLarge(driver.numbered(sql));
+      }
+      Predicate<Plan> skipsWith = done.skipsWith();
+      return skipsWith == null
+          ? done.lineage()
+          : done.lineage().with(() -> Stream.ofNullable(Plan.parse(explain())).anyMatch(skipsWith));
     } catch (IllegalArgumentException foreign) {
       session.source.hasMetForeignRows = check.metForeignRows() || session.source.hasMetForeignRows;
       throw foreign;
     } finally {
       transaction.usedProtected |= check.usedProtected();
+      Step.Send undo = check.abandon();
+      if (undo != null && canUndo()) {
+        perform(undo).answer().orThrow();
+      }
     }
+  }
+
+  private Reply perform(Step step) throws SQLException {
+    if (step instanceof Step.Send own) {
+      return Reply.of(send(own.sql(), own.parameters().toArray(String[]::new)));
+    } else if (step instanceof Step.Run run) {
+      Answer begun = begin(run.first());
+      return begun.failure() != null ? Reply.of(begun) : replyToRun(run(run.whole()));
+    }
+    return Reply.ofPlan(explain());
   }
 
   private Lineage bare() throws SQLException {
@@ -275,55 +389,47 @@ final class Execution implements StatementServer {
       planned = planOf(sql) != null;
     } catch (SQLException failure) {
       // A later statement may need what an earlier one makes.
-      if (session.transaction().isSensitive() || !StatementCheck.mayBeOfARow(failure)) {
+      if (session.transaction().isSensitive() || !SqlStates.mayBeOfARow(failure)) {
         throw failure;
       }
     }
-    send("ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
+    send(StatementCheck.UNDO).orThrow();
     return planned;
   }
 
-  @Override
-  public Answer send(String own, String... parameters) throws SQLException {
+  private Answer send(String own, String... parameters) throws SQLException {
     return DriverStatement.send(session.driver, own, parameters);
   }
 
-  @Override
-  public Answer run(String first, String[] parameters, boolean whole) throws SQLException {
-    if (session.transaction().hasTickets()) {
-      beginUnlessLasting(first, parameters);
-    } else {
-      send(first, parameters).orThrow();
+  /** A lasting call acts whenever its statement runs, which may be after the receipt. */
+  private Answer begin(Step.Send first) throws SQLException {
+    if (vouched != null || !session.transaction().hasTickets()) {
+      return perform(first).answer();
     }
-    Answer answer = run(whole);
+    String[] all =
+        Stream.concat(first.parameters().stream(), Stream.of(SqlText.hex(sql)))
+            .toArray(String[]::new);
+    Answer answer = send(first.sql() + "; SELECT fenceline_guard.report_lasting_call(?)", all);
+    String lastingCall = Reports.of(answer.reports()).lastingCall;
+    if (lastingCall != null) {
+      SqlStates.refuseUnlessObserving(SqlStates.lastingCall(lastingCall));
+    }
+    return answer;
+  }
+
+  private Reply replyToRun(Answer answer) throws SQLException {
     complaint = canUndo() ? answer.failure() : null;
-    return complaint == null ? answer : new Answer(answer.reports(), null);
+    return answer.failure() != null && complaint == null
+        ? Reply.of(answer)
+        : new Reply(new Answer(answer.reports(), null), rows(), mayNotify(), null);
   }
 
-  /** Such a call acts whenever its statement runs, which may be after the receipt. */
-  private void beginUnlessLasting(String first, String[] parameters) throws SQLException {
-    String hex = HexFormat.of().formatHex(sql.getBytes(StandardCharsets.UTF_8));
-    String[] all = Stream.concat(Stream.of(parameters), Stream.of(hex)).toArray(String[]::new);
-    Reports search = new Reports(null);
-    search.add(send(first + "; SELECT fenceline_guard.report_lasting_call(?)", all).orThrow());
-    if (search.lastingCall != null) {
-      SqlStates.refuseUnlessObserving(StatementCheck.lastingCall(search.lastingCall));
-    }
-  }
-
-  @Override
-  public boolean canUndo() {
+  private boolean canUndo() {
     return !session.driver.getQueryExecutor().isClosed()
         && session.driver.getTransactionState() == TransactionState.OPEN;
   }
 
-  @Override
-  public boolean isBatch() {
-    return batch.size() > 1;
-  }
-
-  @Override
-  public boolean mayNotify() throws SQLException {
+  private boolean mayNotify() throws SQLException {
     return session.source.catalog.listing(session.driver).notifying().matcher(sql).find();
   }
 
@@ -336,7 +442,7 @@ final class Execution implements StatementServer {
     if (!batch.isEmpty()) {
       driver.setBatch(batch);
     }
-    Answer answer = withRemedy(driver.run(execute));
+    Answer answer = withRemedy(driver.run(call.execute()));
     if (!statement.isClosed()) {
       statement.setFetchSize(fetchSize);
     }
@@ -353,8 +459,7 @@ final class Execution implements StatementServer {
         : answer;
   }
 
-  @Override
-  public @Nullable String explain() throws SQLException {
+  private @Nullable String explain() throws SQLException {
     return isSeveral || driver.statement instanceof CallableStatement ? null : planOf(sql);
   }
 
@@ -375,16 +480,7 @@ final class Execution implements StatementServer {
     }
   }
 
-  @Override
-  public boolean gavePlan() throws SQLException {
-    ResultSet rows = driver.statement.getResultSet();
-    return rows != null
-        && rows.getMetaData().getColumnCount() == 1
-        && rows.getMetaData().getColumnLabel(1).equals("QUERY PLAN");
-  }
-
-  @Override
-  public @Nullable Rows rows() throws SQLException {
+  private @Nullable Rows rows() throws SQLException {
     PgStatement statement = driver.statement;
     ResultSet rows = statement.getResultSet();
     if (rows == null || isSeveral) {
@@ -392,12 +488,19 @@ final class Execution implements StatementServer {
           isSeveral
               || statement instanceof CallableStatement
               || statement.getGeneratedKeys().getMetaData().getColumnCount() > 0;
-      return returnsValues ? new Rows(List.of(), false, false) : null;
+      return returnsValues ? new Rows(List.of(), false, false, isPlan(rows)) : null;
     }
     return new Rows(
         rows.getType() == ResultSet.TYPE_FORWARD_ONLY ? ticketColumns(rows) : List.of(),
         DriverStatement.isUnfinished(rows),
-        statement.getMaxRows() > 0);
+        statement.getMaxRows() > 0,
+        isPlan(rows));
+  }
+
+  private static boolean isPlan(@Nullable ResultSet rows) throws SQLException {
+    return rows != null
+        && rows.getMetaData().getColumnCount() == 1
+        && rows.getMetaData().getColumnLabel(1).equals("QUERY PLAN");
   }
 
   private List<Integer> ticketColumns(ResultSet rows) throws SQLException {

@@ -42,15 +42,24 @@ final class GuardedCommit {
       """
           .formatted(SILENCE_MILLIS, CommitWindow.NOW_MILLIS);
 
+  /** What a query must add to its one column, to give a window's durability and time. */
+  static final String WINDOW_COLUMNS =
+      ", current_setting('synchronous_commit'), " + CommitWindow.NOW_MILLIS + "::text";
+
+  /** What is left of {@link #OPEN_WINDOW} if all of a transaction was vouched for. */
+  private static final String PREPARE =
+      "CLOSE ALL; SET LOCAL idle_in_transaction_session_timeout = " + SILENCE_MILLIS + "; ";
+
   /** The errors of a commit that missed its window: the timer, the clock, and the lock's limit. */
   static final Set<String> LATE = Set.of(SqlStates.TOO_LATE, CommitWindow.CAME_LATE, "55P03");
 
   /**
-   * The server's answer to {@link #OPEN_WINDOW}.
+   * A reading of the server's clock, from which a commit's time is counted.
    *
    * @param durability the transaction's own {@code synchronous_commit}
+   * @param isPrepared whether it is the answer to {@link #OPEN_WINDOW}
    */
-  record Window(String durability, long openedMillis) {
+  record Window(String durability, long openedMillis, boolean isPrepared) {
     /** Reads it from a statement whose last result it is. */
     static Window lastResultOf(Statement statement) throws SQLException {
       ResultSet last = statement.getResultSet();
@@ -59,7 +68,7 @@ final class GuardedCommit {
         last = statement.getResultSet();
       }
       last.next();
-      return new Window(last.getString(1), last.getLong(4));
+      return new Window(last.getString(1), last.getLong(4), true);
     }
   }
 
@@ -127,7 +136,7 @@ final class GuardedCommit {
       LockSupport.parkNanos(ReceiverClock.RETRY.toNanos());
       openedMillis = openWindow().openedMillis;
     }
-    String message = message(openedMillis, first.durability);
+    String message = (first.isPrepared ? "" : PREPARE) + message(openedMillis, first.durability);
     try (Statement statement = driver.createStatement();
         Permit permit = guard.begin(tickets, CommitWindow.OPTIONS)) {
       try {
@@ -153,12 +162,13 @@ final class GuardedCommit {
    * for it.
    */
   static String message(long openedMillis, String durability) {
-    return "SELECT fenceline_guard.hold_readers(); "
-        + CommitWindow.commit(openedMillis)
-        + "; SELECT fenceline_guard.hold_readers_until_flushed(); SET LOCAL synchronous_commit = '"
+    return "SAVEPOINT fenceline_commit; SELECT set_config('lock_timeout', fenceline_guard.close_window("
+        + (openedMillis + CommitWindow.MILLIS)
+        + ", "
+        + CommitWindow.MILLIS
+        + "), true); COMMIT; SELECT fenceline_guard.make_durable('"
         + durability
-        + "'; SET LOCAL client_min_messages = warning;"
-        + " SELECT pg_logical_emit_message(true, 'fenceline', ''::text)";
+        + "')";
   }
 
   static boolean isLeasedByServersClock(ReceiverClock clock, long openedMillis) {

@@ -30,6 +30,7 @@ public final class GuardedDataSource implements DataSource {
   final TicketScope scope;
   final ReceiverClock clock;
   final Catalog catalog;
+  final Verdicts verdicts;
 
   volatile boolean hasMetForeignRows;
 
@@ -41,6 +42,11 @@ public final class GuardedDataSource implements DataSource {
 
   /** For a framework that keeps tickets for each unit of work. */
   public GuardedDataSource(Guard guard, DataSource pool, TicketScope scope) {
+    this(guard, pool, scope, new Verdicts(Verdicts.PATIENCE));
+  }
+
+  GuardedDataSource(Guard guard, DataSource pool, TicketScope scope, Verdicts verdicts) {
+    this.verdicts = verdicts;
     this.guard = guard;
     this.pool = pool;
     this.scope = scope;

@@ -44,6 +44,7 @@ public final class GuardedTable<R extends Record> {
   private final Borrowed.Source source;
   private final RowFormat<R> format;
   private final Schema schema;
+  private final String insert;
   private final String upsert;
   private final String replace;
 
@@ -70,6 +71,7 @@ public final class GuardedTable<R extends Record> {
     try (Borrowed borrowed = source.borrow()) {
       schema = Schema.check(borrowed.session, table).inOrderOf(format.columns());
     }
+    insert = schema.insertIfNew();
     upsert = schema.upsert();
     replace = schema.upsertUnderSameTickets();
     upsertAlone = String.join("; ", REPLACE, replace, GuardedCommit.OPEN_WINDOW);
@@ -178,6 +180,13 @@ public final class GuardedTable<R extends Record> {
       throws SQLException, Refused {
     BaseConnection driver = borrowed.session.driver;
     try {
+      if (!schema.refersToOthers()) {
+        try (PreparedStatement statement = batchOf(driver, insert, rows)) {
+          if (borrowed.insertShort(statement, insert)) {
+            return null;
+          }
+        }
+      }
       if (!borrowed.isCallers && !schema.refersToOthers()) {
         try {
           return replace(driver, rows);

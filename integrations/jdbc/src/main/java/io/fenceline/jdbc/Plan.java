@@ -51,6 +51,13 @@ final class Plan {
   /** Nodes that pass rows on unchanged, and choose them by the rows before. */
   private static final Set<String> CHOOSING = Set.of("Limit", "Unique");
 
+  private static final Set<String> PASSING_ALL =
+      Set.of("Sort", "Incremental Sort", "Hash", "Materialize");
+
+  /** A parameter, or an array of it alone, with casts that change no text. */
+  private static final Pattern AS_ARRAY =
+      Pattern.compile("(?:\\(|ARRAY\\[)*+\\$(\\d{1,5}+)(?:\\)::text(?:\\[])?|])*+");
+
   private static final String NAME = "(?:\"(?:[^\"]|\"\")++\"|[\\w$]++)";
   private static final Pattern TICKETS = Pattern.compile("(?:" + NAME + "\\.)?\"?tickets\"?");
   private static final Pattern USE =
@@ -170,7 +177,74 @@ final class Plan {
 
   /** For a plan that shows its tickets: whether to drop a result's row is to delete its source. */
   boolean allowsSkipping() {
-    return nodes.stream().allMatch(node -> isRowByRow(node) && !padsProtected(node));
+    return allowsSkipping(top);
+  }
+
+  private static boolean allowsSkipping(Element start) {
+    return within(start).allMatch(node -> isRowByRow(node) && !padsProtected(node));
+  }
+
+  /**
+   * For a plan that shows its tickets: whether its result stays the same when any rows are deleted
+   * that it does not show. A limit may have an offset, which the caller must rule out.
+   */
+  boolean isDecidedByItsRows() {
+    // The scan of a subquery could show one table's tickets under a second name.
+    return !has("Subquery Scan")
+        && (isLimited() ? inputs(top).allMatch(Plan::allowsSkipping) : dropsNoMatch(top));
+  }
+
+  /** An outer join's padding depends on the rows that it matches, so all of those must come out. */
+  private static boolean dropsNoMatch(Element node) {
+    if (allowsSkipping(node)) {
+      return true;
+    }
+    List<Element> sides = inputs(node).toList();
+    return text(node, "Filter").isEmpty()
+        && switch (text(node, "Join-Type")) {
+          case "Left" -> dropsNoMatch(sides.get(0)) && allowsSkipping(sides.get(1));
+          case "Right" -> allowsSkipping(sides.get(0)) && dropsNoMatch(sides.get(1));
+          default -> PASSING_ALL.contains(type(node)) && dropsNoMatch(sides.get(0));
+        };
+  }
+
+  /**
+   * Whether it groups rows that are each made from one row of its only use of a protected table.
+   */
+  boolean groupsOneUse() {
+    return type(top).equals("Aggregate")
+        && text(top, "Filter").isEmpty()
+        && inputs(top).allMatch(Plan::allowsSkipping)
+        && nodes.stream().filter(Plan::opensTable).count() == 1
+        && nodes.stream().noneMatch(node -> isSubquery(node) && readsProtected(node));
+  }
+
+  boolean isLimited() {
+    return type(top).equals("Limit");
+  }
+
+  boolean locksRows() {
+    return has("LockRows");
+  }
+
+  /** Whether it inserts at most one row, and reads or changes no other. */
+  boolean insertsOneRow() {
+    return nodes.size() == 2
+        && text(top, "Operation").equals("Insert")
+        && Set.of("", "NOTHING").contains(text(top, "Conflict-Resolution"))
+        && type(nodes.get(1)).equals("Result");
+  }
+
+  /** The parameter that such an insert gives to a column as a text array, or 0. Both are from 1. */
+  int insertedParameter(int column) {
+    List<String> values = insertsOneRow() ? output(nodes.get(1)) : List.of();
+    Matcher given =
+        AS_ARRAY.matcher(column > 0 && column <= values.size() ? values.get(column - 1) : "");
+    return given.matches() ? Integer.parseInt(given.group(1)) : 0;
+  }
+
+  private boolean has(String type) {
+    return nodes.stream().anyMatch(node -> type(node).equals(type));
   }
 
   boolean readsProtected() {
@@ -183,7 +257,7 @@ final class Plan {
 
   /** Whether it has a list of values, whose expressions a plan does not show. */
   boolean hidesExpressions() {
-    return nodes.stream().anyMatch(node -> type(node).equals("Values Scan"));
+    return has("Values Scan");
   }
 
   /** Whether it writes one table, and what that returns goes straight to the client. */

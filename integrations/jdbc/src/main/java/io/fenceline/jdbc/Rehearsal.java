@@ -5,8 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.fenceline.guard.spi.ApplicationCode;
 import io.fenceline.guard.spi.Observing;
 import io.fenceline.jdbc.Plan.Use;
-import io.fenceline.jdbc.StatementCheck.Request;
-import io.fenceline.jdbc.StatementCheck.Work;
+import io.fenceline.jdbc.Request.Work;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
@@ -54,12 +53,11 @@ final class Rehearsal {
       new Rehearsal(session, sql, planner).run(request.work());
     } catch (SQLException failure) {
       // The statement will meet its own fault again. A cancel or a lost connection must end it now.
-      if (!StatementCheck.mayBeOfARow(failure)
-          && !SqlStates.UNCHECKED.equals(failure.getSQLState())) {
+      if (!SqlStates.mayBeOfARow(failure) && !SqlStates.UNCHECKED.equals(failure.getSQLState())) {
         throw failure;
       }
     }
-    DriverStatement.send(session.driver, "ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
+    DriverStatement.send(session.driver, StatementCheck.UNDO).orThrow();
   }
 
   private void run(@Nullable Work work) throws SQLException {

@@ -3,22 +3,20 @@ package io.fenceline.jdbc;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.jdbc.Step.Done;
+import io.fenceline.jdbc.Step.Rows;
+import io.fenceline.jdbc.Step.Run;
+import io.fenceline.jdbc.Step.Send;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadFactory;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks one statement where another process has the connection. That process does what each step
- * says, in an open transaction, and replies. The check waits for it on a thread of its own, which
- * {@link #close} ends.
+ * says, in an open transaction, and replies.
  */
-public final class RemoteStatement implements AutoCloseable {
+public final class RemoteStatement {
   /** What goes before the statement in an {@link Action#EXPLAIN}. */
   public static final String EXPLAIN = Plan.EXPLAIN;
 
@@ -80,12 +78,8 @@ public final class RemoteStatement implements AutoCloseable {
     }
   }
 
-  /** Steps, or the exception that ended the check. */
-  private final BlockingQueue<Object> steps = new LinkedBlockingQueue<>();
-
-  private final BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
   private final HeldRows omissions = new HeldRows(null);
-  private final Thread thread;
+  private final StatementCheck check;
   private final boolean isQuery;
   private boolean isOver;
 
@@ -98,33 +92,42 @@ public final class RemoteStatement implements AutoCloseable {
    * @param omitsHeld whether a query is to leave out the rows that are on hold
    */
   public RemoteStatement(
-      Guard guard,
-      @Nullable List<Ticket> work,
-      List<Ticket> bound,
-      boolean omitsHeld,
-      ThreadFactory threads) {
+      Guard guard, @Nullable List<Ticket> work, List<Ticket> bound, boolean omitsHeld) {
     isQuery = work == null;
-    var request =
-        new StatementCheck.Request(
-            work == null ? null : new StatementCheck.Work(work, true), bound, !isQuery, 1, true);
-    var check =
+    Request.Work own = work == null ? null : new Request.Work(work, true);
+    var request = new Request(own, bound, !isQuery, 1, false, Request.Caller.REMOTE);
+    check =
         new StatementCheck(
-            guard, new Relay(), request, new HashSet<>(), omitsHeld ? omissions : null);
-    thread = threads.newThread(() -> steps.add(lastStep(check)));
+            guard, request, new Study(), new HashSet<>(), omitsHeld ? omissions : null);
   }
 
-  public Step first() throws Refused, SQLException, InterruptedException {
-    thread.start();
-    return take();
+  public Step first() {
+    return translate(check.start(""));
   }
 
   /** After an exception, roll the transaction back. */
-  public Step next(Reply reply) throws Refused, SQLException, InterruptedException {
+  public Step next(Reply reply) throws Refused, SQLException {
     if (isOver) {
       throw new IllegalStateException("the statement is over");
     }
-    replies.add(reply);
-    return take();
+    isOver = true;
+    var answer =
+        new Answer(reply.reports, reply.failure == null ? null : new Failure(reply.failure));
+    Rows rows =
+        isQuery && reply.failure == null
+            ? new Rows(reply.ticketColumns, false, false, false)
+            : null;
+    // A write's result is not used, so what computes one is there for its effects.
+    boolean mayNotify = !isQuery && reply.mayHaveRows;
+    try {
+      Step step =
+          translate(
+              check.next(new io.fenceline.jdbc.Step.Reply(answer, rows, mayNotify, reply.plan)));
+      isOver = step.action == Action.DONE;
+      return step;
+    } catch (Failure failure) {
+      return Step.of(Action.FAIL, List.of());
+    }
   }
 
   /** Once it is done, as {@link HeldRows#count}. */
@@ -132,93 +135,16 @@ public final class RemoteStatement implements AutoCloseable {
     return omissions.count();
   }
 
-  @Override
-  public void close() {
-    thread.interrupt();
-  }
-
-  private Step take() throws Refused, SQLException, InterruptedException {
-    Object next = steps.take();
-    if (next instanceof Step step) {
-      isOver = step.action == Action.DONE || step.action == Action.FAIL;
-      return step;
-    }
-    isOver = true;
-    if (next instanceof Refused refused) {
-      throw refused;
-    } else if (next instanceof SQLException failure) {
-      throw failure;
-    }
-    throw (RuntimeException) next;
-  }
-
-  private static Object lastStep(StatementCheck check) {
-    try {
-      StatementCheck.Outcome outcome = check.run("");
+  private static Step translate(io.fenceline.jdbc.Step step) {
+    if (step instanceof Send send) {
+      return Step.of(Action.SEND, send.commands());
+    } else if (step instanceof Run run) {
+      return Step.of(Action.RUN, run.first().commands());
+    } else if (step instanceof Done done) {
+      Lineage lineage = done.lineage();
       return new Step(
-          Action.DONE,
-          List.of(),
-          outcome.lineage().shared(),
-          outcome.lineage().columns(),
-          outcome.commitUnder());
-    } catch (Failure failure) {
-      return Step.of(Action.FAIL, List.of());
-    } catch (SQLException | Refused | RuntimeException refusal) {
-      return refusal;
+          Action.DONE, List.of(), lineage.shared(), lineage.columns(), done.commitUnder());
     }
-  }
-
-  private final class Relay implements StatementServer {
-    private List<Integer> ticketColumns = List.of();
-    private boolean mayHaveRows;
-
-    @Override
-    public Answer send(String sql, String... parameters) {
-      return translate(ask(Step.of(Action.SEND, commands(sql, parameters))));
-    }
-
-    /** Our own SQL has no semicolon or question mark within a constant. */
-    private static List<Command> commands(String sql, String... parameters) {
-      return Stream.of(sql.split("; ", -1))
-          .map(each -> new Command(each, each.contains("?") ? List.of(parameters) : List.of()))
-          .toList();
-    }
-
-    @Override
-    public Answer run(String first, String[] parameters, boolean whole) {
-      Reply reply = ask(Step.of(Action.RUN, commands(first, parameters)));
-      ticketColumns = reply.ticketColumns;
-      mayHaveRows = reply.mayHaveRows;
-      return translate(reply);
-    }
-
-    @Override
-    public @Nullable String explain() {
-      return ask(Step.of(Action.EXPLAIN, List.of())).plan;
-    }
-
-    @Override
-    public @Nullable Rows rows() {
-      return isQuery ? new Rows(ticketColumns, false, false) : null;
-    }
-
-    /** A write's result is not used, so what computes one is there for its effects. */
-    @Override
-    public boolean mayNotify() {
-      return !isQuery && mayHaveRows;
-    }
-
-    private Reply ask(Step step) {
-      steps.add(step);
-      try {
-        return replies.take();
-      } catch (InterruptedException closed) {
-        throw new CancellationException("the statement was closed");
-      }
-    }
-
-    private static Answer translate(Reply reply) {
-      return new Answer(reply.reports, reply.failure == null ? null : new Failure(reply.failure));
-    }
+    return Step.of(Action.EXPLAIN, List.of());
   }
 }

@@ -104,6 +104,12 @@ final class Reports {
     allLetters = lastRun == null ? new HashSet<>() : lastRun.allLetters;
   }
 
+  static Reports of(List<String> messages) {
+    Reports reports = new Reports(null);
+    reports.add(messages);
+    return reports;
+  }
+
   void add(List<String> messages) {
     messages.stream().flatMap(String::lines).filter(line -> !line.isEmpty()).forEach(this::add);
     allLetters.addAll(letters);

@@ -44,7 +44,7 @@ final class ResultSetProxy extends Forwarder {
     this.statement = statement;
     this.rows = rows;
     this.lineage = lineage;
-    isGuarded = !lineage.columns().isEmpty() || !lineage.shared().isEmpty();
+    isGuarded = lineage.hasTickets();
   }
 
   @Override
@@ -72,6 +72,11 @@ final class ResultSetProxy extends Forwarder {
         if (isGuarded || session.threadHasTickets()) {
           throw SqlStates.unchecked("a result set's writes are not checked; use a statement");
         }
+        session.transaction().isAllVouched = false;
+        return forward(method, arguments);
+      }
+      case "unwrap" -> {
+        session.expose();
         return forward(method, arguments);
       }
       default -> {
@@ -157,7 +162,7 @@ final class ResultSetProxy extends Forwarder {
     try {
       return session.await("a query", step);
     } catch (SQLException failure) {
-      throw isGuarded && StatementCheck.mayBeOfARow(failure)
+      throw isGuarded && SqlStates.mayBeOfARow(failure)
           ? SqlStates.unchecked(
               failure.getMessage()
                   + "; a revoked row may be the cause, so run it without a fetch size")
@@ -166,6 +171,9 @@ final class ResultSetProxy extends Forwarder {
   }
 
   private List<Ticket> ticketsOfRow(List<Ticket> shared) throws SQLException {
+    if (!lineage.ofRows().isEmpty()) {
+      return lineage.ofRows().get(rows.getRow() - 1);
+    }
     List<Ticket> tickets = new ArrayList<>(shared);
     for (int column : lineage.columns()) {
       tickets.addAll(TicketsColumn.read(rows, column));

@@ -88,13 +88,21 @@ record Schema(
 
   /** Replaces every column, so that nothing of an old row survives under the new tickets. */
   String upsert() {
-    return "INSERT INTO %s AS met (%s) VALUES (%s) ON CONFLICT (%s) DO UPDATE SET %s"
+    return insert("UPDATE SET " + list(columns, "%1$s = excluded.%1$s"));
+  }
+
+  String insertIfNew() {
+    return insert("NOTHING");
+  }
+
+  private String insert(String onConflict) {
+    return "INSERT INTO %s AS met (%s) VALUES (%s) ON CONFLICT (%s) DO %s"
         .formatted(
             table,
             list(columns, "%s"),
             String.join(", ", Collections.nCopies(columns.size(), "?")),
             list(key, "%s"),
-            list(columns, "%1$s = excluded.%1$s"));
+            onConflict);
   }
 
   /** The same for the unchecked mode, which fails unless any old row has the same tickets. */

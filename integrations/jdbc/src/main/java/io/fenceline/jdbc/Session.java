@@ -6,6 +6,8 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.CommitWindow;
+import io.fenceline.guard.spi.Observing;
+import java.lang.reflect.Field;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -26,6 +28,12 @@ final class Session implements AutoCloseable {
           + CommitWindow.HAS_WRITTEN
           + "; ";
 
+  /** The driver makes these when a large object or COPY is first used, which no statement shows. */
+  private static final List<Field> SIDE_DOORS =
+      List.of(
+          Internals.field("jdbc.PgConnection", "fastpath"),
+          Internals.field("jdbc.PgConnection", "copyManager"));
+
   /** Something that waits for the server. */
   interface Call<T extends @Nullable Object> {
     @Nullable T call() throws SQLException, Refused;
@@ -40,6 +48,9 @@ final class Session implements AutoCloseable {
   private Permit.@Nullable Scope watch;
   private boolean waiting;
   private boolean closed;
+
+  /** Whether the application has one of the driver's own objects, whose use is not seen here. */
+  private boolean isExposed;
 
   /** Closes the connection if it fails. */
   Session(GuardedDataSource source, Connection pooled) throws SQLException {
@@ -88,6 +99,33 @@ final class Session implements AutoCloseable {
 
   boolean isIdle() {
     return driver.getTransactionState() == TransactionState.IDLE;
+  }
+
+  boolean allowsVerdicts() throws SQLException {
+    return !isExposed
+        && !Observing.isOn()
+        && driver.getTransactionState() != TransactionState.FAILED
+        && source.catalog.listing(driver).isSound();
+  }
+
+  /** Comes before the application gets such an object. A short read has not forbidden a commit. */
+  void expose() throws SQLException {
+    isExposed = true;
+    if (!closed && transaction.hasRun && driver.getTransactionState() == TransactionState.OPEN) {
+      String forbid = transaction.forbidCommit();
+      if (!forbid.isEmpty()) {
+        await("a statement", () -> DriverStatement.send(driver, forbid).orThrow());
+      }
+    }
+  }
+
+  private boolean isAllVouched() {
+    for (Field door : SIDE_DOORS) {
+      if (Internals.get(door, driver) != null) {
+        return false;
+      }
+    }
+    return transaction.isAllVouched && !isExposed;
   }
 
   /**
@@ -240,8 +278,11 @@ final class Session implements AutoCloseable {
         && !source.catalog.load(driver).isInstalled()) {
       throw SqlStates.unchecked(CommitWindow.NOT_INSTALLED);
     }
-    NotifyLock.awaitHolder(this);
-    new GuardedCommit(source.guard, source.clock, driver).commit(tickets, window);
+    if (!isAllVouched()) {
+      NotifyLock.awaitHolder(this);
+    }
+    new GuardedCommit(source.guard, source.clock, driver)
+        .commit(tickets, window == null && isAllVouched() ? transaction.recentWindow() : window);
   }
 
   /**
@@ -251,7 +292,12 @@ final class Session implements AutoCloseable {
    * @throws Refused without a lease, which is no reason to drop a notification in silence
    */
   private boolean endIfUnwritten() throws SQLException, Refused {
-    if (!transaction.seemsUnwritten && ask(CommitWindow.HAS_WRITTEN)) {
+    if (isAllVouched()) {
+      String end = areTicketsCurrent() ? "COMMIT" : "ROLLBACK";
+      Trip.run(
+          driver, transaction.hasCursor() ? new String[] {"CLOSE ALL", end} : new String[] {end});
+      return true;
+    } else if (!transaction.seemsUnwritten && ask(CommitWindow.HAS_WRITTEN)) {
       return false;
     }
     boolean isCurrent = areTicketsCurrent();
@@ -268,7 +314,7 @@ final class Session implements AutoCloseable {
     } else if (!PSQLState.UNDEFINED_OBJECT.getState().equals(failure.getSQLState())) {
       throw failure;
     }
-    DriverStatement.send(driver, "ROLLBACK TO fenceline; RELEASE fenceline").orThrow();
+    DriverStatement.send(driver, StatementCheck.UNDO).orThrow();
     return false;
   }
 

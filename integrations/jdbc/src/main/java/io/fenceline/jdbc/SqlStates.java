@@ -4,6 +4,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Observing;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL states that a guarded connection adds to PostgreSQL's own. */
@@ -23,7 +24,30 @@ public final class SqlStates {
   /** The commit was sent and not confirmed as durable. It may or may not have happened. */
   public static final String OUTCOME_UNKNOWN = "08007";
 
+  /** Failures that are about the connection, locks, resources or a cancel. */
+  private static final Pattern ENDS_ANY_RUN = Pattern.compile("(08|40|5.)...|25P0.");
+
   private SqlStates() {}
+
+  static boolean endsAnyRun(SQLException failure) {
+    return ENDS_ANY_RUN.matcher(String.valueOf(failure.getSQLState())).matches();
+  }
+
+  static boolean isOurs(SQLException failure) {
+    return String.valueOf(failure.getSQLState()).startsWith("FL");
+  }
+
+  static boolean mayBeOfARow(SQLException failure) {
+    return !endsAnyRun(failure)
+        && !isOurs(failure)
+        && !String.valueOf(failure.getSQLState()).startsWith("25");
+  }
+
+  static SQLException lastingCall(String function) {
+    return unchecked(
+        "this statement has tickets or uses a protected table, and may call %s, where a value would outlast a rollback and a revoke; read first, and make that call in a second statement, in a transaction that has no tickets"
+            .formatted(function));
+  }
 
   static SQLException of(Refused refused) {
     String message = String.valueOf(refused.getMessage());

@@ -1,5 +1,7 @@
 package io.fenceline.jdbc;
 
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Set;
 import org.postgresql.core.Parser;
@@ -33,6 +35,35 @@ final class SqlText {
   /** Whether it would not work within a savepoint of ours. */
   boolean isControl() {
     return CONTROL.contains(first) || (first.equals("prepare") && nextWord().equals("transaction"));
+  }
+
+  /** The server takes a text in this form, so that nothing on the way takes it for a statement. */
+  static String hex(String sql) {
+    return HexFormat.of().formatHex(sql.getBytes(StandardCharsets.UTF_8));
+  }
+
+  boolean isPlannable() {
+    return Set.of("select", "table", "with", "insert", "update", "delete").contains(first);
+  }
+
+  /** Where the first FROM outside any parentheses is, if it starts with SELECT. Otherwise -1. */
+  int placeOfFrom() {
+    int depth = 0;
+    for (String word = nextWord(); first.equals("select") && !word.isEmpty(); word = nextWord()) {
+      switch (word) {
+        case "(" -> depth++;
+        case ")" -> depth--;
+        case "'" -> at = Parser.parseSingleQuotes(text, at, true);
+        case "\"" -> at = Parser.parseDoubleQuotes(text, at);
+        default -> {
+          if (depth == 0 && word.equals("from")) {
+            return at - word.length();
+          }
+        }
+      }
+      at += Parser.isIdentifierContChar(word.charAt(0)) ? 0 : 1;
+    }
+    return -1;
   }
 
   boolean beginsTransaction() {

@@ -6,7 +6,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.jdbc.DriverStatement.Entry;
-import io.fenceline.jdbc.StatementCheck.Work;
+import io.fenceline.jdbc.Request.Work;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.sql.CallableStatement;
@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseStatement;
 import org.postgresql.util.PSQLState;
@@ -148,6 +150,7 @@ final class StatementProxy extends Forwarder {
       case "isCloseOnCompletion" -> {
         return closesOnCompletion;
       }
+      case "unwrap" -> session.expose();
       case "clearBatch" -> clearBatch();
       case "clearParameters" -> parameters.clear();
       default -> {
@@ -238,7 +241,36 @@ final class StatementProxy extends Forwarder {
   }
 
   private Execution execution(String sql, List<Entry> batch, Method method, Object[] arguments) {
-    return new Execution(session, internals, sql, batch, () -> result = forward(method, arguments));
+    var call =
+        new Call(
+            wanted(method, arguments),
+            () -> result = forward(method, arguments),
+            () -> result = collect(method, batch.size()));
+    return new Execution(session, internals, sql, batch, call);
+  }
+
+  private Call.Wanted wanted(Method method, Object[] arguments) {
+    if (driver instanceof CallableStatement
+        || arguments.length != (driver instanceof PreparedStatement ? 0 : 1)) {
+      return Call.Wanted.OTHER;
+    }
+    return switch (method.getName()) {
+      case "execute" -> Call.Wanted.EITHER;
+      case "executeQuery" -> Call.Wanted.ROWS;
+      case "executeUpdate", "executeLargeUpdate" -> Call.Wanted.COUNT;
+      default -> Call.Wanted.COUNTS;
+    };
+  }
+
+  private @Nullable Object collect(Method method, int entries) throws SQLException {
+    return switch (method.getName()) {
+      case "execute" -> driver.getResultSet() != null;
+      case "executeQuery" -> driver.getResultSet();
+      case "executeUpdate" -> driver.getUpdateCount();
+      case "executeLargeUpdate" -> driver.getLargeUpdateCount();
+      case "executeBatch" -> IntStream.range(0, entries).map(entry -> 1).toArray();
+      default -> LongStream.range(0, entries).map(entry -> 1).toArray();
+    };
   }
 
   private void executeBatch(Method method, @Nullable Work work, List<Ticket> bound)

@@ -168,6 +168,7 @@ public final class TablePurge {
       throws SQLException {
     Session session = borrowed.session;
     session.transaction().usedProtected = true;
+    session.transaction().isAllVouched = false;
     String begin = BEGIN.formatted(isUnasked);
     return session.await(
         "a purge",

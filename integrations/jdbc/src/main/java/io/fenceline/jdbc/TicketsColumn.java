@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
+import java.nio.ByteBuffer;
 import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class TicketsColumn {
   static final String NAME = "tickets";
 
-  /** The bytes before the first item of an array in the binary format. */
-  private static final int BINARY_HEADER = 24;
+  /** The bytes before the first item's length, in an array in the binary format. */
+  private static final int BINARY_HEADER = 20;
 
   private static final Pattern TICKET = Pattern.compile("fl1_[\\w-]{32}");
   private static final Pattern STARTS_AS_TICKETS = Pattern.compile("[{\"]*" + TICKET);
@@ -32,13 +33,49 @@ final class TicketsColumn {
     if (sent == null) {
       return List.of();
     }
-    // Most rows have one ticket, and the driver takes long to make an array of it.
-    boolean isText = sent[0] == '{';
-    if (sent.length == Ticket.LENGTH + (isText ? "{}".length() : BINARY_HEADER)) {
-      return parse(new String(sent, isText ? 1 : BINARY_HEADER, Ticket.LENGTH, US_ASCII));
+    try {
+      return decode(sent);
+    } catch (IllegalArgumentException unusual) {
+      Object[] items = (Object[]) result.getArray(column).getArray();
+      return parse(Arrays.stream(items).map(String::valueOf).collect(joining(",")));
     }
-    Object[] items = (Object[]) result.getArray(column).getArray();
-    return parse(Arrays.stream(items).map(String::valueOf).collect(joining(",")));
+  }
+
+  /**
+   * Reads an array as the protocol has it, which the driver takes long to do.
+   *
+   * @throws IllegalArgumentException unless it is plainly a list of one ticket or more
+   */
+  static List<Ticket> decode(byte[] sent) {
+    boolean isText = sent.length > 1 && sent[0] == '{';
+    int quotes = isText && sent[1] == '"' ? 1 : 0;
+    int header = isText ? 1 : BINARY_HEADER;
+    int stride = Ticket.LENGTH + (isText ? 2 * quotes + 1 : Integer.BYTES);
+    Ticket[] tickets = new Ticket[Math.max(0, sent.length - header) / stride];
+    boolean isPlain = tickets.length > 0 && sent.length == header + tickets.length * stride;
+    for (int i = 0; isPlain && i < tickets.length; i++) {
+      int start = header + i * stride + (isText ? quotes : Integer.BYTES);
+      int end = start + Ticket.LENGTH;
+      tickets[i] = Ticket.parse(Arrays.copyOfRange(sent, start, end));
+      isPlain =
+          isText
+              ? (quotes == 0 || (sent[start - 1] == '"' && sent[end] == '"'))
+                  && sent[end + quotes] == (i == tickets.length - 1 ? '}' : ',')
+              : ByteBuffer.wrap(sent).getInt(0) == 1
+                  && ByteBuffer.wrap(sent).getInt(start - Integer.BYTES) == Ticket.LENGTH;
+    }
+    if (!isPlain) {
+      throw new IllegalArgumentException("not a plain array of tickets");
+    }
+    return List.of(tickets);
+  }
+
+  /** The same for the driver's copy of a parameter, which may also be a single ticket. */
+  static List<Ticket> decodeParameter(@Nullable Object value) {
+    if (value instanceof String text) {
+      return text.startsWith("{") ? decode(text.getBytes(US_ASCII)) : List.of(Ticket.parse(text));
+    }
+    return decode(value instanceof byte[] bytes ? bytes : new byte[0]);
   }
 
   /** A row's tickets, joined by commas. */
@@ -60,12 +97,17 @@ final class TicketsColumn {
         value instanceof Array array && array.getBaseType() == Types.VARCHAR
             ? array.getArray()
             : value;
-    String text =
-        plain instanceof Object[] items && items.length > 0 && items[0] instanceof String
-            ? String.join(",", Arrays.stream(items).map(String::valueOf).toList())
-            : plain instanceof String string ? string : "";
-    if (!STARTS_AS_TICKETS.matcher(text).lookingAt()) {
+    String text = plain instanceof String string ? string : "";
+    if (plain instanceof Object[] items && items.length > 0 && items[0] instanceof String first) {
+      text =
+          items.length == 1
+              ? first
+              : Arrays.stream(items).map(String::valueOf).collect(joining(","));
+    }
+    if (text.length() < Ticket.LENGTH || !STARTS_AS_TICKETS.matcher(text).lookingAt()) {
       return List.of();
+    } else if (text.length() == Ticket.LENGTH) {
+      return List.of(Ticket.parse(text));
     }
     return TICKET.matcher(text).results().map(found -> Ticket.parse(found.group())).toList();
   }

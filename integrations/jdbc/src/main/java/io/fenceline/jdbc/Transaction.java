@@ -22,6 +22,8 @@ final class Transaction {
   /** Effects that began longer ago than this many have ended, or join again with each statement. */
   private static final int MAX_EFFECTS = 64;
 
+  private static final long RECENT_NANOS = 150_000_000;
+
   /** Whether it is known to have written, or may have queued a notification. */
   volatile boolean wrote;
 
@@ -37,10 +39,21 @@ final class Transaction {
   /** Whether it has used a protected table. */
   volatile boolean usedProtected;
 
+  /**
+   * Whether all that it has run had a {@link Footing}. It has then written only if {@link #wrote}
+   * says so, has queued no notification, and has left nothing for the commit to do or to check.
+   */
+  volatile boolean isAllVouched;
+
   /** The revoked tickets that its statements have met. */
   final Set<Ticket> hidden = new HashSet<>();
 
   final Notifications notifications = new Notifications();
+
+  /** What the last vouched write gave, and when that was sent. */
+  private GuardedCommit.@Nullable Window window;
+
+  private long windowNanos;
 
   private int cursorsDeclared;
   private boolean forbidsCommit;
@@ -106,7 +119,12 @@ final class Transaction {
       return "";
     }
     forbidsCommit = true;
-    return GuardedCommit.forbid(++cursorsDeclared) + "; ";
+    return GuardedCommit.forbid(++cursorsDeclared);
+  }
+
+  /** Whether anything may be left that forbids a commit. */
+  synchronized boolean hasCursor() {
+    return cursorsDeclared > 0;
   }
 
   synchronized boolean forbidsCommit() {
@@ -116,6 +134,18 @@ final class Transaction {
   /** A rollback to a savepoint may take back what forbids the commit. */
   synchronized void noteMayHaveRolledBack() {
     forbidsCommit = false;
+  }
+
+  synchronized void noteWindow(GuardedCommit.Window opened, long sentNanos) {
+    window = opened;
+    windowNanos = sentNanos;
+  }
+
+  /**
+   * Null unless most of it is left. This is for speed alone, as the server refuses a late commit.
+   */
+  synchronized GuardedCommit.@Nullable Window recentWindow() {
+    return System.nanoTime() - windowNanos < RECENT_NANOS ? window : null;
   }
 
   /** Whether its errors could quote guarded data. */

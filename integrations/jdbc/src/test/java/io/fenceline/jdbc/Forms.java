@@ -10,7 +10,8 @@ import java.util.regex.Pattern;
  *
  * <p>{@code <w a>} stands for a condition on that alias, {@code <limit>} for a limit and an offset,
  * {@code <id>} and {@code <n>} for numbers, and {@code <x|y>} for one of the choices. Each {@code
- * ?} is the writer's ticket.
+ * ?} is the writer's ticket. {@code #id} and {@code #n} are parameters, whose numbers are drawn for
+ * each execution.
  */
 final class Forms {
   private static final Pattern PLACE =
@@ -183,7 +184,84 @@ final class Forms {
               Kind.REPLACE,
               "UPDATE a SET patient = concat('p', <n>), value = concat(<id>)::int, note = E'n\\f<id>', tickets = ? WHERE id = <id>"));
 
+  /** The forms that have a short path, and those that come nearest to having one. */
+  static final List<Form> NEAR_SHORT =
+      List.of(
+          query("point", "SELECT <*|value|tickets, id|note, id> FROM a WHERE id = #id"),
+          query("range", "SELECT <*|id, code> FROM b WHERE id > #id AND <code|parent> < #n"),
+          query(
+              "top",
+              "SELECT <*|id, value> FROM a WHERE id > #id AND <w a> ORDER BY <id|value, id|note DESC, id> <LIMIT 5|LIMIT #n|FETCH FIRST ROW ONLY|FETCH FIRST 3 ROWS WITH TIES|LIMIT 1 + #n>"),
+          query(
+              "later page",
+              "SELECT <*|note> FROM a WHERE <w a> ORDER BY id <OFFSET #n ROWS FETCH FIRST #n ROWS ONLY|LIMIT #n OFFSET #n|LIMIT 4 OFFSET #n|OFFSET 3 LIMIT #n|OFFSET #id|OFFSET (#n) LIMIT 2|LIMIT 9 -- LIMIT 2|-- OFFSET 9\nLIMIT 2>"),
+          query(
+              "limit beneath",
+              "SELECT * FROM (SELECT * FROM a WHERE id > #id ORDER BY id <LIMIT 5|OFFSET 2>) x WHERE value % 2 = 0 ORDER BY id <|LIMIT 2>"),
+          query(
+              "to one",
+              "SELECT * FROM b <|LEFT|FULL> JOIN a ON a.id = b.parent WHERE b.id = #id <|AND a.id IS NULL|AND coalesce(a.value, 0) % 2 = 0>"),
+          query(
+              "padded page",
+              "SELECT * FROM b <|LEFT> JOIN a ON a.id = b.parent WHERE b.id > #id ORDER BY a.id NULLS FIRST, b.id LIMIT <1|3>"),
+          query(
+              "one side shown",
+              "SELECT <x.*|x.id, x.tickets, y.tickets|x.id> FROM a x JOIN b ON b.id = x.value, LATERAL (SELECT x.tickets <|OFFSET 0>) y WHERE x.id = #id"),
+          query(
+              "folded window",
+              "SELECT *, CASE WHEN #n > 15 THEN <count(*) OVER ()|(SELECT count(*) FROM b)> END FROM a WHERE id > #id ORDER BY id LIMIT 1"),
+          query(
+              "one count",
+              "SELECT <count(*)|count(note)|count(a.id) AS n> FROM a WHERE <w a> AND id > #n <|AND true|LIMIT 1|GROUP BY patient|HAVING count(*) % 2 = 0|AND id IN (TABLE p)|AND id IN (SELECT parent FROM b)>"),
+          query("joined count", "SELECT count(*) FROM p <|LEFT> JOIN a USING (id) WHERE id > #n"),
+          query(
+              "added column",
+              "SELECT <DISTINCT patient|'a from b', extract(day FROM date '2020-01-02')|1|max(id)> FROM a WHERE id < #n"),
+          query("plain", "SELECT <*|sum(id)> FROM p WHERE id > #n"),
+          query("changing view", "SELECT <*|count(*)> FROM changing WHERE id < #n"),
+          query(
+              "beside a changing view", "SELECT a.* FROM a JOIN changing USING (id) WHERE id < #n"),
+          new Form(
+              "failing page", Kind.FAILING_QUERY, "SELECT *, 1 / (id - #n) FROM a WHERE id < 30"),
+          new Form(
+              "bound insert",
+              Kind.WRITE,
+              UPSERT
+                  + "VALUES (#id * <1|7>, 'p' || #n, #id, <NULL|concat('n', #id)>, ?) <|ON CONFLICT DO NOTHING> <|RETURNING id, value>"),
+          new Form(
+              "new row",
+              Kind.WRITE,
+              "INSERT INTO b (tickets, id, parent) VALUES (?, 20000 + #id, #id)"),
+          query("simple count", "SELECT count(*) FROM <a|b> WHERE id > #id"),
+          new Form("plain insert", Kind.WRITE, "INSERT INTO copies VALUES (#n)"),
+          new Form("bound update", Kind.WRITE, "UPDATE a SET value = #id WHERE id = #id"),
+          new Form("bound delete", Kind.WRITE, "DELETE FROM b WHERE id = #id"));
+
+  /** Changes of schema, for a migration. Each is valid after any others. */
+  static final List<String> CHANGES =
+      List.of(
+          "CREATE OR REPLACE VIEW changing AS TABLE p",
+          "CREATE OR REPLACE VIEW changing AS SELECT id FROM b",
+          "CREATE OR REPLACE VIEW changing AS SELECT id FROM a ORDER BY id OFFSET 3",
+          "ALTER TABLE b ADD IF NOT EXISTS extra int DEFAULT 5",
+          "ALTER TABLE b DROP IF EXISTS extra",
+          "ALTER TABLE b RENAME code TO x; ALTER TABLE b RENAME parent TO code; ALTER TABLE b RENAME x TO parent",
+          "CREATE INDEX IF NOT EXISTS by_value ON a (value)",
+          "DROP INDEX IF EXISTS by_value",
+          """
+          CREATE OR REPLACE FUNCTION negate() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.value := -NEW.value; RETURN NEW; END';
+          CREATE OR REPLACE TRIGGER negate BEFORE INSERT ON a FOR EACH ROW EXECUTE FUNCTION negate()
+          """,
+          "DROP TRIGGER IF EXISTS negate ON a");
+
   private Forms() {}
+
+  /** Gives each parameter but the writer's ticket a number. */
+  static String withNumbers(String sql, Random random, int rows) {
+    return Pattern.compile("#(id|n)")
+        .matcher(sql)
+        .replaceAll(place -> "#" + fill(place.group(1), random, rows));
+  }
 
   private static Form query(String name, String template) {
     return new Form(name, Kind.QUERY, template);

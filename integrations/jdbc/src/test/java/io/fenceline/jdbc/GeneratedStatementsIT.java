@@ -1,9 +1,12 @@
 package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.zaxxer.hikari.HikariDataSource;
 import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
@@ -18,12 +21,17 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -44,6 +52,9 @@ class GeneratedStatementsIT {
   private static final int LATER_STATEMENTS = 200;
   private static final List<Form> WITH_LATER =
       Stream.concat(Forms.ALL.stream(), Forms.LATER.stream()).toList();
+  private static final int TEXTS_PER_SCHEMA = 30;
+  private static final int REPEATS_PER_SCHEMA = 250;
+  private static final Pattern PARAMETER = Pattern.compile("\\?|#(\\d+)");
   private static final int GRANTS = 400;
   private static final String REFUSED = "failed with " + SqlStates.UNCHECKED;
   private static final Set<Kind> MAY_BE_REFUSED = Set.of(Kind.UNBOUND, Kind.DERIVE, Kind.LEAK);
@@ -114,6 +125,9 @@ class GeneratedStatementsIT {
   private final Map<String, int[]> runAndRefused = new TreeMap<>();
   private final Random random = new Random(SEED);
   private int rows;
+  private Ticket ofRound;
+  private int held;
+  private final Set<Connection> sinceMigration = new HashSet<>();
 
   @BeforeAll
   static void grant(@TempDir Path directory) throws Exception {
@@ -171,6 +185,142 @@ class GeneratedStatementsIT {
     }
   }
 
+  /** Each text runs many times, with other parameters, so that its verdict outlives changes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"15", "newest"})
+  void soDoesEveryPathThroughHoldsAndChangesOfSchema(String server) throws Exception {
+    random.setSeed(37L * SEED + server.hashCode());
+    var eager = new Verdicts(0);
+    try (TestPostgres postgres =
+            server.equals("newest") ? TestPostgres.newest() : new TestPostgres();
+        var pool = new HikariDataSource()) {
+      postgres.execute(
+          "CREATE ROLE definer; CREATE ROLE component LOGIN; ALTER ROLE component SET search_path = guarded; ALTER ROLE ALL SET jit = off");
+      postgres.protect("component");
+      pool.setJdbcUrl(TestPostgres.url(postgres.port(), "component"));
+      pool.setMaximumPoolSize(2);
+      try (Connection oracle =
+          DriverManager.getConnection(
+              postgres.url() + "&currentSchema=oracle&prepareThreshold=0")) {
+        oracle.setAutoCommit(false);
+        for (int done = 0; done < STATEMENTS / 2; done += REPEATS_PER_SCHEMA) {
+          String round = "paths" + server + done;
+          newSchema(postgres, pool, round, oracle).close();
+          migrate(postgres, Forms.CHANGES.get(0) + "; GRANT SELECT ON changing TO component");
+          try (Connection vouched = connect(pool, eager);
+              Connection general = connect(pool, new Verdicts(Integer.MAX_VALUE))) {
+            repeatTexts(postgres, List.of(vouched, general), oracle, round);
+          }
+        }
+      }
+    }
+    int judged = runAndRefused.values().stream().mapToInt(counts -> counts[0]).sum();
+    System.out.printf(
+        "PostgreSQL %s, seed %d: %d judged, %d of them held%n", server, SEED, judged + held, held);
+    assertThat(held).as("statements that failed on a hold").isPositive();
+    for (Verdict.Path path : Verdict.Path.values()) {
+      System.out.printf("%-28s %6d%n", path, eager.taken(path));
+      assertThat(eager.taken(path)).as("statements on the path " + path).isPositive();
+    }
+  }
+
+  private static Connection connect(HikariDataSource pool, Verdicts verdicts) throws SQLException {
+    return new GuardedDataSource(guard, pool, new WritersScope(), verdicts).getConnection();
+  }
+
+  private static void migrate(TestPostgres postgres, String change) throws SQLException {
+    postgres.execute("SET search_path = oracle; " + change);
+    // A view needs no migration, so only its own change can tell the server of it.
+    String begin = change.contains("VIEW") ? "" : "SELECT fenceline_guard.begin_migration(); ";
+    postgres.execute("SET search_path = guarded; " + begin + change);
+  }
+
+  /** The round's own grant is held for its second fifth, and revoked after its third. */
+  private void repeatTexts(
+      TestPostgres postgres, List<Connection> paths, Connection oracle, String round)
+      throws Exception {
+    List<Form> texts = new ArrayList<>();
+    while (texts.size() < TEXTS_PER_SCHEMA) {
+      Form form =
+          texts.size() < Forms.NEAR_SHORT.size()
+              ? Forms.NEAR_SHORT.get(texts.size())
+              : WITH_LATER.get(random.nextInt(WITH_LATER.size()));
+      // It shows what earlier statements of its session have met, and here there are two sessions.
+      if (!form.name().equals("effect in a condition")) {
+        texts.add(new Form(form.name(), form.kind(), form.draw(random, rows)));
+      }
+    }
+    int fifth = REPEATS_PER_SCHEMA / 5;
+    long hold = 0;
+    for (int i = 0; i < REPEATS_PER_SCHEMA; i++) {
+      if (i == fifth) {
+        var target = Targets.grant(round, TestCluster.APP, "labs");
+        hold = FencelineClient.await(cluster.client().hold(target, round, "doubt")).id();
+        awaitHeld(true);
+      } else if (i == 2 * fifth) {
+        FencelineClient.await(cluster.client().lift(hold, "cleared"));
+        awaitHeld(false);
+      } else if (i == 3 * fifth) {
+        cluster.revoke(round, "labs");
+        purge(oracle, List.of(ofRound));
+      } else if (random.nextInt(40) == 0) {
+        migrate(postgres, Forms.CHANGES.get(random.nextInt(Forms.CHANGES.size())));
+        sinceMigration.addAll(paths);
+      }
+      Form form = texts.get(random.nextInt(texts.size()));
+      String sql = Forms.withNumbers(form.template(), random, rows);
+      String where = "round %s, statement %d: %s".formatted(round, i, sql);
+      int fetchSize = random.nextInt(4) == 0 ? 1 + random.nextInt(20) : 0;
+      boolean isQuery = form.kind() == Kind.QUERY;
+      for (Connection path : isQuery ? paths : List.of(paths.get(random.nextInt(4) / 3))) {
+        path.setAutoCommit(random.nextInt(3) == 0);
+        if (!path.getAutoCommit() && random.nextBoolean()) {
+          path.createStatement()
+              .execute(
+                  "SET LOCAL enable_%s = off"
+                      .formatted(
+                          Forms.pick(random, "seqscan", "indexscan", "hashjoin", "nestloop")));
+        }
+        if (i / fifth != 1) {
+          oracle.createStatement().execute("SET LOCAL my.kind = '" + form.kind() + "'");
+          compare(form, sql, path, oracle, fetchSize, where);
+        } else if (isQuery) {
+          compareDuringHold(form, sql, path, oracle, where);
+        }
+        if (!path.getAutoCommit()) {
+          path.rollback();
+        }
+      }
+    }
+  }
+
+  private void awaitHeld(boolean isHeld) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> guard.findHeld(List.of(ofRound)).isEmpty() != isHeld);
+  }
+
+  /** A query may succeed only if the held rows make no difference to it. */
+  private void compareDuringHold(
+      Form form, String sql, Connection connection, Connection oracle, String where)
+      throws SQLException {
+    List<String> actual = guardedOutcome(connection, sql, 0);
+    if (actual.equals(List.of("failed with " + SqlStates.LEASE_EXPIRED))) {
+      held++;
+      return;
+    }
+    runAndRefused.computeIfAbsent(form.name(), unused -> new int[2])[0]++;
+    assertThat(actual).as(where).isEqualTo(outcome(oracle, sql, 0));
+    oracle.rollback();
+    oracle
+        .createStatement()
+        .execute(
+            "DELETE FROM a WHERE tickets && '{%1$s}'; DELETE FROM b WHERE tickets && '{%1$s}'"
+                .formatted(ofRound));
+    assertThat(actual).as("without the held rows, " + where).isEqualTo(outcome(oracle, sql, 0));
+    oracle.rollback();
+  }
+
   private Connection newSchema(
       TestPostgres postgres, HikariDataSource pool, String round, Connection oracle)
       throws Exception {
@@ -178,7 +328,8 @@ class GeneratedStatementsIT {
     StringBuilder schema =
         new StringBuilder(TABLES.formatted(random.nextBoolean() ? PARTITIONS : ""));
     EXTRAS.stream().filter(unused -> random.nextBoolean()).forEach(schema::append);
-    schema.append(drawRows(cluster.grant(round, "labs")));
+    ofRound = cluster.grant(round, "labs");
+    schema.append(drawRows(ofRound));
     if (random.nextInt(5) == 0) {
       schema.append(
           "ALTER TABLE b ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON b USING (id >= 0);");
@@ -268,7 +419,7 @@ class GeneratedStatementsIT {
       Form form, String sql, Connection connection, Connection oracle, int fetchSize, String where)
       throws SQLException {
     List<String> expected = outcome(oracle, sql, 0);
-    List<String> actual = outcome(connection, sql, fetchSize);
+    List<String> actual = guardedOutcome(connection, sql, fetchSize);
     boolean refused = actual.equals(List.of(REFUSED));
     int[] counts = runAndRefused.computeIfAbsent(form.name(), unused -> new int[2]);
     counts[0]++;
@@ -302,12 +453,36 @@ class GeneratedStatementsIT {
     }
   }
 
+  /**
+   * On a plain table too, a prepared statement fails once if a migration has changed its columns.
+   */
+  private List<String> guardedOutcome(Connection connection, String sql, int fetchSize)
+      throws SQLException {
+    List<String> first = outcome(connection, sql, fetchSize);
+    if (!first.equals(List.of("failed with 0A000")) || !sinceMigration.remove(connection)) {
+      return first;
+    } else if (!connection.getAutoCommit()) {
+      connection.rollback();
+    }
+    return outcome(connection, sql, fetchSize);
+  }
+
   /** Its rows in sorted order, or its count, or its SQL state. */
   private static List<String> outcome(Connection connection, String sql, int fetchSize) {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement =
+        connection.prepareStatement(PARAMETER.matcher(sql).replaceAll("?"))) {
       statement.setFetchSize(fetchSize);
-      for (int i = 1; i <= sql.chars().filter(c -> c == '?').count(); i++) {
-        statement.setObject(i, new String[] {writer.toString()});
+      Matcher parameter = PARAMETER.matcher(sql);
+      for (int i = 1; parameter.find(); i++) {
+        String number = parameter.group(1);
+        if (number == null) {
+          statement.setObject(i, new String[] {writer.toString()});
+        } else if (sql.startsWith("< ", parameter.start() - 2)) {
+          // The driver sends a time in this way too, and leaves its type to the server.
+          statement.setObject(i, number, Types.OTHER);
+        } else {
+          statement.setInt(i, Integer.parseInt(number));
+        }
       }
       if (!statement.execute()) {
         return List.of("count " + statement.getUpdateCount());

@@ -35,4 +35,7 @@ class NewestServerIT {
 
   @Nested
   class SetUp extends SetUpIT {}
+
+  @Nested
+  class ShortPaths extends ShortPathsIT {}
 }

@@ -195,8 +195,15 @@ class OwnersIT {
           FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid WHERE tgname ~ '^~fenceline_'
           """;
       long upgraded = server.number(definitions);
+      String filters =
+          """
+          SELECT hashtext(string_agg(pg_get_viewdef(shown) || pg_get_expr(polqual, stored), '' ORDER BY stored))
+          FROM fenceline_guard.tables JOIN pg_policy ON (polrelid, polname) = (stored, 'fenceline')
+          """;
+      long upgradedFilters = server.number(filters);
       owner("SELECT fenceline_guard.protect('results'), fenceline_guard.protect('stays')");
       assertThat(server.number(definitions)).as("the triggers of a new table").isEqualTo(upgraded);
+      assertThat(server.number(filters)).as("its view and its policy").isEqualTo(upgradedFilters);
 
       server.execute("ALTER ROLE postgres SET fenceline.purge = ''");
       String purged =

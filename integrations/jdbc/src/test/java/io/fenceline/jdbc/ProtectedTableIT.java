@@ -19,6 +19,8 @@ import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.jdbc.datasource.SingleConnectionDataSource;
@@ -76,15 +78,19 @@ class ProtectedTableIT extends Database {
     }
   }
 
-  @Test
-  void aPlanThatWasCheckedDoesNotServeAPlainStatement() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"100, SELECT * FROM notes%", "5, /*fenceline %*/ SELECT * FROM notes%"})
+  void aPlanThatWasCheckedDoesNotServeAPlainStatement(int patience, String sent) throws Exception {
+    guarded =
+        new JdbcTemplate(
+            new GuardedDataSource(guard, pool, TicketScope.NONE, new Verdicts(patience)));
     notes.put(row("planned", 1));
     String sql = "SELECT * FROM notes WHERE id = ?";
     for (int use = 0; use < 20; use++) {
       assertThat(guarded.queryForList(sql, 1)).hasSize(1);
     }
     String generic = "SELECT max(generic_plans) FROM pg_prepared_statements WHERE statement LIKE ?";
-    assertThat(guarded.queryForObject(generic, Long.class, "SELECT * FROM notes%")).isPositive();
+    assertThat(guarded.queryForObject(generic, Long.class, sent)).isPositive();
     assertThatThrownBy(() -> new JdbcTemplate(pool).queryForList(sql, 1))
         .hasMessageContaining(NOT_CHECKED);
   }

@@ -15,18 +15,23 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.sql.DataSource;
 
 /**
  * Times whole transactions on a protected table and on a plain one, in turns, and prints the median
- * milliseconds of each. The 200,000 rows belong in turn to 10,000 grants.
+ * milliseconds of each. The 200,000 rows belong in turn to 10,000 grants. An argument is a pattern
+ * for the names of the cases to run.
  */
 final class TableBench {
   record Row(int id, String patient, int value) {}
 
   private static final int GRANTS = 10_000;
   private static final int ROWS = 200_000;
+
+  /** A case makes fewer turns if they would take longer than this. */
+  private static final long CASE_NANOS = 5_000_000_000L;
 
   private interface Work {
     void run(Connection connection, String table, int turn) throws Exception;
@@ -36,7 +41,10 @@ final class TableBench {
   private final DataSource guarded;
   private final List<Ticket> tickets;
 
-  private TableBench(Guard guard, DataSource pool, List<Ticket> tickets) {
+  private final Pattern cases;
+
+  private TableBench(Guard guard, DataSource pool, List<Ticket> tickets, String cases) {
+    this.cases = Pattern.compile(cases);
     this.pool = pool;
     this.tickets = tickets;
     guarded = new GuardedDataSource(guard, pool);
@@ -74,7 +82,7 @@ final class TableBench {
       postgres.declareNoPatientData("plain");
       pool.setJdbcUrl(TestPostgres.url(postgres.port(), "component"));
       pool.setMaximumPoolSize(2);
-      var bench = new TableBench(guard, pool, tickets);
+      var bench = new TableBench(guard, pool, tickets, String.join(" ", arguments));
       bench.run(guard, new GuardedTable<>(guard, pool, "guarded", Row.class));
       threads
           .submit(() ->
@@ -84,7 +92,7 @@ final class TableBench {
           .get();
       bench.time(
           "top 20, a third revoked",
-          6,
+          12,
           (c, t, i) ->
               read(
                   c, "SELECT * FROM " + t + " WHERE id < ? ORDER BY value DESC LIMIT 20", ROWS, 0));
@@ -93,15 +101,32 @@ final class TableBench {
   }
 
   private void run(Guard guard, GuardedTable<Row> records) throws Exception {
-    time("point read", 3_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id = ?", i, 0));
+    time("point read", 20_000, (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id = ?", i, 0));
     time(
         "a patient's 20 rows",
-        3_000,
-        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE patient = 'p' || ?", i, 0));
+        20_000,
+        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE patient = 'p' || ?", i % GRANTS, 0));
     time(
         "20 rows of 20 grants",
-        2_000,
+        20_000,
         (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id > ? ORDER BY id LIMIT 20", i, 0));
+    time(
+        "point read, auto-commit",
+        20_000,
+        (c, t, i) -> {
+          c.setAutoCommit(true);
+          read(c, "SELECT * FROM " + t + " WHERE id = ?", i, 0);
+          c.setAutoCommit(false);
+        });
+    time(
+        "one value, no tickets",
+        20_000,
+        (c, t, i) -> read(c, "SELECT value FROM " + t + " WHERE id = ?", i, 0));
+    time(
+        "a second page of 20",
+        5_000,
+        (c, t, i) ->
+            read(c, "SELECT * FROM " + t + " WHERE id > ? ORDER BY id LIMIT 20 OFFSET 20", i, 0));
     time(
         "one row, no index",
         20,
@@ -116,13 +141,14 @@ final class TableBench {
         (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id < ?", 100_000, 0));
     time(
         "count of 200,000",
-        6,
+        12,
         (c, t, i) -> read(c, "SELECT count(*) FROM " + t + " WHERE id >= ?", 0, 0));
-    time("1 insert", 600, (c, t, i) -> insert(c, t, ROWS + i, 1));
-    time("10,000 inserts, batched", 6, (c, t, i) -> insert(c, t, 2 * ROWS + i * 10_000, 10_000));
+    time("1 insert", 10_000, (c, t, i) -> insert(c, t, ROWS + i, 1));
+    time("10,000 inserts, batched", 16, (c, t, i) -> insert(c, t, 2 * ROWS + i * 10_000, 10_000));
+    time("1 update", 5_000, this::update);
     time(
         "update of 10,000 rows",
-        6,
+        12,
         (c, t, i) ->
             guard.run(
                 tickets.get(0),
@@ -137,7 +163,7 @@ final class TableBench {
                                         : ", tickets = tickets || '{" + tickets.get(0) + "}'"))));
     time(
         "putAll of 10,000",
-        6,
+        12,
         (c, t, i) -> {
           int first = 4 * ROWS + i * 10_000;
           if (t.equals("plain")) {
@@ -152,18 +178,26 @@ final class TableBench {
   }
 
   private void time(String name, int turns, Work work) throws Exception {
-    double[][] millis = new double[2][turns];
-    try {
-      for (int turn = 0; turn < turns; turn++) {
-        millis[0][turn] = time(pool, "plain", turn, work);
-        millis[1][turn] = time(guarded, "guarded", turn, work);
-      }
-    } catch (SQLException failure) {
-      System.out.printf("%-26s failed with %s%n", name, failure.getSQLState());
+    if (!cases.matcher(name).find()) {
       return;
     }
+    double[][] millis = new double[2][turns];
+    long end = System.nanoTime() + CASE_NANOS;
+    int done = 0;
+    try {
+      for (; done < turns && (done < 6 || System.nanoTime() < end); done++) {
+        millis[0][done] = time(pool, "plain", done, work);
+        millis[1][done] = time(guarded, "guarded", done, work);
+      }
+    } catch (SQLException failure) {
+      System.out.printf("%-24s failed with %s%n", name, failure);
+      return;
+    }
+    double plain = median(Arrays.copyOf(millis[0], done));
+    double checked = median(Arrays.copyOf(millis[1], done));
     System.out.printf(
-        "%-26s plain %8.2f  protected %8.2f%n", name, median(millis[0]), median(millis[1]));
+        "%-24s plain %8.3f  protected %8.3f %4.0f%%%n",
+        name, plain, checked, 100 * plain / checked);
   }
 
   private static double time(DataSource source, String table, int turn, Work work)
@@ -190,6 +224,20 @@ final class TableBench {
       for (ResultSet rows = query.executeQuery(); rows.next(); ) {
         rows.getLong(1);
       }
+    }
+  }
+
+  /** As Hibernate does, it sets every column. */
+  private void update(Connection connection, String table, int id) throws SQLException {
+    String sql = "UPDATE %s SET patient = ?, value = ?, %s = ? WHERE id = ?";
+    try (var update =
+        connection.prepareStatement(
+            sql.formatted(table, table.equals("plain") ? "labels" : "tickets"))) {
+      update.setString(1, "p" + id % GRANTS);
+      update.setInt(2, id + 1);
+      update.setObject(3, new String[] {tickets.get(id % GRANTS).toString()});
+      update.setInt(4, id);
+      update.executeUpdate();
     }
   }
 

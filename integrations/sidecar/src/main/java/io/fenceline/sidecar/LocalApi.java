@@ -127,6 +127,10 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       reply(response, PostgresCalls.PROTOCOL);
     } else if (call.equals("POST /v1/postgres/commits")) {
       reply(response, postgres.permitCommit(JSON.readTree(request.body())));
+    } else if (call.equals("POST /v1/postgres/verdicts")) {
+      reply(response, PostgresCalls.verdict(JSON.readTree(request.body())));
+    } else if (call.equals("POST /v1/postgres/rows")) {
+      reply(response, postgres.checkRows(JSON.readTree(request.body())));
     } else if (call.equals("POST /v1/postgres/statements")) {
       reply(response.status(201), postgres.begin(JSON.readTree(request.body())));
     } else if (statement.matches() && request.method().equals("DELETE")) {

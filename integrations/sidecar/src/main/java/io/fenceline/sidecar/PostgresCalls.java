@@ -7,13 +7,16 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Marker;
 import io.fenceline.jdbc.RemoteCommit;
 import io.fenceline.jdbc.RemoteStatement;
+import io.fenceline.jdbc.RemoteVerdict;
 import io.fenceline.jdbc.SqlStates;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 
 /**
  * The guard's part in a caller's use of PostgreSQL. The caller has the connection, and relays
@@ -23,11 +26,22 @@ import java.util.concurrent.ConcurrentHashMap;
 final class PostgresCalls {
   static final Map<String, ?> PROTOCOL =
       Map.of(
-          "forbid_commit", RemoteCommit.FORBID_COMMIT,
-          "open_window", RemoteCommit.OPEN_WINDOW,
-          "late", RemoteCommit.LATE,
-          "reopen", RemoteCommit.REOPEN,
-          "explain", RemoteStatement.EXPLAIN);
+          "forbid_commit",
+          RemoteCommit.FORBID_COMMIT,
+          "open_window",
+          RemoteCommit.OPEN_WINDOW,
+          "late",
+          RemoteCommit.LATE,
+          "reopen",
+          RemoteCommit.REOPEN,
+          "explain",
+          RemoteStatement.EXPLAIN,
+          "survey",
+          RemoteVerdict.SURVEY,
+          "mark",
+          RemoteVerdict.MARK,
+          "await_durable",
+          RemoteVerdict.AWAIT_DURABLE);
 
   private static final int MAX_SERVERS = 1_024;
   private static final int MAX_STATEMENTS = 4_096;
@@ -47,7 +61,7 @@ final class PostgresCalls {
   }
 
   private interface Advance {
-    RemoteStatement.Step next() throws Refused, SQLException, InterruptedException;
+    RemoteStatement.Step next() throws Refused, SQLException;
   }
 
   private final Guard guard;
@@ -55,19 +69,44 @@ final class PostgresCalls {
   private final Map<String, RemoteCommit> servers = new ConcurrentHashMap<>();
   private final Handles<Statement> statements =
       new Handles<>(
-          "statement",
-          MAX_STATEMENTS,
-          Handles.IDLE_TIMEOUT,
-          System::nanoTime,
-          open -> open.check.close());
+          "statement", MAX_STATEMENTS, Handles.IDLE_TIMEOUT, System::nanoTime, open -> {});
 
   PostgresCalls(Guard guard, RemotePermits permits) {
     this.guard = guard;
     this.permits = permits;
   }
 
+  static Map<String, ?> verdict(JsonNode body) {
+    var verdict = RemoteVerdict.on(texts(body, "survey"), texts(body, "origins"));
+    return Map.of(
+        "ticket_columns", verdict.ticketColumns(),
+        "skips", verdict.skips(),
+        "tickets_parameter", verdict.ticketsParameter());
+  }
+
+  /** Names the revoked tickets, and refuses unless there is a lease and the others are current. */
+  Map<String, ?> checkRows(JsonNode body) throws Refused {
+    List<Ticket> tickets = texts(body, "tickets").stream().map(Ticket::parse).toList();
+    BitSet revoked = guard.findRevoked(tickets);
+    guard.check(
+        IntStream.range(0, tickets.size())
+            .filter(i -> !revoked.get(i))
+            .mapToObj(tickets::get)
+            .toList());
+    return Map.of("revoked", revoked.stream().toArray());
+  }
+
+  private static List<String> texts(JsonNode body, String name) {
+    if (!body.has(name)) {
+      throw new IllegalArgumentException("'" + name + "' must be a list");
+    }
+    List<String> texts = new ArrayList<>();
+    Json.array(body, name).forEach(item -> texts.add(item.asText()));
+    return texts;
+  }
+
   /** Starts to check a statement, and returns its first step. */
-  Map<String, ?> begin(JsonNode body) throws Refused, InterruptedException {
+  Map<String, ?> begin(JsonNode body) throws Refused {
     if (body.has("sql")) {
       throw new IllegalArgumentException(
           "'sql' is of release 0.2.0; upgrade the Python package or your client");
@@ -82,18 +121,12 @@ final class PostgresCalls {
         // Any that a row gets is checked when the server reports it.
       }
     }
-    var check =
-        new RemoteStatement(
-            guard,
-            work,
-            bound,
-            body.path("omit_held").booleanValue(),
-            Thread.ofVirtual().factory());
+    var check = new RemoteStatement(guard, work, bound, body.path("omit_held").booleanValue());
     return step(statements.add(new Statement(check), marker), check, check::first);
   }
 
   /** Takes what came of a step, and returns the next unless more reports are to come. */
-  Map<String, ?> reply(String id, JsonNode body) throws Refused, InterruptedException {
+  Map<String, ?> reply(String id, JsonNode body) throws Refused {
     Statement statement = statements.find(id);
     synchronized (statement) {
       for (JsonNode report : Json.array(body, "reports")) {
@@ -126,8 +159,7 @@ final class PostgresCalls {
     statements.discard(id);
   }
 
-  private Map<String, ?> step(String id, RemoteStatement check, Advance advance)
-      throws Refused, InterruptedException {
+  private Map<String, ?> step(String id, RemoteStatement check, Advance advance) throws Refused {
     boolean isOver = true;
     try {
       RemoteStatement.Step step = advance.next();

@@ -2,6 +2,7 @@ package io.fenceline.guard.spi;
 
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.internal.intercept.CommitHooks;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -17,7 +18,7 @@ public final class CommitWindow {
   public static final String NOW_MILLIS = "(date_part('epoch', clock_timestamp()) * 1000)::int8";
 
   /** How long the server waits for the commit and its locks, on its own clock. */
-  private static final int MILLIS = 400;
+  public static final int MILLIS = 400;
 
   /** For a commit that arrives at the last moment. */
   private static final int FINISH_MILLIS = 200;
@@ -46,7 +47,7 @@ public final class CommitWindow {
 
   /** Whether this release's protect.sql has been run in the database. */
   public static final String IS_INSTALLED =
-      "to_regproc('fenceline_guard.serves_version_4') IS NOT NULL";
+      "to_regproc('fenceline_guard.serves_version_5') IS NOT NULL";
 
   public static final String NOT_INSTALLED =
       "a table that is written under a ticket must be protected, or declared to hold no patient"
@@ -60,6 +61,18 @@ public final class CommitWindow {
       """;
 
   private CommitWindow() {}
+
+  /**
+   * Comes before a transaction that begins by no JDBC statement. The guard would otherwise take it
+   * for the last one, and check its commit against that one's tickets.
+   */
+  public static void forgetEnded(Connection driver) {
+    try {
+      CommitHooks.forgetIfEnded(CommitHooks.executorOf(driver));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the guard does not know this PostgreSQL driver", e);
+    }
+  }
 
   /** Throws if the statement's wait for a standby was cancelled, which ends with a mere warning. */
   public static void requireReplicated(Statement statement) throws SQLException {

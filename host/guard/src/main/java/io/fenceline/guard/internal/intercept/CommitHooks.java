@@ -112,7 +112,7 @@ public final class CommitHooks {
   }
 
   /** A transaction can end in SQL, or by a rollback, which no hook sees. */
-  private static void forgetIfEnded(Object executor) throws ReflectiveOperationException {
+  public static void forgetIfEnded(Object executor) throws ReflectiveOperationException {
     if (isIdle(executor)) {
       PENDING.remove(executor);
       NOTIFICATIONS.remove(executor);

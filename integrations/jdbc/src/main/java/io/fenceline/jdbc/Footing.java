@@ -1,0 +1,92 @@
+package io.fenceline.jdbc;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the server has found out about a text that has a footing. Such a statement uses only tables
+ * whose set-up is safe, runs no code of the owner's, has no effect but on the rows that it writes,
+ * copies nothing to a table without tickets, and leaves nothing for its commit to do.
+ *
+ * @param plan one in which no parameter has a value
+ * @param lock for a write, the statement that keeps its table as it is. Otherwise empty.
+ * @param vouch a query that fails unless all of this still holds, to be sent after that lock
+ * @param ticketColumns those of the result's columns, from 1, that are a protected table's tickets
+ * @param width how many columns the result has
+ * @param ticketsPlace the column {@code tickets}, from 1, of the table that it writes, or 0
+ * @param draws whether it may make up a value, as {@code nextval} does
+ * @param isLinked whether the table that it writes refers to a protected one, or to itself
+ * @param mayOffset whether its text has the word. No plan shows an offset, but SQL has no other way
+ *     to spell one. It calls no function that could, and a view's rows never show their origin.
+ * @param skips whether to leave a revoked row out of its result is to delete that row
+ */
+record Footing(
+    Plan plan,
+    String lock,
+    String vouch,
+    boolean usesProtected,
+    List<Integer> ticketColumns,
+    int width,
+    int ticketsPlace,
+    boolean draws,
+    boolean isLinked,
+    boolean mayOffset,
+    boolean skips) {
+  /** Takes a text in hexadecimal, and its parameters' types. It gives one row of text, or none. */
+  static final String SURVEY =
+      "SELECT plan, coalesce(lock, ''), vouch, origins, tickets_place::text, draws::text, is_linked::text, may_offset::text FROM fenceline_guard.survey(?, ?::oid[])";
+
+  /**
+   * Reads that row.
+   *
+   * @param origins for each of the result's columns, its table's id, a colon and its number there
+   */
+  static @Nullable Footing of(List<String> survey, List<String> origins) {
+    if (survey.size() != 8) {
+      throw new IllegalArgumentException("a survey has eight columns");
+    }
+    Plan plan = Plan.parse(survey.get(0));
+    if (plan == null || (plan.writes() && !plan.isOneWrite())) {
+      return null;
+    }
+    List<String> ofTickets = List.of(survey.get(3).split(",", -1));
+    return new Footing(
+        plan,
+        survey.get(1),
+        survey.get(2),
+        !survey.get(3).isEmpty(),
+        IntStream.rangeClosed(1, origins.size())
+            .filter(column -> ofTickets.contains(origins.get(column - 1)))
+            .boxed()
+            .toList(),
+        origins.size(),
+        Integer.parseInt(survey.get(4)),
+        Boolean.parseBoolean(survey.get(5)),
+        Boolean.parseBoolean(survey.get(6)),
+        Boolean.parseBoolean(survey.get(7)),
+        plan.allowsSkipping());
+  }
+
+  /** Whether it is a query whose result shows the tickets of every row that decided it. */
+  boolean isDecidedByItsRows() {
+    return isPureQuery()
+        && (skips || !mayOffset)
+        && plan.showsTickets(ticketColumns, 0)
+        && plan.isDecidedByItsRows();
+  }
+
+  /** Whether it is a query that counts the rows of one use of a table, by their tickets. */
+  boolean countsByTickets() {
+    return isPureQuery() && width == 2 && ticketColumns.equals(List.of(2)) && plan.groupsOneUse();
+  }
+
+  /** The parameter, from 1, that has the tickets of an insert which meets no other row, or 0. */
+  int ticketsParameter() {
+    return isLinked ? 0 : plan.insertedParameter(ticketsPlace);
+  }
+
+  private boolean isPureQuery() {
+    return !draws && !ticketColumns.isEmpty() && !plan.writes() && !plan.locksRows();
+  }
+}

@@ -99,6 +99,18 @@ def old_version_that_undoes_a_withdrawal(record: Record) -> None:
     step["after"]["ticket"] = "revived"
 
 
+@breaks("consents")
+def new_consent_that_revives_a_held_ticket(record: Record) -> None:
+    step = pick(record, "consent", lambda step: step["decision"] == "permit")
+    step["before"] = {"epoch": step["after"]["epoch"], "hold": {"id": 1}}
+
+
+@breaks("consents")
+def whole_export_that_only_holds(record: Record) -> None:
+    step = pick(record, "consent", lambda step: step["decision"] == "withdraw" and step["source"] == "files")
+    step["after"]["hold"] = {"id": 1}
+
+
 @breaks("once")
 def withdrawal_that_ends_other_apps_too(record: Record) -> None:
     del record.receipts[min(record.by_consent)]["target"]["app"]

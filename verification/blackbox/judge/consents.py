@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Iterator
 
-from .record import Json, Record, Violation
+from .record import Json, Record, Violation, key_of
 
 # Keycloak answers a withdrawal after 6 s even if the log has not taken it yet.
 KEYCLOAK_WAITS_US = 5_000_000
@@ -13,9 +13,12 @@ def followed(record: Record) -> Iterator[Violation]:
     for step in record.events["consent"]:
         before, after = step["before"], step["after"]
         waited = step["source"] == "keycloak" and step["answered"] - step["tried"] > KEYCLOAK_WAITS_US
+        may_hold = step["source"] == "parts" and (key_of(step["grant"]), after["epoch"]) in record.held
+        ended = "ticket" not in after and ("hold" not in after or may_hold)
+        usable = "ticket" in after and "hold" not in after
         right = {
-            "permit": "ticket" in after and after["epoch"] == before["epoch"],
-            "withdraw": "ticket" not in after and (step["at_once"] or waited),
+            "permit": usable and after["epoch"] == before["epoch"] + ("hold" in before),
+            "withdraw": ended and (step["at_once"] or waited),
             "repeat": after == before,
         }
         if not right[step["decision"]]:

@@ -25,6 +25,10 @@ class Earliest:
             self._from_epoch[key] = list(accumulate(times, lambda a, b: min(a, b)))[::-1]
         return self._from_epoch[key][epoch] if epoch < len(self._from_epoch[key]) else NEVER
 
+    def of_hold(self, ticket: str) -> int:
+        """The same time for the hold of its withdrawal, which no run lifts."""
+        return self._times.get(self._record.held.get(self._record.tickets[ticket], 0), NEVER)
+
 
 def seen_complete(record: Record) -> dict[int, int]:
     """When a client first knew each receipt to be complete."""
@@ -68,7 +72,7 @@ def in_time(record: Record) -> Iterator[Violation]:
     each_limit = limits(record)
     for effect in record.effects:
         for promise, limit in each_limit.items():
-            late_us = effect["at"] - limit.of(effect["ticket"])
+            late_us = effect["at"] - min(limit.of(effect["ticket"]), limit.of_hold(effect["ticket"]))
             if late_us > 0:
                 state = record.tickets[effect["ticket"]]
                 yield Violation(promise, f"{effect} on {state} was {late_us} us late")

@@ -35,7 +35,7 @@ def stored_once(record: Record) -> Iterator[Violation]:
 
 def counted(record: Record) -> Iterator[Violation]:
     for i, receipt in record.receipts.items():
-        epoch = bisect_right(record.covering(key_of(receipt["target"])), i)
+        epoch = 0 if i in record.holds else bisect_right(record.covering(key_of(receipt["target"])), i)
         if receipt["epoch"] != epoch:
             yield Violation("epochs", f"receipt {i} has epoch {receipt['epoch']}, not {epoch}")
 
@@ -125,4 +125,5 @@ def granted(record: Record) -> Iterator[Violation]:
             if asked[state] > call["got"]:
                 yield Violation("grants", f"{call} has a ticket that nobody had asked for")
         elif call["is"] == "lookup" and state in shown and shown[state]["got"] < call["sent"]:
-            yield Violation("grants", f"{call} lost the grant of {shown[state]}")
+            if record.sent.get(record.held.get(state, 0), NEVER) > call["got"]:
+                yield Violation("grants", f"{call} lost the grant of {shown[state]}")

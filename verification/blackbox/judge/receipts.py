@@ -72,7 +72,7 @@ def accounted(record: Record) -> Iterator[Violation]:
             yield Violation("recovers", f"receipt {i} never completed")
         elif {"blocked": 0} | receipt["counts"] != counts:
             yield Violation("accounted", f"receipt {i} has the counts {receipt['counts']}")
-        elif receipt["format"] not in (2, 3):
+        elif receipt["format"] not in ((4,) if "hold" in receipt else (2, 3)):
             yield Violation("accounted", f"receipt {i} says more than its format can")
         elif i in fulls and said != {c["number"]: c.get("cause", c["outcome"]) for c in fulls[i]}:
             yield Violation("accounted", f"receipt {i} differs in its full form")

@@ -46,9 +46,11 @@ class Record:
             raise ValueError(f"the record has format {self.start['format']}, and not 7")
         self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
+        self.holds = {i for i, each in self.receipts.items() if each.get("hold", {}).get("action") == "hold"}
         self._ids: dict[Key, list[int]] = defaultdict(list)
         for receipt_id, receipt in sorted(self.receipts.items()):
-            self._ids[key_of(receipt["target"])].append(receipt_id)
+            if receipt_id not in self.holds:
+                self._ids[key_of(receipt["target"])].append(receipt_id)
         self._registries = {each["version"]: each["components"] for each in self.events["registry"]}
         self._covering: dict[Key, list[int]] = {}
         self.attempts: dict[str, list[Json]] = defaultdict(list)
@@ -59,6 +61,7 @@ class Record:
         self._time_revokes()
         self.dated = {key_of(each["asked"]): each for each in self.events["dated"]}
         self.by_end_date = [i for i, each in self.receipts.items() if each["requester"] == END_DATE]
+        self.held: dict[tuple[Key, int], int] = {}
         self.by_consent = self._time_consents()
         self._time_end_dates()
         self.reads = [
@@ -106,11 +109,19 @@ class Record:
                     self.accepted[i] = min(self.accepted.get(i, NEVER), answer["got"])
 
     def _time_consents(self) -> set[int]:
-        """A withdrawal asks for the revokes of its own app that come between its two lookups."""
+        """A withdrawal asks for the revokes of its own app that come between its two lookups.
+
+        If it holds its grant instead, it asks for that hold, and the next permit asks for the revoke.
+        """
         ids = set()
         for step in self.events["consent"]:
-            for i in self.covering(key_of(step["grant"]))[step["before"]["epoch"] : step["after"]["epoch"]]:
-                if step["decision"] == "withdraw" and self.receipts[i]["target"].get("app") == step["grant"]["app"]:
+            key, before, after = key_of(step["grant"]), step["before"], step["after"]
+            asked = self.covering(key)[before["epoch"] : after["epoch"]]
+            if step["decision"] == "withdraw" and after.get("hold", {}).get("id") in self.holds:
+                self.held[key, before["epoch"]] = after["hold"]["id"]
+                asked = [after["hold"]["id"]]
+            if step["decision"] == "withdraw" or (step["decision"] == "permit" and "hold" in before):
+                for i in (i for i in asked if self.receipts[i]["target"].get("app") == step["grant"]["app"]):
                     self.sent[i], self.accepted[i] = step["sent"], step["got"]
                     ids.add(i)
         return ids

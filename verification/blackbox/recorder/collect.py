@@ -18,7 +18,7 @@ SAMPLE = 300
 def all_receipts(api: Api, node: str) -> Iterator[Json]:
     after: int | None = 0
     while after is not None:
-        page = insist(api, node, "/v1/searches", {"after": after, "limit": 1000})
+        page = insist(api, node, "/v1/searches", {"after": after, "limit": 1000, "include": "holds"})
         yield from page["receipts"]
         after = page.get("next")
 

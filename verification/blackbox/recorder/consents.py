@@ -55,7 +55,7 @@ class Patient:
             if now_us() > end:
                 raise SystemExit(f"lookups keep failing: {answer}")
             time.sleep(0.1)
-        return {key: value for key, value in answer[1].items() if key in ("epoch", "ticket")}
+        return {key: value for key, value in answer[1].items() if key in ("epoch", "ticket", "hold")}
 
 
 def record(run: Run, offer: Callable[[str], None], host: str, sink_port: int, keycloak: Path | None) -> None:
@@ -75,7 +75,8 @@ def record(run: Run, offer: Callable[[str], None], host: str, sink_port: int, ke
                 return
 
     with ExitStack() as servers, ThreadPoolExecutor() as pool:
-        sources: list[Source] = [Files(run, folder), Hapi(run, folder, servers, host, sink_port + routes.HAPI)]
+        sources: list[Source] = [Files(run, folder, whole) for whole in (True, False)]
+        sources.append(Hapi(run, folder, servers, host, sink_port + routes.HAPI))
         if keycloak:
             sources.append(Keycloak(run, folder, servers, host, sink_port + routes.KEYCLOAK, keycloak))
         list(pool.map(follow, sources))

@@ -42,7 +42,9 @@ class Reader:
 
     def _search(self, api: Api, call: Json, _: random.Random) -> int:
         after = max(0, self._newest - 3)
-        query = {"after": after, "limit": 1000}
+        query: Json = {"after": after, "limit": 1000}
+        if now_us() > self._run.at_us(self._run.upgraded_s):
+            query["include"] = "holds"
         status, page = api.call(call["node"], "/v1/searches", query, TIMEOUT_S)
         if status == 200:
             ids = [receipt["id"] for receipt in page["receipts"]]

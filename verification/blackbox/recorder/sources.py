@@ -73,14 +73,14 @@ class Fhir(Source):
 
 
 class Files(Fhir):
-    """A repeat loads every version so far, in any order."""
+    """A repeat loads every version so far, in any order. Files that are not called whole may be parts."""
 
-    name = "files"
-
-    def __init__(self, run: Run, folder: Path) -> None:
-        self._file = folder / "Consent.ndjson"
-        self._command: list[str | Path] = [run.launcher, "consent", "--whole", self._file, "--profile", run.profile]
-        self._output = (folder / "files.log").open("ab")
+    def __init__(self, run: Run, folder: Path, whole: bool) -> None:
+        self.name = "files" if whole else "parts"
+        self._file = folder / f"{self.name}.ndjson"
+        options = ["--whole"] if whole else []
+        self._command: list[str | Path] = [run.launcher, "consent", *options, self._file, "--profile", run.profile]
+        self._output = (folder / f"{self.name}.log").open("ab")
         self._rng = random.Random(run.seed)
 
     def prepare(self, decision: str) -> Attempt:

@@ -18,11 +18,12 @@ Only the last was built. The holds are worked out anew from the record in each r
 A write used to revoke before its commit, and left a provisional version on the record. Undoing that took three mechanisms, and two known issues were gaps in them. Now the record gets only an *open write*, which can hold
 and can do nothing else. Its commit is applied as a file would be, and its rollback deletes it. The old path stays for a log that takes no holds, and `HapiWithoutHoldsIT` runs the same faults against it.
 
-Revoking later lost four things that revoking first had given for nothing:
+Revoking later lost five things that revoking first had given for nothing:
 - Two writes that each withdraw one of two permits each see the other permit. So a grant is held once all of its permits are under open writes.
 - A new permit could overtake a stored withdrawal whose server had died, and keep the old tickets. A write now first sends any committed entry that its patient's record names.
 - A withdrawal that was sent late met a newer grant, and held it. An existing test caught this. The open write keeps the claims that it had won, and meets no grant again.
-- A slow request and the outbox can both send the revoke. Its key now comes from its grants and their epochs. A revoke of a whole app or patient has no one epoch, and can still be sent twice.
+- A permit that was dated after a killed denial got 200 while its grant was still held. The tests counted a held grant as live, and missed it. An open write now holds no grant that a later Consent gives whatever becomes of the write.
+- A slow request and the outbox can both send the revoke. Its key now comes from its grants and their epochs. That was [not enough](bugs/stalled-consent-load-ends-newer-grant.md).
 
 Only the database that had the transaction may say that it is over, so the outbox's table has a row with a random name for that database. Its URL would not do, since two may both be `localhost`.
 

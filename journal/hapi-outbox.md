@@ -17,6 +17,22 @@ Only the first and the last were built. Texts are cut into parts of 4,000 charac
 A program of 0.3.0 gives the interceptor no database. It finds HAPI's in the first transaction that it sees, and makes the table on a thread of its own,
 since requests that waited for a second connection could hold the whole pool.
 
+## Without the table
+Such a program first went on without an outbox if the table could not be made, or was not ready in 5 s. That brought back all three faults that the outbox
+is for, and a busy pool at start-up was enough.
+
+| option | |
+| --- | --- |
+| Go on, and log a warning | Built first. A failed commit costs valid tickets, and the caller cannot tell. |
+| Refuse permits, and take withdrawals in the old way | Two of the three faults come from withdrawals. |
+| **Answer every write of a Consent with 503 and the remedy** | Chosen. A withdrawal waits, as it does when the log is out of reach. Other resources are not affected. |
+
+Each write tries to make the table again, so no restart is needed after the remedy.
+
+The old path remains on a plain server, and on a log that takes no hold. Nothing new was built for those. A plain server has no transaction to ask about, and no
+store for what it owes. Without holds, the only other order is the one that was built and rejected below. Refusing there would refuse every withdrawal for as
+long as an upgrade takes. `HapiWithoutHoldsIT` and `HapiServerIT` have the expected failures.
+
 ## When to revoke
 The outbox was first built with every revoke after the commit. That passed all 64 cases on JPA storage, among them five kinds of withdrawal whose commit
 fails, each of which kept its tickets. It was rejected all the same, because it breaks the promise that a stored withdrawal never leaves its grant live.

@@ -22,9 +22,9 @@ belong among the [known issues](../docs/known-issues.md). This comes from readin
 
 | name | what is left |
 | --- | --- |
-| `failed-commit-still-revokes` | It is unchanged on HAPI without the outbox's table, before a fleet is declared upgraded, and at a limit of holds. Refusing writes without the table was not tried. |
+| `failed-commit-still-revokes` | It is unchanged on a plain HAPI server, before a fleet is declared upgraded, and at a limit of holds. JPA storage [refuses Consents without the outbox's table](hapi-outbox.md#without-the-table). |
 | `killed-denial-stays` | It is unchanged in the same cases. |
-| `stored-consent-lacks-grant` | Without an outbox, the retry is only in memory, and a stop loses it. |
+| `stored-consent-lacks-grant` | A plain server has no outbox, so the retry is only in memory, and a stop loses it. |
 | `revoked-rows-stay-unless-purged` | `verify` asks whether a role may purge, and not whether anything does. Python purges nothing. |
 | `mass-of-ends-pauses-work` | It now takes about 3 million ends. That breaks no assumption, and lists of ends on the hosts were not built. |
 | `feeders-faults-cost-leases` | The fix needs UDP, and a node invites only 400 hosts a second. |

@@ -21,6 +21,7 @@ These were weighed on paper, and none was built.
 | A lookup reports the next epoch while the hold is open | The epoch falls at a lift. A request that names it then passes after a later revoke. |
 | A lookup makes the revoke | Any reader between two files of one export would end a grant whose replacement is in the second, and its data would be purged. |
 | The request names the hold that its lookup showed | It is sound if the log revokes and grants in one entry. But portals that send only the epoch, as the manual tells them to, still get 409. |
+| A lookup gives a number that stands for the hold and the epoch together, and the request echoes it | Portals need no change, and the log neither. But epochs no longer rise or count revokes, and a retry of the request that succeeded gets 409. |
 | Placing the hold raises the epoch and keeps the ticket, and turning it into a revoke raises only the cell | No epoch falls, and portals need no change. But an epoch no longer counts revokes, as the API defines it, and one ticket spans two epochs. The record of the epochs in which a grant was live rests on both. A caller that kept its live grant's epoch gets 409 after a lift. |
 
 Only the last fixes the whole kind. It changes what a released number means, so it needs `withdrawal.pml` and the simulator's

@@ -103,10 +103,25 @@ public final class FencelineClient implements AutoCloseable {
    */
   public Revocation<Receipt> revokeOnly(
       Target target, String ticket, String idempotencyKey, @Nullable String caseReference) {
+    return revoke(target, requireTicket(ticket), idempotencyKey, caseReference);
+  }
+
+  /** As {@link #revokeOnly}, but it yields the receipt as soon as the log has accepted it. */
+  public CompletableFuture<Receipt> beginRevokeOnly(
+      Target target, String ticket, String idempotencyKey, @Nullable String caseReference) {
+    String uri =
+        "/v1/revokes?only="
+            + segment(requireTicket(ticket))
+            + Exchange.parameter("case", Objects.requireNonNullElse(caseReference, ""));
+    Exchange request = Exchange.post(uri, Bodies.of(target)).withKey(idempotencyKey);
+    return quick(query(request, Receipt.class));
+  }
+
+  private static String requireTicket(String ticket) {
     if (ticket.isEmpty()) {
       throw new IllegalArgumentException("the ticket is empty");
     }
-    return revoke(target, ticket, idempotencyKey, caseReference);
+    return ticket;
   }
 
   private Revocation<Receipt> revoke(
@@ -153,6 +168,16 @@ public final class FencelineClient implements AutoCloseable {
       @Nullable String caseReference) {
     String owner = Exchange.parameter("key_owner", keyOwner);
     return revokeBatch(targets, owner, idempotencyKey, caseReference);
+  }
+
+  /**
+   * Only stops the grant requests that are on their way. It fails with {@link
+   * Problem.Kind#NOT_DONE}, and changes nothing, if any target covers a live grant.
+   */
+  public Revocation<Accepted> revokeBatchUnlessLive(
+      List<Target> targets, String idempotencyKey, @Nullable String caseReference) {
+    String only = Exchange.parameter("only", ApiProtocol.NO_TICKET);
+    return revokeBatch(targets, only, idempotencyKey, caseReference);
   }
 
   private Revocation<Accepted> revokeBatch(

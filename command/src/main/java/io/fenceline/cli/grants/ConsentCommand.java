@@ -64,8 +64,7 @@ public final class ConsentCommand extends ClientCommand {
   boolean overrule;
 
   // It gives each withdrawal its revoke a day sooner. It is off because a replacement in a later
-  // file
-  // would then cost the grant its tickets. Use it on whole exports. See
+  // file would then cost the grant its tickets. Use it on whole exports. See
   // journal/doubts-become-holds.md.
   @Option(
       names = "--whole",

@@ -2,9 +2,7 @@ package io.fenceline.cli.grants;
 
 import com.google.common.collect.Lists;
 import io.fenceline.cli.bulk.BulkSummary;
-import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Revocation;
 import io.fenceline.fhir.Outcome;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
@@ -99,9 +97,8 @@ final class ConsentReport implements Outcome {
   private final boolean dryRun;
   private final Consumer<Object> notes;
   private final List<Loss> losses = new ArrayList<>();
-  private final List<Revocation<Accepted>> revocations = new ArrayList<>();
+  private final List<Receipts> accepted = new ArrayList<>();
   private final Set<String> named = new HashSet<>();
-  private final List<Long> holds = new ArrayList<>();
   private final Set<Target> withdrawn = new HashSet<>();
   private final Set<Target> inDoubt = new HashSet<>();
   private long grants;
@@ -137,8 +134,8 @@ final class ConsentReport implements Outcome {
   }
 
   @Override
-  public synchronized void accepted(Revocation<Accepted> revocation) {
-    revocations.add(revocation);
+  public synchronized void accepted(Receipts receipts) {
+    accepted.add(receipts);
   }
 
   @Override
@@ -156,7 +153,7 @@ final class ConsentReport implements Outcome {
 
   @Override
   public synchronized void holdAccepted(long id) {
-    holds.add(id);
+    accepted.add(new Receipts(id, id, 0));
   }
 
   @Override
@@ -170,15 +167,17 @@ final class ConsentReport implements Outcome {
   /** Waits until every receipt is complete. */
   @Override
   public synchronized void finished() {
-    revocations.forEach(Revocation::await);
-    for (List<Long> some : Lists.partition(holds, RECEIPTS_AT_ONCE)) {
-      some.stream().map(client::completeReceipt).toList().forEach(FencelineClient::await);
+    for (List<Receipts> some : Lists.partition(accepted, RECEIPTS_AT_ONCE)) {
+      some.stream()
+          .map(one -> client.completion(one.first(), one.last()))
+          .toList()
+          .forEach(FencelineClient::await);
     }
   }
 
   synchronized Result finish() {
     long ended =
-        revocations.stream().mapToLong(revocation -> revocation.await().ended()).sum()
+        accepted.stream().distinct().mapToLong(Receipts::ended).sum()
             + losses.stream().mapToLong(loss -> loss.ended == null ? 0 : loss.ended).sum();
     losses.sort(Comparator.comparing(loss -> loss.target.patient()));
     return new Result(

@@ -55,6 +55,9 @@ final class HoldKeeper {
   /** A write that has yet to commit cannot be held, and so must revoke. */
   static final class CannotHold extends RuntimeException {}
 
+  private static final String NO_HOLDS_YET =
+      "nothing is held before 'fenceline hold fleet-upgraded', so a grant STAYS LIVE though ";
+
   private final FencelineClient client;
   private final Standing standing;
   private final Outcome outcome;
@@ -87,6 +90,7 @@ final class HoldKeeper {
     }
     Map<String, Long> open = list(plan.change.patient());
     if (open == null) {
+      pauses.all.forEach((pause, place) -> place.ifPresent(at -> reportUnheld(plan, pause, at)));
       return Work.none(record.doubts());
     }
     List<Pause> kept = new ArrayList<>();
@@ -110,6 +114,15 @@ final class HoldKeeper {
     List<Pause> toPlace =
         missing(kept, open).stream().filter(one -> !plan.ends(one.grant())).toList();
     return new Work(doubts.withPauses(kept), open, toPlace, places, !pauses.givenAnew.isEmpty());
+  }
+
+  /** A plan names the other doubts by itself. */
+  private void reportUnheld(Plan plan, Pause pause, String place) {
+    if ((pause.kind() == Kind.REFUSED || pause.kind() == Kind.RESTAMPED)
+        && advanced(pause, false, true).stands()) {
+      String why = NO_HOLDS_YET + pause.kind().why + "; revoke it, or declare that and repeat this";
+      plan.findings.unmet.add(new Outcome.Unmet(place, Outcome.Kind.DOUBTFUL, null, why));
+    }
   }
 
   /**

@@ -124,6 +124,21 @@ final class Holdings {
     return live(listed());
   }
 
+  /**
+   * The epochs of the grants under a target that have become live since they were listed, with no
+   * revoke in between. Their requests may be older than the listing.
+   */
+  Map<Target, Integer> slippedIn(Target wide) {
+    Map<Target, Integer> epochs = new HashMap<>();
+    for (ListedGrant now : await(client.grantsOf(wide))) {
+      GrantState seen = states.get(now.target());
+      if (now.live() && (seen == null || seen.epoch() == now.epoch())) {
+        epochs.put(now.target(), now.epoch());
+      }
+    }
+    return epochs;
+  }
+
   List<ListedGrant> listed() {
     if (listed == null) {
       listed = await(client.grantsOf(new Target(patient, "", "")));

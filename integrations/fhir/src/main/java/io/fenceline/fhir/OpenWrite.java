@@ -4,6 +4,7 @@ import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.fhir.PatientRecord.Claim;
 import io.fenceline.fhir.PatientRecord.Hold;
 import io.fenceline.receipt.Target;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,17 @@ record OpenWrite(String database, List<Consent> versions, List<Claim> takes) {
                 .anyMatch(known ->
                     known.permits().stream().anyMatch(permit -> write.weakens(known, permit)));
     return restricts || !takes.isEmpty() ? write : null;
+  }
+
+  /** Whether that is another Consent, which was decided after all that this write says. */
+  boolean precedes(Consent other) {
+    Instant decided = other.decided().first();
+    return versions.stream()
+        .allMatch(one ->
+            !one.id().equals(other.id())
+                && decided.isAfter(one.decided().last())
+                && one.version().updated() != null
+                && decided.isAfter(one.version().updated()));
   }
 
   /** Whether its commit would take from this permit, and give nothing as good in its place. */

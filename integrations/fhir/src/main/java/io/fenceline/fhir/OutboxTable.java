@@ -27,6 +27,11 @@ final class OutboxTable {
       "(WRITE_ID VARCHAR(36) NOT NULL, PART_NO INTEGER NOT NULL, CONTENT VARCHAR(4000) NOT NULL,"
           + " PRIMARY KEY (WRITE_ID, PART_NO))";
 
+  static final String REMEDY =
+      "run CREATE TABLE FENCELINE_OUTBOX "
+          + COLUMNS
+          + " in HAPI's database unless it is there, let HAPI's user select, insert and delete in it";
+
   /** A row that is no entry, and whose content tells this database from any other. */
   private static final String NAME_ROW = "(database)";
 
@@ -131,8 +136,7 @@ final class OutboxTable {
         read();
       } catch (PersistenceException stillMissing) {
         throw new IllegalStateException(
-            "cannot read or create the table FENCELINE_OUTBOX " + COLUMNS + " in HAPI's database",
-            refused);
+            "cannot read or create the outbox's table; " + REMEDY, refused);
       }
     }
   }

@@ -1,7 +1,5 @@
 package io.fenceline.fhir;
 
-import io.fenceline.client.Accepted;
-import io.fenceline.client.Revocation;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +47,9 @@ public interface Outcome {
    */
   record Held(String place, Target grant, String why, boolean withdrawn) {}
 
+  /** The ids of some revokes' receipts, and how many live grants they ended. */
+  record Receipts(long first, long last, long ended) {}
+
   default void held(Held held) {}
 
   /** The log has accepted a hold, whose receipt has this id. */
@@ -64,7 +65,7 @@ public interface Outcome {
   default void revoked(Target target, int liveGrants) {}
 
   /** The log has accepted some of those revokes. */
-  default void accepted(Revocation<Accepted> revocation) {}
+  default void accepted(Receipts receipts) {}
 
   default void unmet(Unmet unmet) {}
 

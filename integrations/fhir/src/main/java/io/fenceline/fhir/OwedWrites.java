@@ -6,9 +6,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Stored writes that the log has not taken, on a server that has no {@link Outbox}. They are kept
- * in memory and sent in order. Their callers have been told to send them again, in case it stops
- * first.
+ * Stored writes that the log has not taken, on a plain server, which has no {@link Outbox}. They
+ * are kept in memory and sent in order. Their callers have been told to send them again, in case it
+ * stops first.
  */
 final class OwedWrites {
   private final FencelineClient client;

@@ -170,6 +170,18 @@ record PatientRecord(
         consents, provisional, List.copyOf(all.values()), said, doubts().withWrite(id, null));
   }
 
+  /** Disputes each of these grants that no Consent has met in that epoch. */
+  PatientRecord disputing(Map<Target, Integer> epochs) {
+    Map<Target, Claim> all = claimsByTarget();
+    epochs.forEach((grant, epoch) -> {
+      Claim known = all.getOrDefault(grant, Claim.none(grant));
+      if (known.epoch < epoch) {
+        all.put(grant, known.in(epoch, Hold.DISPUTED));
+      }
+    });
+    return new PatientRecord(consents, provisional, List.copyOf(all.values()), said, inDoubt);
+  }
+
   private void keepNames(Map<String, Consent> firm, List<Consent> versions) {
     List<Consent.Permit> names =
         twiceNamed(Stream.concat(consents.values().stream(), versions.stream()));

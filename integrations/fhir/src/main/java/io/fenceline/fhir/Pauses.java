@@ -77,7 +77,7 @@ final class Pauses {
   /** Two writes may each take one of a grant's two permits away, and neither sees the other's. */
   private void ofOpenWrite(String id, OpenWrite write) {
     for (Claim take : write.takes()) {
-      if (held.isLiveIn(take.target(), take.epoch())) {
+      if (held.isLiveIn(take.target(), take.epoch()) && !outlives(take.target(), write)) {
         ask(Kind.UNCOMMITTED, take.target(), id, Instant.EPOCH, Optional.empty());
       }
     }
@@ -89,6 +89,13 @@ final class Pauses {
         ask(Kind.UNCOMMITTED, grant, id, Instant.EPOCH, Optional.empty());
       }
     });
+  }
+
+  /** Whether another, later Consent gives all of the grant, whatever becomes of the write. */
+  private boolean outlives(Target grant, OpenWrite write) {
+    return plan.givers.getOrDefault(grant, List.of()).stream()
+        .filter(giver -> !isWeakened(giver) && !giver.permit().endsBefore(held.state(grant).ends()))
+        .anyMatch(giver -> write.precedes(giver.consent()));
   }
 
   private boolean isWeakened(Wanted giver) {

@@ -2,15 +2,12 @@ package io.fenceline.fhir;
 
 import static io.fenceline.client.FencelineClient.await;
 import static io.fenceline.fhir.Batches.untilDone;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.fenceline.client.Accepted;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Problem;
-import io.fenceline.client.Revocation;
 import io.fenceline.fhir.Outcome.Unmet;
 import io.fenceline.fhir.RecordStore.Stored;
 import io.fenceline.fhir.RecordStore.Update;
@@ -27,7 +24,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -105,6 +101,9 @@ final class Reconciler {
 
   /** The patients whose holds it looks at, even if their records ask for none. */
   private final Set<String> mayHaveHolds = ConcurrentHashMap.newKeySet();
+
+  /** The patients who got a grant during this run, which is thus no longer their newest word. */
+  private final Set<String> overtaken = ConcurrentHashMap.newKeySet();
 
   /** The ids of open writes that are known to be rolled back. */
   private final Set<String> forgotten = new HashSet<>();
@@ -296,7 +295,7 @@ final class Reconciler {
     steps.removeIf(step -> again.contains(step.stored.name()));
     steps.forEach(step -> step.plan.findings.unmet.forEach(outcome::unmet));
     // What is not on record must not be taken for a Consent's own revoke, and undone.
-    revoke(steps.stream().filter(Step::isTooLarge).toList(), null);
+    again.addAll(revoke(steps.stream().filter(Step::isTooLarge).toList(), null));
     steps.removeIf(Step::isTooLarge);
     steps.replaceAll(step ->
         new Step(
@@ -309,7 +308,7 @@ final class Reconciler {
         .map(Step::patient)
         .forEach(mayHaveHolds::add);
     Map<Pause, Pause.Stage> reached = keeper.place(toPlace(steps, true));
-    revoke(steps, RevokeHistory.CASE);
+    again.addAll(revoke(steps, RevokeHistory.CASE));
     again.addAll(grant(steps, true));
     again.addAll(unplaced(reached));
     steps.stream().filter(step -> step.holds.again()).map(Step::patient).forEach(again::add);
@@ -379,7 +378,12 @@ final class Reconciler {
     Map<Target, GrantState> states = lookUp(targets);
     List<Step> steps = new ArrayList<>();
     Function<Change, Plan> planner =
-        change -> new Plan(change, new Holdings(client, change, states), standing, gap);
+        change ->
+            new Plan(
+                change,
+                new Holdings(client, change, states),
+                overtaken.contains(change.patient()) ? standing.overrulingNothing() : standing,
+                gap);
     changes.forEach((stored, change) ->
         steps.add(
             mode == Mode.HOLD
@@ -483,44 +487,25 @@ final class Reconciler {
     keeper.report(step.holds);
   }
 
-  private void revoke(List<Step> steps, @Nullable String caseReference) {
-    Map<Target, Plan> targets = new LinkedHashMap<>();
-    steps.forEach(
-        step -> step.plan.revokes.keySet().forEach(target -> targets.put(target, step.plan)));
-    for (var batch : Batches.ofTargets(List.copyOf(targets.entrySet()))) {
-      Revocation<Accepted> revocation =
-          client.revokeBatch(
-              batch.stream().map(Map.Entry::getKey).toList(),
-              keyOf(batch, caseReference),
-              caseReference);
-      await(revocation.accepted());
-      outcome.accepted(revocation);
+  /** Returns the patients who have a newer grant than their plans knew. */
+  private Set<String> revoke(List<Step> steps, @Nullable String caseReference) {
+    List<Plan> plans = steps.stream().map(Step::plan).toList();
+    Set<String> again = new HashSet<>();
+    for (Revoker.Revoke refused : new Revoker(client, outcome, caseReference).send(plans)) {
+      String patient = refused.plan().change.patient();
+      refused.plan().revokes.remove(refused.target());
+      again.add(patient);
+      if (refused.isWide()) {
+        Map<Target, Integer> unordered = refused.plan().held.slippedIn(refused.target());
+        untilDone(
+            List.of(patient),
+            Runnable::run,
+            some -> edit(some, (name, present) -> present.disputing(unordered)));
+      }
     }
-    steps.forEach(step -> step.plan.revokes.forEach(outcome::revoked));
-  }
-
-  /**
-   * A slow request and the outbox may both send one withdrawal. They get the same key if they
-   * revoke the same epochs, so that the second ends no grant that was made in between.
-   */
-  private static String keyOf(
-      List<Map.Entry<Target, Plan>> revokes, @Nullable String caseReference) {
-    if (revokes.stream().anyMatch(one -> one.getKey().scope().isEmpty())) {
-      return UUID.randomUUID().toString();
-    }
-    StringBuilder all = new StringBuilder().append(caseReference);
-    for (var one : revokes) {
-      Target grant = one.getKey();
-      all.append(
-          String.join(
-              "\0",
-              "",
-              grant.patient(),
-              grant.app(),
-              grant.scope(),
-              "" + one.getValue().held.state(grant).epoch()));
-    }
-    return UUID.nameUUIDFromBytes(all.toString().getBytes(UTF_8)).toString();
+    overtaken.addAll(again);
+    plans.forEach(plan -> plan.revokes.forEach(outcome::revoked));
+    return again;
   }
 
   /** Returns the patients who had a grant revoked since their plan was made. */

@@ -18,6 +18,10 @@ record Standing(
     boolean releases) {
   static final Standing NONE = new Standing((id, grant) -> false, id -> false, Source.WHOLE, false);
 
+  Standing overrulingNothing() {
+    return new Standing(mayExtend, id -> false, source, releases);
+  }
+
   enum Source {
     /** Files that are known to hold a whole export. */
     WHOLE,

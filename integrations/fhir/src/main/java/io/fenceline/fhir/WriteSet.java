@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -212,13 +213,20 @@ final class WriteSet {
     Envelope envelope = write.envelope(false, Instant.now());
     RefusedDenial denial =
         reader.mayDeny(new Element("Consent", write.written()), envelope).orElse(null);
-    List<Outcome.Held> holds = new ArrayList<>();
+    Set<String> answer = new LinkedHashSet<>(List.of(why));
     if (denial != null) {
       Outcome noting =
           new Outcome() {
             @Override
             public void held(Held held) {
-              holds.add(held);
+              answer.add("the grants that it may deny are HELD until someone decides");
+            }
+
+            @Override
+            public void unmet(Unmet unmet) {
+              if (unmet.kind().leavesAccessLive()) {
+                answer.add(unmet.why());
+              }
             }
           };
       Standing standing =
@@ -227,11 +235,7 @@ final class WriteSet {
       reconciler.doubt(denial, write.id());
       run(reconciler, List.of());
     }
-    return new UnprocessableEntityException(
-        why
-            + (holds.isEmpty()
-                ? ""
-                : "; the grants that it may deny are HELD until someone decides"));
+    return new UnprocessableEntityException(String.join("; ", answer));
   }
 
   private Optional<Consent> replaced(Write write) {

@@ -20,6 +20,7 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -240,6 +241,30 @@ class HapiServerIT {
     Awaitility.await("the grant of a stored Consent")
         .atMost(Duration.ofMinutes(1))
         .until(() -> state(observations).ticket() != null);
+  }
+
+  @Test
+  @KnownBug(
+      name = "stored-consent-lacks-grant",
+      failsWith = "the grant of a Consent that is served")
+  void aConsentWhoseServerStoppedAfterStoringItGetsItsGrant() throws Exception {
+    IAnonymousInterceptor stop =
+        (pointcut, parameters) -> {
+          provider.store(
+              ((org.hl7.fhir.r4.model.Consent) parameters.get(IBaseResource.class)).copy());
+          throw new IllegalStateException("the server stops, so no later hook runs");
+        };
+    IInterceptorService hooks = server.getInterceptorService();
+    hooks.registerAnonymousInterceptor(Pointcut.STORAGE_PRECOMMIT_RESOURCE_CREATED, stop);
+    try {
+      put(500);
+    } finally {
+      hooks.unregisterInterceptor(stop);
+    }
+    send(request().GET(), 200);
+    assertThat(state(observations).ticket())
+        .as("the grant of a Consent that is served")
+        .isNotNull();
   }
 
   private ObjectNode consent(String... changes) {

@@ -17,16 +17,19 @@ import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a file takes away ends or is named, and what it only repeats changes nothing. */
@@ -447,7 +450,9 @@ class WithdrawnAccessIT extends OnePatient {
         loadPart(withdrawal);
       }
     }
-    assertThat(state()).returns(1, GrantState::epoch).returns(null, GrantState::hold);
+    // A denial revokes the grant, and then its whole patient.
+    int revokes = next.equals("a denial") ? 2 : 1;
+    assertThat(state()).returns(revokes, GrantState::epoch).returns(null, GrantState::hold);
     assertThat(live()).hasSize(next.contains("later") ? 1 : 0);
   }
 
@@ -534,6 +539,108 @@ class WithdrawnAccessIT extends OnePatient {
     load(consent("a", V1));
     loadPart(consent("a", written(2), INACTIVE));
     assertThatCode(() -> grant(diary)).as("a portal's new consent").doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "patient,Consent", "app,Consent", "grant,Consent", "held grant,Consent",
+    "patient,portal", "app,portal", "grant,portal", "held grant,portal"
+  })
+  void aLoadThatStallsEndsNoGrantThatIsGivenAfterItWasRunAgain(String of, String by) {
+    load(consent("a", V1));
+    JsonNode taking =
+        switch (of) {
+          case "patient" -> consent("no", now(), written(1), DENY);
+          case "app" ->
+              consent("no", now(), written(1), "/provision/type='deny'", OPEN, "/provision/class");
+          default -> consent("a", written(2), INACTIVE);
+        };
+    if (of.equals("held grant")) {
+      loadPart(taking);
+    }
+    List<GrantState> newer = new ArrayList<>();
+    loadStalling(
+        taking,
+        () -> {
+          load(taking);
+          assertThat(live()).isEmpty();
+          if (by.equals("portal")) {
+            grant(diary);
+          } else {
+            load(consent("b", now(), written(1)));
+          }
+          newer.add(state());
+        });
+    assertThat(newer).containsExactly(state());
+    assertThat(usable()).containsExactly(diary);
+  }
+
+  @Test
+  void aGrantThatSlipsInBeforeADenialsRevokeIsHeldAndKeepsItsTicket() {
+    load(consent("a", V1));
+    Target coach = Targets.grant(patient, "coach", "labs");
+    loadStalling(consent("no", "/dateTime='2026-06-01'", DENY), () -> grant(coach));
+    assertThat(usable()).isEmpty();
+    assertThat(live()).containsExactly(coach);
+  }
+
+  @Test
+  @KnownBug(name = "stalled-hold-meets-newer-grant", failsWith = "the newer consent's grant")
+  void aLoadThatStallsAndDiesHoldsNoNewerGrant() {
+    load(consent("a", V1));
+    JsonNode withdrawal = consent("a", written(2), INACTIVE);
+    Outcome dying =
+        new Stall(
+            () -> {
+              load(withdrawal);
+              grant(diary);
+            }) {
+          @Override
+          public void holdAccepted(long id) {
+            throw new IllegalStateException("the run fails");
+          }
+        };
+    assertThatThrownBy(() -> loadStalling(withdrawal, Set.of(), dying)).hasMessage("the run fails");
+    assertThat(usable()).as("the newer consent's grant").containsExactly(diary);
+  }
+
+  private static class Stall implements Outcome {
+    private final AtomicBoolean stalled = new AtomicBoolean();
+    private final Runnable meanwhile;
+
+    Stall(Runnable meanwhile) {
+      this.meanwhile = meanwhile;
+    }
+
+    @Override
+    public void unmet(Unmet unmet) {
+      if (!stalled.getAndSet(true)) {
+        meanwhile.run();
+      }
+    }
+  }
+
+  private void loadStalling(JsonNode resource, Runnable meanwhile) {
+    loadStalling(resource, Set.of(ConsentBatch.Option.WHOLE), new Stall(meanwhile));
+  }
+
+  /**
+   * A run names a dispute between storing its records and revoking, and this one stalls there. It
+   * also withdraws another patient's grant, so that no other run sends the same batch.
+   */
+  private void loadStalling(JsonNode resource, Set<ConsentBatch.Option> options, Outcome stall) {
+    String other = "other-" + patient;
+    ObjectNode permit = consent("x", V1, "/provision/class/0/code='Goal'");
+    ObjectNode withdrawal = consent("x", written(2), INACTIVE, "/provision/class/0/code='Goal'");
+    ObjectNode disputed = consent("y", INACTIVE);
+    for (ObjectNode one : List.of(permit, withdrawal, disputed)) {
+      one.putObject("patient").put("reference", "Patient/" + other);
+    }
+    load(permit);
+    grant(Targets.grant(other, diary.app(), diary.scope()));
+    ConsentBatch batch = new ConsentBatch(Clock.systemUTC(), stall);
+    List.of(resource, withdrawal, disputed).forEach(one -> batch.add("here", one));
+    batch.apply(client, options, Runnable::run);
   }
 
   private static Load loadPart(JsonNode... resources) {

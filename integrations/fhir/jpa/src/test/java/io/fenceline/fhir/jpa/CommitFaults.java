@@ -252,7 +252,7 @@ abstract class CommitFaults extends OnJpaStorage {
       proxy.heal();
     }
     awaitEmptyOutbox();
-    assertThat(liveApps()).hasSize(300);
+    assertThat(liveApps()).hasSize(300).isEqualTo(usableApps());
   }
 
   @ParameterizedTest

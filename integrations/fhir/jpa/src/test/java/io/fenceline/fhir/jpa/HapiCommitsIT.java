@@ -2,7 +2,9 @@ package io.fenceline.fhir.jpa;
 
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
@@ -10,12 +12,16 @@ import io.fenceline.fhir.ConsentInterceptor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.sql.DataSource;
 import org.awaitility.Awaitility;
+import org.h2.jdbcx.JdbcConnectionPool;
 import org.hl7.fhir.r4.model.Consent;
 import org.hl7.fhir.r4.model.Consent.ConsentState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.jdbc.core.JdbcTemplate;
 
 /** A withdrawal holds its grants before its commit, and revokes them only after it. */
 class HapiCommitsIT extends CommitFaults {
@@ -102,8 +108,46 @@ class HapiCommitsIT extends CommitFaults {
           put(permit("b", APP));
         },
         () -> CompletableFuture.runAsync(() -> put(other)).join());
-    assertThat(liveApps()).hasSize(2);
+    assertThat(liveApps()).containsExactly(APP, APP);
     assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void noConsentIsStoredUntilTheOutboxHasItsTable() throws Exception {
+    var jdbc = new JdbcTemplate(hapi.getBean(DataSource.class));
+    try (FencelineClient own = FencelineClient.open(cluster.profile())) {
+      var finding = new ConsentInterceptor(own);
+      jdbc.execute("ALTER TABLE FENCELINE_OUTBOX RENAME COLUMN CONTENT TO OTHER");
+      try {
+        assertThatThrownBy(() -> through(finding, () -> put(permit("a", APP))))
+            .hasMessageContaining("CREATE TABLE FENCELINE_OUTBOX");
+        assertRefused(503, () -> through(finding, () -> put(denial("a", APP))));
+        assertRefused(404, () -> consents.read(id("a"), new SystemRequestDetails()));
+      } finally {
+        jdbc.execute("ALTER TABLE FENCELINE_OUTBOX RENAME COLUMN OTHER TO CONTENT");
+      }
+      through(finding, () -> put(permit("a", APP)));
+      assertThat(liveApps()).containsExactly(APP);
+    }
+  }
+
+  @Test
+  void aFailedWithdrawalKeepsItsTicketsThoughTheOutboxIsSlowToStart() throws Exception {
+    put(permit("a", APP));
+    GrantState before = state();
+    var pool = (JdbcConnectionPool) hapi.getBean(DataSource.class);
+    int size = pool.getMaxConnections();
+    Runnable starved =
+        () -> {
+          pool.setMaxConnections(1);
+          CompletableFuture.delayedExecutor(6, TimeUnit.SECONDS)
+              .execute(() -> pool.setMaxConnections(size));
+          put(withdrawal("a"));
+        };
+    try (FencelineClient own = FencelineClient.open(cluster.profile())) {
+      through(new ConsentInterceptor(own), () -> failToCommit(starved));
+      awaitState(before);
+    }
   }
 
   private void awaitState(GrantState expected) {

@@ -239,7 +239,8 @@ class HapiJpaIT extends OnJpaStorage {
     for (int round = 0; round < 10; round++) {
       IntStream.range(round, round + 4).parallel().forEach(this::race);
       Consent stored = consents.read(id("a"), new SystemRequestDetails());
-      assertThat(liveApps()).hasSize(stored.getStatus() == ConsentState.ACTIVE ? 1 : 0);
+      assertThat(liveApps())
+          .isEqualTo(stored.getStatus() == ConsentState.ACTIVE ? List.of(APP) : List.of());
     }
   }
 

@@ -177,10 +177,11 @@ abstract class OnJpaStorage {
     return await(cluster.client().lookUp(Targets.grant(patient, APP, "patient/Observation.read")));
   }
 
+  /** A held grant is marked, so that it passes neither for a usable one nor for one that ended. */
   List<String> liveApps() {
     return await(cluster.client().grantsOf(Targets.patient(patient))).stream()
         .filter(ListedGrant::live)
-        .map(grant -> grant.target().app())
+        .map(grant -> grant.target().app() + (grant.hold() == null ? "" : " (held)"))
         .toList();
   }
 

@@ -33,7 +33,9 @@ class Patient:
         source, failures = self._source, 0
         before, sent = self._look_up(), now_us()
         if decision == "permit":
-            self._tape.write("grant", asked=source.grant | {"epoch": before["epoch"]}, sent=sent, status=0)
+            # A new consent first turns a withdrawal's hold into its revoke.
+            epoch = before["epoch"] + ("hold" in before)
+            self._tape.write("grant", asked=source.grant | {"epoch": epoch}, sent=sent, status=0)
         attempt, tried = source.prepare(decision), sent
         while not attempt():
             if now_us() > sent + PATIENCE_US:

@@ -12,7 +12,7 @@ import java.lang.management.ManagementFactory;
 final class HeapGoal {
   private static final String OPTION = "SoftMaxHeapSize";
   private static final long BASE_BYTES = 1L << 30;
-  private static final long BYTES_PER_GRANT = 2 * Integer.BYTES;
+  private static final long BYTES_PER_GRANT = 1;
   private static final long BYTES_PER_END = 240;
 
   private final HotSpotDiagnosticMXBean jvm =

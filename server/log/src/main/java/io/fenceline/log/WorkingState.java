@@ -58,6 +58,9 @@ final class WorkingState implements AutoCloseable {
 
   private final ForkJoinPool readers =
       new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
+  /** For lookups, coming ends and whole tables, behind which no revoke should queue. */
+  private final ForkJoinPool otherReaders = new ForkJoinPool(readers.getParallelism());
+
   private final List<LateSeals> awaitedSeals = new ArrayList<>();
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
   private RocksStore store;
@@ -328,7 +331,7 @@ final class WorkingState implements AutoCloseable {
         writes,
         this::record,
         Ledger.Retention.DEFAULT,
-        task -> readers.execute(() -> runIfOpen(own, task)));
+        task -> otherReaders.execute(() -> runIfOpen(own, task)));
   }
 
   /** A ledger's task may get its turn after a snapshot has replaced that ledger's store. */

@@ -1,5 +1,8 @@
 package io.fenceline.raft;
 
+import java.io.InterruptedIOException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -317,7 +320,40 @@ class DamageTest {
   }
 
   @Test
-  void aLargeSnapshotIsReadAfterTheStartAndItsDamageStillStopsTheNodeOnce() throws Exception {
+  void aNodeThatStopsBeforeItHasReadALargeSnapshotStartsAsQuicklyButNotForEver() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0)) {
+      Path table = TableReplica.install(cluster, root, 200_000);
+      cluster.assertAgree(cluster.nodes, cluster.start().commit(10));
+      Node node = cluster.others(cluster.leader()).getFirst();
+      node.log.compact().get(20, SECONDS);
+      node.settings =
+          options -> options.snapshotBytes(100_000).snapshotInterval(Duration.ofDays(1));
+      AtomicInteger readFirst = new AtomicInteger();
+      node.replicas =
+          () ->
+              new TableReplica(table) {
+                @Override
+                public void checkFile(Path file) throws IOException {
+                  if (!file.startsWith(node.directory.resolve("data/unchecked"))) {
+                    readFirst.incrementAndGet();
+                    return;
+                  }
+                  while (!Thread.currentThread().isInterrupted()) {
+                    LockSupport.park();
+                  }
+                  throw new InterruptedIOException();
+                }
+              };
+
+      for (int start = 1; start <= 5; start++) {
+        node.stop();
+        node.start();
+        assertThat(readFirst).hasValue(start / 5);
+      }
+    }
+  }
+
+  @Test void aLargeSnapshotIsReadAfterTheStartAndItsDamageStillStopsTheNodeOnce() throws Exception {
     CompletableFuture<Void> read = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(root, 3, 0)) {
       Path table = TableReplica.install(cluster, root, 200_000);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * meanwhile share the next.
  */
 public final class Reads {
+  /** And another millisecond for each target. */
   private static final long PATIENCE_MILLIS = 300;
 
   private record Read(
@@ -44,7 +45,7 @@ public final class Reads {
         ledger
             .readAheadOf(request)
             .exceptionally(_ -> ReadAhead.NONE)
-            .completeOnTimeout(ReadAhead.NONE, PATIENCE_MILLIS, TimeUnit.MILLISECONDS);
+            .completeOnTimeout(ReadAhead.NONE, PATIENCE_MILLIS + Requests.targets(request).size(), TimeUnit.MILLISECONDS);
     waiting.add(new Read(request, ahead, then));
   }
 

@@ -35,7 +35,10 @@ final class StoredCells {
   /** What reading a row back costs, in changes. */
   private static final int ROW_WEIGHT = 16;
 
-  private static final int JOINED_BYTES = 64 << 10;
+  private static final int JOINED_BYTES = 1 << 20;
+
+  /** Each change misses the processor's caches, so threads share the pages among them. */
+  private static final int SHARES = 4;
 
   private final Rows rows;
   private final HeadRow.Builder head;
@@ -214,8 +217,15 @@ final class StoredCells {
   private void readChanges(ByteArrayOutputStream joined) {
     ChangedCells changes = Rows.parse(ChangedCells.parser(), joined.toByteArray());
     joined.reset();
+    IntStream shares = IntStream.range(0, SHARES);
+    (pages() > SHARES ? shares.parallel() : shares).forEach(share -> read(changes, share));
+  }
+
+  private void read(ChangedCells changes, int share) {
     for (int i = 0; i < changes.getGrantsCount(); i++) {
-      cells.raise(changes.getGrants(i), changes.getCells(i));
+      if (changes.getGrants(i) / Cells.PAGE_CELLS % SHARES == share) {
+        cells.raise(changes.getGrants(i), changes.getCells(i));
+      }
     }
   }
 

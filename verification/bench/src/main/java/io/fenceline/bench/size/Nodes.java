@@ -69,10 +69,17 @@ record Nodes(ClusterFiles files, FencelineClient client) {
 
   /** Its own memory, without the files that the kernel caches for it. */
   long residentBytes(String node) throws IOException {
-    Path status = Path.of("/proc/" + process(node).orElseThrow().pid() + "/status");
-    return Files.readAllLines(status).stream()
-        .filter(line -> line.startsWith("RssAnon") || line.startsWith("RssShmem"))
-        .mapToLong(line -> 1_024 * Long.parseLong(line.replaceAll("\\D", "")))
+    return 1_024 * sum(node, "status", "Rss(Anon|Shmem):.*");
+  }
+
+  long bytesReadFromDisk(String node) throws IOException {
+    return sum(node, "io", "read_bytes:.*");
+  }
+
+  private long sum(String node, String file, String lines) throws IOException {
+    return Files.readAllLines(Path.of("/proc", "" + process(node).orElseThrow().pid(), file)).stream()
+        .filter(line -> line.matches(lines))
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
         .sum();
   }
 

@@ -14,6 +14,7 @@
  * fails: -DNO_CHECK
  * fails: -DNO_CHECK -DNO_DROPS
  * fails: -DTABLE_AT_ANY_TIME
+ * fails: -DFORGETS_UNAWARES
  * fails: -DEXTEND_ANNOUNCED
  * fails: -DAPP_GOES_FIRST
  */
@@ -30,6 +31,10 @@ byte due, overdue, taken, fed;
 
 /* A bit for each grant: it has lost its end; its cell is raised in the ledger; it is raised at the host. */
 byte spared, ledger, host;
+
+/* The announced cells that the node has in memory, and whether those are all. */
+byte announced;
+bool knows;
 
 #define BELOW(n) ((1 << (n)) - 1)
 
@@ -66,6 +71,7 @@ active proctype Log() {
 #endif
   :: atomic {
       proposed?EXPIRY, named, _ ->
+      if :: taken == fed -> announced = 0; knows = true :: else fi;
       if
       :: taken < named || taken < fed ->
         take_through(taken + 1);
@@ -73,6 +79,7 @@ active proctype Log() {
         if :: fed < named -> fed++ :: else fi;
         if :: fed < named -> fed++ :: else fi;
         host = host | (BELOW(fed) & ~spared & ~told);
+        announced = announced | (BELOW(fed) & ~spared & ~told);
         told = BELOW(fed)
       :: else
       fi;
@@ -104,7 +111,14 @@ active proctype Log() {
 #ifdef TABLE_AT_ANY_TIME
   :: host = ledger
 #else
-  :: atomic { taken == fed -> host = ledger }
+  :: atomic { taken == fed || knows -> host = ledger | announced }
+  /* The node loads a snapshot, which has no announced cells. */
+  :: atomic {
+      announced = 0;
+#ifndef FORGETS_UNAWARES
+      knows = false
+#endif
+    }
 #endif
   :: assert((host & spared) == 0)
   od

@@ -1,10 +1,11 @@
 package io.fenceline.cli.bulk;
 
-import com.google.common.base.CharMatcher;
+import com.google.common.collect.Iterables;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
@@ -21,7 +22,6 @@ record CsvRecords(
   private static final int HEAD_CHARS = 1 << 16;
 
   private static final int HEAD_LINES = CsvHeader.MAX_LINES_ABOVE + 30;
-  private static final CharMatcher LINE_BREAK = CharMatcher.anyOf("\r\n");
 
   /** Reads the rest of the text, which starts at that line of its file. */
   static void read(BufferedReader text, long firstLine, RowRules rules, RowBatcher batcher)
@@ -101,7 +101,7 @@ record CsvRecords(
     long line = headerLine;
     try {
       for (Iterator<CSVRecord> rows = parser.iterator(); rows.hasNext(); ) {
-        List<String> values = rows.next().toList();
+        List<String> values = Arrays.asList(rows.next().values());
         if (!hidesRows(line, values) && line > headerLine && !Cells.allEmpty(values)) {
           take(line, values);
         }
@@ -116,7 +116,7 @@ record CsvRecords(
   }
 
   private boolean hidesRows(long line, List<String> values) {
-    if (values.stream().noneMatch(LINE_BREAK::matchesAnyOf)) {
+    if (Iterables.all(values, value -> value.indexOf('\n') < 0 && value.indexOf('\r') < 0)) {
       return false;
     }
     List<Integer> rows = strays.rowsWithin(values);
@@ -158,6 +158,9 @@ record CsvRecords(
 
   /** Files that were joined have a header each, and the later ones may differ. */
   private boolean isAnotherHeader(long line, List<String> values) {
+    if (Iterables.size(Iterables.filter(values, header.headings()::mayHaveMeaning)) < 2) {
+      return false;
+    }
     int named = 0;
     int inPlace = 0;
     for (Map.Entry<Column, Integer> column : header.places().entrySet()) {

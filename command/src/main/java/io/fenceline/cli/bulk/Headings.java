@@ -2,6 +2,7 @@ package io.fenceline.cli.bulk;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
 import io.fenceline.receipt.Printable;
 import java.text.Normalizer;
 import java.util.Collection;
@@ -15,8 +16,11 @@ import java.util.Set;
 
 /** What a file's headings, or keys, mean: the usual names, and those that the user has mapped. */
 public final class Headings {
+  private static final CharMatcher DIGIT = CharMatcher.inRange('0', '9');
+
   private final Map<String, Column> mapped = new HashMap<>();
   private final Set<String> ignored = new HashSet<>();
+  private final boolean mapsDigits;
 
   /**
    * Applies the user's {@code --column} and {@code --ignore} options.
@@ -25,6 +29,7 @@ public final class Headings {
    * @param ignoredHeadings those that say nothing about what is to be revoked
    */
   public Headings(List<String> mappings, List<String> ignoredHeadings) {
+    mapsDigits = mappings.stream().anyMatch(DIGIT::matchesAnyOf);
     ignoredHeadings.forEach(heading -> ignored.add(plain(heading)));
     for (String mapping : mappings) {
       String[] sides = mapping.split("=", 2);
@@ -49,6 +54,11 @@ public final class Headings {
     }
     return Optional.ofNullable(mapped.get(plain(heading)))
         .or(() -> Column.named(heading).filter(usual -> !isMapped(usual) && !isIgnored(heading)));
+  }
+
+  /** A quick test, which rules out most values. */
+  boolean mayHaveMeaning(String text) {
+    return mapsDigits || DIGIT.matchesNoneOf(text);
   }
 
   boolean isMapped(Column column) {

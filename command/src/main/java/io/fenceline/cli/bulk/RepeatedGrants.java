@@ -1,15 +1,20 @@
 package io.fenceline.cli.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.hash.Hashing;
 import io.fenceline.client.Grant;
+import io.fenceline.receipt.Target;
 import java.io.IOException;
-import java.util.BitSet;
+import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The latest end of each grant that a file names on several rows, as for consecutive periods. Sent
- * as they stand, the earliest would win. A filter of 4 bytes a row finds the rows that may be
+ * as they stand, the earliest would win. Hashes of 8 bytes a row find the rows that may be
  * repeated, and only those are kept.
  */
 final class RepeatedGrants {
@@ -19,18 +24,21 @@ final class RepeatedGrants {
     if (!file.hasEnds()) {
       return;
     }
-    int bits = (int) Math.min(file.rows() * 16, Integer.MAX_VALUE);
-    BitSet once = new BitSet(bits);
-    BitSet twice = new BitSet(bits);
-    file.forEachBatch((_, rows) -> {
-      for (Row row : rows) {
-        int bit = bit(row, bits);
-        (once.get(bit) ? twice : once).set(bit);
-      }
-    });
+    long[] hashes = new long[Math.toIntExact(file.rows())];
+    LongBuffer next = LongBuffer.wrap(hashes);
+    file.forEachBatch((_, rows) -> rows.forEach(row -> next.put(hash(row))));
+    Arrays.sort(hashes);
+    long[] twice =
+        IntStream.range(1, hashes.length)
+            .filter(i -> hashes[i] == hashes[i - 1])
+            .mapToLong(i -> hashes[i])
+            .toArray();
+    if (twice.length == 0) {
+      return;
+    }
     file.forEachBatch((_, rows) ->
         rows.stream()
-            .filter(row -> twice.get(bit(row, bits)))
+            .filter(row -> Arrays.binarySearch(twice, hash(row)) >= 0)
             .forEach(row -> longest.merge(key(row), row, RepeatedGrants::later)));
   }
 
@@ -44,9 +52,10 @@ final class RepeatedGrants {
     return EndDate.isBefore(one.ends(), other.ends()) ? other : one;
   }
 
-  private static int bit(Row row, int bits) {
-    long hash = Hashing.murmur3_128().hashUnencodedChars(key(row).toString()).asLong();
-    return Math.floorMod(hash, bits);
+  private static long hash(Row row) {
+    Target target = row.canonicalTarget();
+    String name = target.patient() + '\n' + target.app() + '\n' + target.scope();
+    return Hashing.farmHashFingerprint64().hashBytes(name.getBytes(UTF_8)).asLong();
   }
 
   private static Grant key(Row row) {

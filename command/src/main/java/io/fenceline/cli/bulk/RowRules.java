@@ -2,6 +2,7 @@ package io.fenceline.cli.bulk;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.collect.Sets;
 import io.fenceline.log.Limits;
 import io.fenceline.receipt.Printable;
@@ -22,6 +23,10 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
   private static final Pattern SPREADSHEET_DAMAGE =
       Pattern.compile(
           "\\d([.,]\\d+)?[Ee]\\+\\d+|#(N/[ABD]|NV|[\\p{Lu}/0¡¿]+[!?]|#+)|Err:\\d{3}|=.*");
+
+  /** Each of those has one of these, which are far quicker to look for. */
+  private static final CharMatcher SIGNS_OF_DAMAGE =
+      CharMatcher.forPredicate(c -> c == '+' || c == '#' || c == ':' || c == '=');
 
   /** A number as a cell's format may show it, but not 1.000, which could be a thousand. */
   private static final Pattern EPOCH = Pattern.compile("\\d+(\\.00?)?|\\d(\\.\\d+)?[Ee]\\+?\\d+");
@@ -126,7 +131,7 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
 
   private static String identifier(Map<Column, String> cells, Column column) {
     String value = text(cells, column);
-    if (SPREADSHEET_DAMAGE.matcher(value).matches()) {
+    if (SIGNS_OF_DAMAGE.matchesAnyOf(value) && SPREADSHEET_DAMAGE.matcher(value).matches()) {
       throw new IllegalArgumentException(
           "a spreadsheet has mangled the %s into '%s'; make the column text and fill it again"
               .formatted(column, Printable.of(value)));
@@ -139,11 +144,14 @@ public record RowRules(boolean granting, TargetKind reach, Headings headings) {
 
   private static int epoch(Map<Column, String> cells) {
     String value = text(cells, Column.EPOCH);
+    if (value.isEmpty()) {
+      return 0;
+    }
     double number = EPOCH.matcher(value).matches() ? Double.parseDouble(value) : -1;
-    if (!value.isEmpty() && (number < 0 || number != (int) number)) {
+    if (number < 0 || number != (int) number) {
       throw new IllegalArgumentException(
           "the epoch must be a whole number, not '" + Printable.of(value) + "'");
     }
-    return value.isEmpty() ? 0 : (int) number;
+    return (int) number;
   }
 }

@@ -58,6 +58,7 @@ final class WorkingState implements AutoCloseable {
 
   private final ForkJoinPool readers =
       new ForkJoinPool(Math.max(1, Runtime.getRuntime().availableProcessors() - 1));
+
   /** For lookups, coming ends and whole tables, behind which no revoke should queue. */
   private final ForkJoinPool otherReaders = new ForkJoinPool(readers.getParallelism());
 

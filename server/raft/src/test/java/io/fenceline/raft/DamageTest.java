@@ -1,8 +1,5 @@
 package io.fenceline.raft;
 
-import java.io.InterruptedIOException;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +11,7 @@ import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.storage.CorruptionException;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +25,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -353,7 +353,8 @@ class DamageTest {
     }
   }
 
-  @Test void aLargeSnapshotIsReadAfterTheStartAndItsDamageStillStopsTheNodeOnce() throws Exception {
+  @Test
+  void aLargeSnapshotIsReadAfterTheStartAndItsDamageStillStopsTheNodeOnce() throws Exception {
     CompletableFuture<Void> read = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(root, 3, 0)) {
       Path table = TableReplica.install(cluster, root, 200_000);

@@ -2,6 +2,7 @@ package io.fenceline.log.intake;
 
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.raft.ReplicatedLog;
@@ -45,7 +46,10 @@ public final class Reads {
         ledger
             .readAheadOf(request)
             .exceptionally(_ -> ReadAhead.NONE)
-            .completeOnTimeout(ReadAhead.NONE, PATIENCE_MILLIS + Requests.targets(request).size(), TimeUnit.MILLISECONDS);
+            .completeOnTimeout(
+                ReadAhead.NONE,
+                PATIENCE_MILLIS + Requests.targets(request).size(),
+                TimeUnit.MILLISECONDS);
     waiting.add(new Read(request, ahead, then));
   }
 

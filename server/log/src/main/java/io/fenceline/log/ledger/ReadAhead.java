@@ -115,7 +115,9 @@ public final class ReadAhead {
             if (patient != null) {
               rare.touch(targets.get(i), patient, Requests.revokes(request) && !ahead.has(i));
             }
-            rare.touchApp(targets.get(i).getApp());
+            if (!ahead.has(i) && !request.hasConfirm()) {
+              rare.touchApp(targets.get(i).getApp());
+            }
             if (request.hasGroup()) {
               RevokeGroup group = request.getGroup();
               ahead.readKey(i, HashedKey.of(group.getRequester(), group.getRevokes(i)), keys);

@@ -1,12 +1,12 @@
 package io.fenceline.raft.storage;
 
-import java.util.concurrent.TimeUnit;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
 
@@ -16,8 +16,8 @@ import org.apache.commons.io.FileUtils;
  * <p>Only tables wait, since each of their blocks is checked when it is used, and only those that
  * have their listed size. Damage to one is then no different from damage that comes while the node
  * runs. They are linked into a directory, as the snapshot is soon replaced. That directory stays if
- * the node stops before all have passed. The next start reads everything first if one has failed, or
- * if several starts in a row have stopped so soon, as they would if their replay met the damage.
+ * the node stops before all have passed. The next start reads everything first if one has failed,
+ * or if several starts in a row have stopped so soon, as they would if their replay met the damage.
  */
 public final class DeferredChecks {
   private static final int MOST_UNFINISHED_STARTS = 4;
@@ -84,8 +84,10 @@ public final class DeferredChecks {
       boolean matches = SnapshotFiles.syncAndRead(file).equals(each.getValue());
       if (snapshots.isSound(file) ? !matches : !mends.test(file)) {
         Files.write(starts(), new byte[MOST_UNFINISHED_STARTS]);
- throw new CorruptionException(file + " is damaged"); } Files.delete(file);
- TimeUnit.NANOSECONDS.sleep((SHARE - 1) * (System.nanoTime() - sinceNanos));
+        throw new CorruptionException(file + " is damaged");
+      }
+      Files.delete(file);
+      TimeUnit.NANOSECONDS.sleep((SHARE - 1) * (System.nanoTime() - sinceNanos));
     }
     FileUtils.deleteDirectory(directory.toFile());
   }

@@ -77,7 +77,8 @@ record Nodes(ClusterFiles files, FencelineClient client) {
   }
 
   private long sum(String node, String file, String lines) throws IOException {
-    return Files.readAllLines(Path.of("/proc", "" + process(node).orElseThrow().pid(), file)).stream()
+    return Files.readAllLines(Path.of("/proc", "" + process(node).orElseThrow().pid(), file))
+        .stream()
         .filter(line -> line.matches(lines))
         .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
         .sum();

@@ -137,8 +137,8 @@ final class SizeRun implements AutoCloseable {
       peak = new Peak(nation, grants, rates, cluster.files().profile(), bystander, findings);
     }
     Duration used = nodes.cpu();
- String node = nodes.leader();
- long read = nodes.bytesReadFromDisk(node);
+    String node = nodes.leader();
+    long read = nodes.bytesReadFromDisk(node);
     for (Instant end = Instant.now().plusSeconds(seconds); Instant.now().isBefore(end); ) {
       if (uncached) {
         nodes.uncacheLedgers();
@@ -146,7 +146,7 @@ final class SizeRun implements AutoCloseable {
       Thread.sleep(500);
     }
     report.put("disk_reads_mb", (nodes.bytesReadFromDisk(node) - read) / 1_000_000);
- report.put("log_cores", seconds(nodes.cpu().minus(used).toNanos() / seconds));
+    report.put("log_cores", seconds(nodes.cpu().minus(used).toNanos() / seconds));
   }
 
   private void sizes(ObjectNode report) throws IOException {

@@ -40,7 +40,7 @@
       <groupId>io.fenceline</groupId>
       <artifactId>fenceline-client-core</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -1,11 +1,13 @@
 package io.fenceline.cli.service;
 
 import com.google.common.base.Throwables;
+import io.fenceline.api.Rehearsal;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.ShutdownHook;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
@@ -34,6 +36,7 @@ public final class LogCommand extends BaseCommand {
     }
     Server server = Server.start(config);
     ShutdownHook.stopAtExit(server::close);
+    Rehearsal.scheduleFor(server, FreePorts::one);
     print(
         Map.of("node", config.name(), "api", config.apiListen()),
         () -> "Log node " + config.name() + " serves https://" + config.apiListen());

@@ -22,8 +22,12 @@ public final class EmbeddedLog implements AutoCloseable {
 
   /** Makes the files of nodes named n1, n2 and so on, and starts none. */
   public EmbeddedLog(Path directory, int nodes, IntSupplier freePorts) throws IOException {
+    this(directory, "n", nodes, freePorts);
+  }
+
+  EmbeddedLog(Path directory, String prefix, int nodes, IntSupplier freePorts) throws IOException {
     List<ClusterFiles.Node> founders =
-        IntStream.rangeClosed(1, nodes).mapToObj(i -> node("n" + i, freePorts)).toList();
+        IntStream.rangeClosed(1, nodes).mapToObj(i -> node(prefix + i, freePorts)).toList();
     files = ClusterFiles.create(directory, founders, LeaseTerms.DEFAULT);
     for (ServerConfig config : files.configs()) {
       restartMarks.add(config.restartMark());

@@ -95,6 +95,11 @@ public final class Server implements AutoCloseable {
     }
   }
 
+  /** How many revokes it has applied. */
+  long position() {
+    return node.history().position();
+  }
+
   public Service service() {
     return node;
   }

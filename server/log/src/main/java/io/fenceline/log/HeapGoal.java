@@ -1,8 +1,10 @@
 package io.fenceline.log;
 
+import com.google.common.collect.MapMaker;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.VMOption;
 import java.lang.management.ManagementFactory;
+import java.util.Map;
 
 /**
  * Tells the collector how much heap to aim for. Left alone, ZGC fills a quarter of the machine with
@@ -15,6 +17,9 @@ final class HeapGoal {
   private static final long BYTES_PER_GRANT = 1;
   private static final long BYTES_PER_END = 240;
 
+  /** Several nodes may share a JVM, as in a rehearsal. */
+  private static final Map<HeapGoal, Long> BYTES_BY_NODE = new MapMaker().weakKeys().makeMap();
+
   private final HotSpotDiagnosticMXBean jvm =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
 
@@ -25,7 +30,8 @@ final class HeapGoal {
           Math.min(
               Runtime.getRuntime().maxMemory(),
               BASE_BYTES + BYTES_PER_GRANT * grants + BYTES_PER_END * endsInMemory);
-      jvm.setVMOption(OPTION, Long.toString(bytes));
+      BYTES_BY_NODE.put(this, bytes);
+      jvm.setVMOption(OPTION, BYTES_BY_NODE.values().stream().reduce(bytes, Math::max).toString());
     }
   }
 }

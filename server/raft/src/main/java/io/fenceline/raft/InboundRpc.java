@@ -102,6 +102,7 @@ record InboundRpc(
       case KIND_TIMEOUT_NOW -> {
         TimeoutNowRequest request = TimeoutNowRequest.parseFrom(body);
         if (admit(call, request.getServerId(), gate.isOpen())) {
+          probes.handedOver(call.from());
           offload(call, later -> raft.handleTimeoutNowRequest(request, later));
         }
       }

@@ -3,6 +3,8 @@ package io.fenceline.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Clock;
 import io.fenceline.protocol.ClockRateCheck;
@@ -30,6 +32,7 @@ import io.fenceline.raft.transport.RoundTrip;
 import io.fenceline.raft.transport.pb.Kind;
 import io.fenceline.raft.transport.pb.ProbeReply;
 import io.fenceline.raft.transport.pb.Prospects;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +63,9 @@ final class PeerProbes {
   /** About what a node applies in a second or two. */
   private static final int BEHIND_ENTRIES = 5_000;
 
+  /** A node that has handed over the lead may be about to stop, and answers for this long. */
+  private static final Duration STOPPING = Duration.ofMillis(500);
+
   private record LastReply(
       ProbeReply probe, Reading reading, ClockRateCheck rate, RoundTrip roundTrip) {}
 
@@ -77,6 +83,8 @@ final class PeerProbes {
   private final Standing standing;
   private final Map<Member, LastReply> heard = new ConcurrentHashMap<>();
   private final Set<Member> asking = ConcurrentHashMap.newKeySet();
+  private final Cache<String, Boolean> resigned =
+      CacheBuilder.newBuilder().expireAfterWrite(STOPPING).build();
   private volatile ClockRate ownRate = ClockRate.POSSIBLE;
   private long dialledNanos = System.nanoTime();
   private volatile List<String> cannotDial = List.of();
@@ -386,12 +394,17 @@ final class PeerProbes {
     };
   }
 
+  void handedOver(String node) {
+    resigned.put(node, true);
+  }
+
   /** If this node's disk has stalled, the member's must have synced more entries. */
   boolean canTakeOver(Member member) {
     LastReply answer = heard.get(member);
     return answer != null
         && isRecent(answer)
         && peers.isConnected(member)
+        && resigned.getIfPresent(member.name()) == null
         && answer.probe().getTrouble().isEmpty()
         && (!disk.isStalled() || answer.probe().getSyncedIndex() > jraft.syncedIndex());
   }
@@ -402,7 +415,7 @@ final class PeerProbes {
           member.name(), member.address(), true, ownTrouble(), warnings(), site(member));
     }
     LastReply answer = heard.get(member);
-    if (answer == null || !isRecent(answer)) {
+    if (answer == null || !isRecent(answer) || !peers.isConnected(member)) {
       return new ReplicatedLog.NodeView(
           member.name(), member.address(), false, null, List.of(), site(member));
     }

@@ -1,11 +1,13 @@
 package io.fenceline.drill.log;
 
 import io.fenceline.api.Preloader;
+import io.fenceline.api.Rehearsal;
 import io.fenceline.api.Server;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.base.Clock;
 import io.fenceline.drill.fault.Signals;
 import io.fenceline.drill.fault.SkewFile;
+import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -29,6 +31,7 @@ public final class LogNodeMain {
     Runnable beforeSync = clock instanceof SkewFile skews ? skews::beforeSync : () -> {};
     Server server = Server.start(config, clock, beforeSync);
     Runtime.getRuntime().addShutdownHook(new Thread(server::close));
+    Rehearsal.scheduleFor(server, FreePorts::one);
     server.stopped().join();
   }
 }

@@ -1,0 +1,128 @@
+package io.fenceline.api;
+
+import com.google.common.io.MoreFiles;
+import com.sun.management.HotSpotDiagnosticMXBean;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Targets;
+import io.fenceline.log.Service;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes a throwaway log in this JVM through elections and a leader's work.
+ *
+ * <p>A follower runs none of that code. Its first term would begin with linking some 500 classes,
+ * while every revoke waits. journal/ready-successor.md has the figures.
+ */
+public final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+
+  /** A node first has to start, and a short-lived one never needs this. */
+  private static final int AFTER_REVOKES = 2_000;
+
+  private static final Duration AT_THE_LATEST = Duration.ofMinutes(10);
+
+  private static final long LEAST_HEAP_BYTES = 2L << 30;
+
+  private static final int ROUNDS = 8;
+  private static final int REVOKES_PER_ROUND = 32;
+
+  private Rehearsal() {}
+
+  /** Rehearses once, in the background, when the node is in use and has not led by then. */
+  public static void scheduleFor(Server server, IntSupplier freePorts) {
+    if (isFrugal()) {
+      return;
+    }
+    Thread.ofPlatform()
+        .daemon()
+        .name("rehearsal")
+        .start(() -> {
+          try {
+            if (awaitUse(server)) {
+              LOG.info("rehearsing the lead on a throwaway log");
+              run(freePorts, false);
+              LOG.info("the rehearsal is over");
+            }
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            LOG.warn(
+                "the rehearsal failed, so this node's first term may begin slowly: {}",
+                e.toString());
+          }
+        });
+  }
+
+  /** Whether the JVM has been told to save memory, or the optimising compiler's processor time. */
+  private static boolean isFrugal() {
+    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    return Runtime.getRuntime().maxMemory() < LEAST_HEAP_BYTES
+        || !jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
+  }
+
+  /** False if the node has come to lead instead. */
+  private static boolean awaitUse(Server server) throws InterruptedException {
+    Service node = server.service();
+    long startNanos = System.nanoTime();
+    long first = server.position();
+    while (!node.leads()) {
+      Thread.sleep(100);
+      if (!node.inTouch()) {
+        first = server.position();
+      } else if (server.position() - first >= AFTER_REVOKES
+          || System.nanoTime() - startNanos >= AT_THE_LATEST.toNanos()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Its nodes listen on loopback, and have keys of their own. */
+  public static void run(IntSupplier freePorts, boolean withRestart) throws IOException {
+    Path directory = Files.createTempDirectory("fenceline-rehearsal");
+    try (var log = new EmbeddedLog(directory, "rehearsal-", 2, freePorts)) {
+      log.startAll();
+      try (var client =
+          FencelineClient.open(log.files().profile().withPatience(Duration.ofMinutes(1)))) {
+        work(client, "first");
+        if (withRestart) {
+          String leader =
+              Objects.requireNonNullElse(
+                  FencelineClient.await(client.status()).leader(), "rehearsal-1");
+          FencelineClient.await(client.compact(leader));
+          log.stop(leader);
+          log.start(log.files().config(leader));
+          work(client, "second");
+        }
+      }
+    } finally {
+      MoreFiles.deleteRecursively(directory);
+    }
+  }
+
+  private static void work(FencelineClient client, String app) {
+    long id = 0;
+    for (int round = 0; round < ROUNDS; round++) {
+      var receipts =
+          IntStream.range(round * REVOKES_PER_ROUND, (round + 1) * REVOKES_PER_ROUND)
+              .mapToObj(i -> Targets.grant("patient" + i, app, "scope"))
+              .map(target ->
+                  client
+                      .grant(new Grant(target, 0))
+                      .thenCompose(_ -> client.revoke(target).complete()))
+              .toList();
+      receipts.forEach(FencelineClient::await);
+      id = FencelineClient.await(receipts.getLast()).id();
+      FencelineClient.await(client.completeReceipt(id));
+    }
+    FencelineClient.await(client.receiptFile(id));
+  }
+}

@@ -10,6 +10,12 @@ final class Node {
 
   final Machine machine;
   Snapshot snapshot = empty();
+
+  /** Until then the messages between cores that it is sent, or that it sends, are lost. */
+  long deafUntilNanos;
+
+  long muteUntilNanos;
+
   private final World world;
   private NodeRun run;
 

@@ -47,6 +47,7 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
   private long knownTerm;
   private long ledTerm;
   private long heardNanos;
+  private long coreHungUntilNanos;
   private boolean followUpDue;
 
   NodeRun(Node node, World world) {
@@ -99,10 +100,19 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
   }
 
   boolean replicating() {
-    return program.awake() && time.now() >= stalledUntilNanos;
+    return (program.awake() || time.now() < coreHungUntilNanos) && time.now() >= stalledUntilNanos;
+  }
+
+  /** Pauses the core, while the replicated log runs on. */
+  void hangCore(long nanos) {
+    if (program.awake()) {
+      coreHungUntilNanos = time.now() + nanos;
+      program.pause(nanos);
+    }
   }
 
   void kill() {
+    coreHungUntilNanos = 0;
     program.kill();
     List.copyOf(connections).forEach(Connection::close);
   }
@@ -241,6 +251,9 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
   @Override
   public void send(String to, byte[] message) {
     Node other = world.node(to);
+    if (time.now() < Math.max(node.muteUntilNanos, other.deafUntilNanos)) {
+      return;
+    }
     PeerMessage parsed;
     try {
       parsed = PeerMessage.parseFrom(message);

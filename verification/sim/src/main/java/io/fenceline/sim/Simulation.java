@@ -24,6 +24,9 @@ final class Simulation {
    */
   static final long FIRST_SEED_WITH_REUSE = 1_500_000_000;
 
+  /** The next hundred million have {@link PartialFaults} beside the others. */
+  static final long FIRST_SEED_WITH_PARTIAL_FAULTS = 1_600_000_000;
+
   private static final long CALM_NANOS = 2 * SECONDS;
   private static final long STORM_NANOS = 14 * SECONDS;
   private static final long ONE_AT_A_TIME_NANOS = 5 * SECONDS;
@@ -35,12 +38,19 @@ final class Simulation {
   final World world;
   private final Harm harm;
   private final boolean withHolds;
+  private final boolean withPartialFaults;
   private final Nemesis nemesis;
 
   Simulation(long seed, @Nullable Consumer<String> trace) {
     time = new Timeline(seed, trace);
     withHolds = seed >= FIRST_SEED_WITH_HOLDS;
-    harm = time.pick(List.of(Harm.NONE, Harm.HOSTS, Harm.HOSTS, Harm.ALL, Harm.ALL, Harm.ALL));
+    withPartialFaults =
+        seed >= FIRST_SEED_WITH_PARTIAL_FAULTS
+            && seed - FIRST_SEED_WITH_PARTIAL_FAULTS < 100_000_000;
+    harm =
+        withPartialFaults
+            ? Harm.ALL
+            : time.pick(List.of(Harm.NONE, Harm.HOSTS, Harm.HOSTS, Harm.ALL, Harm.ALL, Harm.ALL));
     boolean usual = harm == Harm.NONE || time.chance(0.7);
     World.Shape shape =
         new World.Shape(
@@ -96,7 +106,11 @@ final class Simulation {
         harm != Harm.ALL && !kinds.contains(Fault.ELECTION) && !kinds.contains(Fault.LEADER_LOST);
     long meanGapNanos = time.span(200 * MILLIS, 3 * SECONDS);
     for (long at = CALM_NANOS; at < CALM_NANOS + STORM_NANOS; ) {
-      time.after(at, () -> nemesis.inflict(time.pick(kinds)));
+      time.after(
+          at,
+          withPartialFaults && time.chance(0.7)
+              ? new PartialFaults(world, time)::inflictAny
+              : () -> nemesis.inflict(time.pick(kinds)));
       at +=
           harm == Harm.NONE
               ? ONE_AT_A_TIME_NANOS

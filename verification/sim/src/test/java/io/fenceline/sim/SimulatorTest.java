@@ -71,6 +71,16 @@ class SimulatorTest {
   }
 
   @Test
+  void aLeaderThatFailsInPartBreaksNoPromise() {
+    Tally tally = new Tally();
+
+    assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_PARTIAL_FAULTS, 60, tally))
+        .as("replay with verification/sim/run SEED")
+        .isEmpty();
+    assertThat(tally.count("shown as CAUSE_LEASE_EXPIRED")).isGreaterThan(100);
+  }
+
+  @Test
   void aKillIsNotDatedEarlyByAnAgentThatWasPausedInItsPoll() {
     assertThat(Simulator.run(Simulation.FIRST_SEED_WITH_HOLDS + 512, 1, new Tally())).isEmpty();
   }

@@ -300,7 +300,7 @@ public final class RaftLog implements ReplicatedLog {
 
   @Override
   public CompletableFuture<Void> readIndex() {
-    return jraft.readIndex();
+    return service.timeRead(jraft.readIndex());
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.common.primitives.Longs;
 import io.fenceline.raft.election.Election;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.service.Lap;
 import io.fenceline.raft.service.LinkEcho;
 import io.fenceline.raft.service.PauseShare;
 import io.fenceline.raft.service.ServiceJudge;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ final class ServiceWatch {
   private final Standing standing;
   private final PauseShare pauses;
   private final ThreadPace core;
+  private final Lap reads = new Lap();
   private final DiskMonitor disk;
   private final LeaderTransfer transfer;
   private final LongSupplier millis;
@@ -97,6 +100,14 @@ final class ServiceWatch {
   /** How long this node has led with proposals open and none committed. Any thread may call. */
   long stuckMillis() {
     return stuckMillis;
+  }
+
+  /** Any thread may call. */
+  CompletableFuture<Void> timeRead(CompletableFuture<Void> read) {
+    if (reads.start()) {
+      var _ = read.whenComplete((_, _) -> reads.stop());
+    }
+    return read;
   }
 
   /** One thread calls this every period. It takes none of the library's locks. */
@@ -146,7 +157,7 @@ final class ServiceWatch {
             others.stream().map(each -> measure(each, replaceable && fit.contains(each))).toList(),
             new Wait(stuckMillis, proposals.openBytes()),
             new ServiceJudge.Pace(
-                Math.max(proposals.waitMillis(), core.task().millis()),
+                Longs.max(proposals.waitMillis(), reads.millis(), core.task().millis()),
                 core.task().runningMillis(),
                 core.workingShare(),
                 others.stream()

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +49,14 @@ public final class ServiceJudge {
   /** Longer than TCP takes to send a lost packet again. */
   private static final int CLOGGED_MILLIS = 300;
 
-  private static final int STUCK_MILLIS = 1_000;
+  private static final int STUCK_MILLIS = 500;
+
+  /**
+   * For a core, which may be in a long task, and for commits on a machine that is short of
+   * processors.
+   */
+  private static final int HUNG_MILLIS = 1_000;
+
   private static final int SLOW_MILLIS = 150;
   private static final int ADMITTED_WORK_MILLIS = 250;
   private static final int FAR_MILLIS = 100;
@@ -112,7 +120,8 @@ public final class ServiceJudge {
   /**
    * How promptly the leader itself works.
    *
-   * @param delayMillis how long a proposal takes, or a task waits for the core, whichever is longer
+   * @param delayMillis how long a proposal or a read takes, or a task waits for the core, whichever
+   *     is longest
    * @param hungMillis how long the core has taken no task
    * @param workingShare how much of its time the core spends on a processor
    * @param loadFollows another node has lately given up the lead for being slow
@@ -214,7 +223,9 @@ public final class ServiceJudge {
     delayMillis.add((double) waitMillis, nowMillis - steppedMillis);
     steppedMillis = nowMillis;
     delayedMillis = waitMillis > SLOW_MILLIS ? nowMillis : delayedMillis;
-    if (stands(Ground.HUNG) && !standing.contains(Ground.HUNG)) {
+    if (Stream.of(Ground.CLOGGED, Ground.STUCK, Ground.HUNG)
+            .anyMatch(ground -> stands(ground) && !standing.contains(ground))
+        && standing.contains(Ground.SLOW)) {
       // The trials that were lost while it was only slow must not delay these.
       nextTrialMillis.clear();
     }
@@ -268,8 +279,10 @@ public final class ServiceJudge {
   private boolean stands(Ground ground) {
     return switch (ground) {
       case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 2 * service.roundTripMillis();
-      case STUCK -> service.proposals().millis() > STUCK_MILLIS;
-      case HUNG -> service.pace().hungMillis() > STUCK_MILLIS;
+      case STUCK ->
+          service.proposals().millis()
+              > (service.pausedPercent() <= FED_PERCENT ? STUCK_MILLIS : HUNG_MILLIS);
+      case HUNG -> service.pace().hungMillis() > HUNG_MILLIS;
       // The mean would outlast one long stall.
       case SLOW ->
           delayMillis.get() > SLOW_MILLIS + 2 * service.roundTripMillis()
@@ -305,7 +318,10 @@ public final class ServiceJudge {
     return fair
         && switch (ground) {
           case CLOGGED -> service.links().millis() > CLOGGED_MILLIS + 3 * loadedMillis;
-          case STUCK -> service.proposals().millis() > STUCK_MILLIS + 3 * loadedMillis;
+          case STUCK ->
+              service.proposals().millis()
+                  > Math.min(STUCK_MILLIS + 4 * service.delayMillisUnder(rival), HUNG_MILLIS)
+                      + 3 * loadedMillis;
           case HUNG -> outpaces(rival, (double) service.pace().hungMillis(), loadedMillis, result);
           case SLOW ->
               result.pausedPercent() <= FED_PERCENT

@@ -127,6 +127,12 @@ class ServiceJudgeTest {
   }
 
   @Test
+  void aLeaderThatStopsCommittingOnAQuietMachineGoesWithinASecond() {
+    proposals = () -> new Wait(now, 1_000);
+    assertGoes(Ground.STUCK, 700, 900);
+  }
+
+  @Test
   void aStarvedLeaderGoesOnlyIfAnotherNodeIsNotStarved() {
     pausedPercent = 75;
     rivals = _ -> new Result(1, 20, 1);

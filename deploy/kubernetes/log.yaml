@@ -1,4 +1,5 @@
 # Five log nodes in three zones, so that any one zone can be lost. docs/deployment.md has the steps.
+# Each zone is a site, which a node learns from the node.json that it is sent once its pod is placed.
 # They meet the Pod Security level "restricted".
 apiVersion: apps/v1
 kind: StatefulSet

@@ -11,7 +11,10 @@ import io.fenceline.receipt.WeakGuards;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
@@ -30,6 +33,7 @@ public final class StatusCommand extends ClientCommand {
         status,
         () ->
             heading(status)
+                + lostSites(status)
                 + holds(status)
                 + recovery(client, status)
                 + weakGuards(client, status)
@@ -68,6 +72,18 @@ public final class StatusCommand extends ClientCommand {
                 ? ""
                 : "\nDeclared components that are ABSENT: %s. 'fenceline declare' names them."
                     .formatted(status.absent().inWords()));
+  }
+
+  private static String lostSites(Status status) {
+    Set<String> lost = new TreeSet<>();
+    status.nodes().stream().map(Status.Node::site).filter(Objects::nonNull).forEach(lost::add);
+    lost.removeIf(site ->
+        status.nodes().stream().anyMatch(node -> node.reachable() && site.equals(node.site())));
+    return lost.isEmpty() ? "" : "No log node answers at " + String.join(" or ", lost) + ".\n";
+  }
+
+  private static String at(@Nullable String site) {
+    return site == null ? "" : " at " + site;
   }
 
   private static String recovery(FencelineClient client, Status status) {
@@ -121,7 +137,7 @@ public final class StatusCommand extends ClientCommand {
     for (Status.Node node : status.nodes()) {
       String role = node.name().equals(status.leader()) ? "leader" : "follower";
       String state = node.reachable() ? role : "unreachable";
-      state += node.site() == null ? "" : " at " + node.site();
+      state += at(node.site());
       table.add(node.name(), node.address(), with(state, node.trouble()));
     }
     return table;
@@ -135,7 +151,7 @@ public final class StatusCommand extends ClientCommand {
           host.components(),
           host.millisSinceRenewal() + " ms ago",
           host.reportedThrough(),
-          with(state(host), host.trouble()));
+          with(state(host) + at(host.site()), host.trouble()));
     }
     return table;
   }

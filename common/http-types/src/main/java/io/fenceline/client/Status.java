@@ -68,7 +68,8 @@ public record Status(
       long reportedThrough,
       @Nullable String trouble,
       List<Laggard> laggards,
-      int moreLaggards) {}
+      int moreLaggards,
+      @Nullable String site) {}
 
   /**
    * A component that is behind its host.

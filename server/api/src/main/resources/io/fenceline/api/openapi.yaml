@@ -1804,6 +1804,7 @@ components:
         host: { type: string }
         table: { type: integer }
         components: { type: integer }
+        site: { type: string, description: Absent if it has none or has not been heard by this leader. }
         millis_since_renewal: { type: integer }
         lease_expired: { type: boolean }
         reported_through: { type: integer }

@@ -2,23 +2,51 @@ package io.fenceline.log;
 
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.HostStatus;
+import io.fenceline.protocol.pb.NodeStatus;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes a node's latest view of the cluster as metrics. */
 final class Gauges {
   private volatile ClusterStatus status = ClusterStatus.getDefaultInstance();
   private volatile long oldestOpenNanos;
+  private final Set<String> sites = new HashSet<>();
+  private volatile @Nullable MeterRegistry registry;
 
   void update(ClusterStatus latest, long latestOldestOpenNanos) {
     status = latest;
     oldestOpenNanos = latestOldestOpenNanos;
+    MeterRegistry meters = registry;
+    // Only the log nodes' sites, since a host may name any.
+    for (NodeStatus node : latest.getNodesList()) {
+      if (meters != null && !node.getSite().isEmpty() && sites.add(node.getSite())) {
+        registerSite(meters, node.getSite());
+      }
+    }
+  }
+
+  private void registerSite(MeterRegistry meters, String site) {
+    Supplier<Stream<NodeStatus>> nodes =
+        () -> status.getNodesList().stream().filter(node -> node.getSite().equals(site));
+    Predicate<HostStatus> there = host -> host.getSite().equals(site);
+    Map.<String, Supplier<Number>>of(
+            "nodes", () -> nodes.get().count(),
+            "nodes.unreachable", () -> nodes.get().filter(node -> !node.getReachable()).count(),
+            "hosts", () -> count(there),
+            "hosts.expired", () -> count(there.and(HostStatus::getLeaseExpired)))
+        .forEach((name, value) ->
+            Gauge.builder("fenceline.site." + name, value).tag("site", site).register(meters));
   }
 
   void register(MeterRegistry meters) {
+    registry = meters;
     gauge(meters, "position", () -> status.getPosition());
     gauge(meters, "term", () -> status.getTerm());
     gauge(meters, "grants", () -> status.getGrants());

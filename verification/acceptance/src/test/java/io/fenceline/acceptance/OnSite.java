@@ -44,8 +44,12 @@ abstract class OnSite {
       @TempDir(factory = InMemory.class) Path tmpfs)
       throws Exception {
     site = new Site(directory, tmpfs, jvmOptions());
-    site.found(FOUNDERS);
+    foundLog();
     openClient();
+  }
+
+  void foundLog() throws Exception {
+    site.found(FOUNDERS);
   }
 
   String jvmOptions() {

@@ -126,8 +126,9 @@ final class Site {
     return tmpfs.resolve(host);
   }
 
-  void found(List<String> nodes) throws Exception {
+  void found(List<String> nodes, String... options) throws Exception {
     StringBuilder words = new StringBuilder("init");
+    List.of(options).forEach(option -> words.append(" " + option));
     nodes.forEach(node -> words.append(" --node " + node + "=" + address(node, 0)));
     ok(words.toString());
     launch(nodes);

@@ -68,7 +68,8 @@ final class StatusReplies {
         host.getReportedThrough(),
         emptyToNull(host.getTrouble()),
         host.getLaggardsList().stream().map(StatusReplies::laggard).toList(),
-        host.getMoreLaggards());
+        host.getMoreLaggards(),
+        emptyToNull(host.getSite()));
   }
 
   private static Status.Laggard laggard(LaggardStatus laggard) {

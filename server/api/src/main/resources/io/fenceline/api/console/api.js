@@ -2,9 +2,9 @@
 
 /**
  * @typedef {{component: number, acknowledged_through: number, cause?: string, held: number[]}} Laggard
- * @typedef {{host: string, table: number, components: number, millis_since_renewal: number,
+ * @typedef {{host: string, site?: string, table: number, components: number, millis_since_renewal: number,
  *   lease_expired: boolean, reported_through: number, trouble?: string, laggards: Laggard[]}} Host
- * @typedef {{name: string, address: string, reachable: boolean, trouble?: string}} LogNode
+ * @typedef {{name: string, address: string, site?: string, reachable: boolean, trouble?: string}} LogNode
  * @typedef {{declared: {name?: string, kind?: string, owner?: string, count: number}, registered: number}} Shortfall
  * @typedef {{components: number, declarations: Shortfall[]}} Absent
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,

@@ -79,7 +79,7 @@ export function drawFleet(status, current) {
   fill(
     "nodes",
     status.nodes,
-    (node) => ({ key: node.name, cells: [node.name, node.address, toned(current ? nodeState(status, node) : UNKNOWN)] }),
+    (node) => ({ key: node.name, cells: [placed(node.name, node), node.address, toned(current ? nodeState(status, node) : UNKNOWN)] }),
     "Unknown.",
   );
   const holders = current && status.open_receipts ? hosts.flatMap((host) => holdersOn(status, host)) : [];
@@ -116,16 +116,19 @@ function drawComponents(status, current) {
   );
 }
 
+/** @param {string} name @param {{site?: string}} where */
+const placed = (name, { site }) => (site ? `${name} at ${site}` : name);
+
 /** @param {Host} host @returns {number} */
 const unwell = (host) => Number(hostState(host).tone !== "good");
 
 /** @param {Status} status @param {Host} host @param {boolean} current @returns {Row} */
 function hostRow(status, host, current) {
   const key = `${host.table} ${host.host}`;
-  if (!current) return { key, cells: [host.host, "–", "–", toned(UNKNOWN)] };
+  if (!current) return { key, cells: [placed(host.host, host), "–", "–", toned(UNKNOWN)] };
   const left = Math.max(0, status.lease_millis - host.millis_since_renewal);
   const lease = make("span", {}, make("meter", { max: status.lease_millis, value: left }), duration(left));
-  return { key, cells: [host.host, count(host.components), lease, toned(hostState(host))] };
+  return { key, cells: [placed(host.host, host), count(host.components), lease, toned(hostState(host))] };
 }
 
 /** @param {Status} status @param {Host} host @returns {Row[]} */

@@ -212,7 +212,11 @@ export function headlines(status, weak) {
   const laggards = leased.flatMap((host) => host.laggards);
   const down = status.nodes.filter((node) => !node.reachable).length;
   const spare = Math.ceil(status.nodes.length / 2) - 1 - down;
-  const unreachable = `${down} of ${counted(status.nodes.length, "log node")} unreachable`;
+  const lostSites = [...new Set(status.nodes.map((node) => node.site))].filter(
+    (site) => site && !status.nodes.some((node) => node.site === site && node.reachable),
+  );
+  const among = lostSites.length ? `, with all at ${lostSites.join(" and ")}` : "";
+  const unreachable = `${down} of ${counted(status.nodes.length, "log node")} unreachable${among}`;
   const holding = laggards.filter((laggard) => laggard.held.length).length;
   const stopped = laggards.filter(({ cause }) => cause && causeState(cause).tone !== "faint").length;
   const quiet = leased.filter(silent).length;

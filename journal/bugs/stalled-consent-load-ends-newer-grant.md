@@ -25,7 +25,8 @@ The revoke of a whole app or patient used to end a grant that slipped in after t
 unless that has been revoked in between. A run that meets a refusal no longer overrules anything for that patient.
 
 ## Cost
-Each live grant takes a call and a log entry, where 50 patients shared one. A client has 512 of them under way. The time was not measured.
+Each live grant takes a call and a log entry, where 50 patients shared one. A client has 512 of them under way.
+Withdrawing 5,000 Consents took 3.4, 3.6 and 4.7 s, against 2.5, 2.2 and 2.3 s before. One node ran in the same JVM, with only the C1 compiler, on three cores of a busy machine.
 A denial of a whole app or patient gets one more receipt for each live grant, and raises that grant's epoch by two.
 
 ## Still open

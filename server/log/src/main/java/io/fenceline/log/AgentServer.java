@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.fenceline.base.Addresses;
 import io.fenceline.log.HostAdmission.Verdict;
+import io.fenceline.log.core.Core;
 import io.fenceline.log.feed.AgentConnection;
+import io.fenceline.log.feed.AgentConnection.Admission;
 import io.fenceline.log.pacing.TokenBucket;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
@@ -17,6 +19,8 @@ import io.fenceline.protocol.Knocks;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.FromChild;
+import io.fenceline.protocol.pb.FromChildren;
+import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.NodeIds;
 import io.fenceline.protocol.pb.Refusal;
 import io.fenceline.protocol.pb.ToAgent;
@@ -32,15 +36,19 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,15 +74,17 @@ final class AgentServer implements AutoCloseable {
 
   /** Where the links' traffic goes. No method blocks. */
   interface Listener {
-    /** Runs {@code handled} once the message has been dealt with. */
-    void received(AgentConnection link, FromAgent message, Runnable handled);
+    /** On a network thread, whether or not the core is running. */
+    void greeted(String host, Hello hello);
 
-    void closed(AgentConnection link);
+    /** Has the core's thread run the task. */
+    void onCore(Consumer<Core> task);
   }
 
   private final EventLoopGroup threads =
       AgentLink.threads(
           "log-agents", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4));
+  private final Map<EventExecutor, ReportBatch> batches = new HashMap<>();
   private final AtomicInteger connections = new AtomicInteger();
   private final HostAdmission admission;
   private final Listener listener;
@@ -90,6 +100,7 @@ final class AgentServer implements AutoCloseable {
       throws IOException {
     this.admission = admission;
     this.listener = listener;
+    threads.forEach(loop -> batches.put(loop, new ReportBatch(loop, listener::onCore)));
     Gauge.builder("fenceline.agent.connections", connections::get).register(meters);
     for (FromAgent.KindCase kind : FromAgent.KindCase.values()) {
       String name = kind.name().toLowerCase(Locale.ROOT);
@@ -141,6 +152,16 @@ final class AgentServer implements AutoCloseable {
 
   private void count(FromAgent message) {
     requireNonNull(messages.get(message.getKindCase())).increment();
+    if (message.hasChildren()) {
+      FromChildren children = message.getChildren();
+      requireNonNull(messages.get(FromAgent.KindCase.REPORT))
+          .increment(children.getClean().getSendersCount());
+      for (FromChild item : children.getItemsList()) {
+        if (item.hasMessage()) {
+          count(item.getMessage());
+        }
+      }
+    }
   }
 
   private final class Connection extends SimpleChannelInboundHandler<FromAgent> {
@@ -209,22 +230,20 @@ final class AgentServer implements AutoCloseable {
 
     private void passOn(ChannelHandlerContext context, HostLink from, FromAgent message) {
       count(message);
-      for (FromChild item : message.getChildren().getItemsList()) {
-        if (item.hasMessage()) {
-          count(item.getMessage());
-        }
+      if (message.hasHello()) {
+        listener.greeted(from.host(), message.getHello());
       }
       if (waiting.incrementAndGet() == MAX_WAITING) {
         throttle(context);
       }
-      listener.received(
-          from,
-          message,
-          () -> {
+      from.batch.add(
+          core -> {
+            core.received(from, message);
             if (waiting.getAndDecrement() == MAX_WAITING) {
               context.executor().execute(() -> throttle(context));
             }
-          });
+          },
+          message.hasReport() && from.settle());
     }
 
     @Override
@@ -232,7 +251,8 @@ final class AgentServer implements AutoCloseable {
       connections.decrementAndGet();
       HostLink closed = link;
       if (closed != null) {
-        listener.closed(closed);
+        var _ = closed.settle();
+        closed.batch.add(core -> core.closed(closed), false);
       }
     }
 
@@ -301,10 +321,30 @@ final class AgentServer implements AutoCloseable {
   private final class HostLink implements AgentConnection {
     final Channel channel;
     final CertificateTerms terms;
+    final ReportBatch batch;
+    private final AtomicBoolean owesAnswer = new AtomicBoolean();
 
     HostLink(Channel channel, CertificateTerms terms) {
       this.channel = channel;
       this.terms = terms;
+      batch = requireNonNull(batches.get(channel.eventLoop()));
+    }
+
+    @Override
+    public void expectAnswer() {
+      if (!owesAnswer.getAndSet(true)) {
+        batch.owe(1);
+      }
+      if (!channel.isActive()) {
+        var _ = settle();
+      }
+    }
+
+    /** Returns whether it owed an answer. */
+    boolean settle() {
+      boolean owed = owesAnswer.getAndSet(false);
+      batch.owe(owed ? -1 : 0);
+      return owed;
     }
 
     Identity identity() {

@@ -11,8 +11,7 @@ import io.fenceline.history.History;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.core.StatusReport;
-import io.fenceline.log.feed.AgentConnection;
-import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.raft.Replica;
@@ -329,25 +328,21 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
-  public void received(AgentConnection link, FromAgent message, Runnable handled) {
-    if (message.getHello().hasFurthest()) {
-      NodeState heard = message.getHello().getFurthest();
+  public void greeted(String host, Hello hello) {
+    if (hello.hasFurthest()) {
+      NodeState heard = hello.getFurthest();
       witnesses
           .asMap()
           .merge(
               heard.getCluster(),
-              new Witness(link.host(), heard.getAppliedIndex()),
+              new Witness(host, heard.getAppliedIndex()),
               BinaryOperator.maxBy(Comparator.comparingLong(Witness::index)));
     }
-    thread.execute(() -> {
-      core().received(link, message);
-      handled.run();
-    });
   }
 
   @Override
-  public void closed(AgentConnection link) {
-    thread.execute(() -> core().closed(link));
+  public void onCore(Consumer<Core> task) {
+    thread.execute(() -> task.accept(core()));
   }
 
   @Override

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.fenceline.log.feed.AgentConnection.Admission;
+import io.fenceline.protocol.pb.CleanReports;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.FromChild;
+import io.fenceline.protocol.pb.FromChildren;
 import io.fenceline.protocol.pb.HostTerms;
 import io.fenceline.protocol.pb.Join;
 import io.fenceline.protocol.pb.Renew;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.SettingRequest;
 import io.fenceline.protocol.pb.Subscribe;
@@ -48,15 +51,21 @@ class FeederLinkTest extends OnOneNode {
   }
 
   @Test
-  void aThousandHostsBehindFeedersAreFedInOneCycleOfTwentyMilliseconds() {
+  void aThousandHostsBehindFeedersAreFedTogetherEveryFiveMillisecondsAtMost() {
     List<FakeFeeder> feeders =
         IntStream.range(0, 10).mapToObj(i -> new FakeFeeder(node, "f" + i)).toList();
     var fleet = IntStream.range(0, 1_000).mapToObj(i -> subscribe(feeders.get(i % 10), i)).toList();
     node.pass(100);
     long position = node.revoke(LABS);
-    assertThat(fleet.stream().filter(child -> through(child) == position)).hasSize(200);
-    node.pass(20);
     assertThat(fleet).allMatch(child -> through(child) == position);
+    var report = FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(position));
+    IntStream.range(0, 1_000).forEach(i -> feeders.get(i % 10).say(i, report));
+
+    long next = node.revoke(LABS);
+    node.pass(3);
+    assertThat(fleet).allMatch(child -> through(child) == position);
+    node.pass(1);
+    assertThat(fleet).allMatch(child -> through(child) == next);
   }
 
   @Test
@@ -196,6 +205,13 @@ class FeederLinkTest extends OnOneNode {
   @Test
   void termsThatNoCertificateCouldHaveEndTheConnection() {
     feeder.tell(FromChild.newBuilder().setOpened(HostTerms.newBuilder().setName("h1,OU=node")));
+    assertThat(feeder.closed).isTrue();
+  }
+
+  @Test
+  void soDoesASummaryWhoseColumnsDifferInLength() {
+    var summary = FromChildren.newBuilder().setClean(CleanReports.newBuilder().addSenders(1));
+    node.core.received(feeder, FromAgent.newBuilder().setChildren(summary).build());
     assertThat(feeder.closed).isTrue();
   }
 

@@ -50,7 +50,7 @@ class LargeFleetTest {
 
   @Test
   void aLeaseGoesInOnePacketWithTheFeedThatItNeeds() {
-    List<OneNode.Agent> fleet = subscribe(640);
+    List<OneNode.Agent> fleet = subscribe(2_500);
     node.pass(50);
     var join = FromAgent.newBuilder().setJoin(Join.getDefaultInstance()).build();
     fleet.forEach(agent -> node.core.received(agent, join));

@@ -3,6 +3,7 @@ package io.fenceline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.protocol.pb.Amend;
+import io.fenceline.protocol.pb.ClockAnswer;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Enrolment;
 import io.fenceline.protocol.pb.Feed;
@@ -15,6 +16,8 @@ import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.Unsubscribe;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +36,14 @@ class RoundsTest {
   private static final int STORM_MILLIS = 1_280;
 
   /** What a hundred feeds cost a primary parent, and a backup. */
-  private static final int ROUND_MILLIS = 8;
+  private static final int ROUND_MILLIS = 1;
 
   private static final int BACKUP_ROUND_MILLIS = 64;
 
-  /** How many times longer a group rests while many of its hosts have not answered. */
+  /** How long a primary waits for a hundred hosts of which many have not answered. */
+  private static final int SILENT_ROUND_MILLIS = 64;
+
+  /** How many times its round a backup waits for them. */
   private static final int LONGEST_WAIT = 8;
 
   private OneNode node;
@@ -99,7 +105,7 @@ class RoundsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "16, 1", "17, 8", "100, 8"})
+  @CsvSource({"1, 1", "16, 1", "17, 64", "100, 64"})
   void onlyManySilentHostsSlowTheirGroupAndNeverStopIt(int silent, int times) {
     List<OneNode.Agent> fleet = subscribe(100, false);
     storm(fleet.subList(silent, 100));
@@ -111,7 +117,55 @@ class RoundsTest {
     List<OneNode.Agent> answering = subscribe(200, false).subList(100, 200);
     storm(answering);
     assertThat(answering).allMatch(agent -> longestGap(agent) <= 2 * ROUND_MILLIS + 1);
-    assertThat(revokeFeeds(answering.getFirst())).hasSizeGreaterThan(120);
+    assertThat(revokeFeeds(answering.getFirst()))
+        .hasSizeGreaterThan(STORM_MILLIS - 2 * STORM_MILLIS / SILENT_ROUND_MILLIS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30, 1", "0, 30"})
+  void roundsOverlapForDistanceButNotForAQueue(int distanceMillis, int gapMillis) {
+    List<OneNode.Agent> fleet = subscribe(100, false);
+    fleet.forEach(agent -> agent.heard.clear());
+    while (fleet.getFirst().heard.stream().noneMatch(ToAgent::hasClockQuestion)) {
+      node.pass(1);
+    }
+    var question =
+        fleet.getFirst().heard(ToAgent::hasClockQuestion, ToAgent::getClockQuestion).getFirst();
+    node.pass(distanceMillis);
+    fleet
+        .getFirst()
+        .say(FromAgent.newBuilder().setClockAnswer(ClockAnswer.newBuilder().setQuestion(question)));
+
+    List<Long> sent = new ArrayList<>(Collections.nCopies(29, 0L));
+    for (int millis = 0; millis < 300; millis++) {
+      revoke();
+      sent.add(through(fleet.getLast()));
+      var report =
+          FromAgent.newBuilder()
+              .setReport(Report.newBuilder().setThrough(sent.get(millis)))
+              .build();
+      fleet.forEach(agent -> node.core.received(agent, report));
+    }
+
+    assertThat(longestGap(fleet.getLast())).isEqualTo(gapMillis);
+  }
+
+  @Test
+  void aBackupFeedsOnlyWhileReceiptsAreOverdue() {
+    OneNode.Agent host = holdReceiptsOpen();
+    OneNode.Agent backup = subscribe(1, true).getFirst();
+    long roster = node.ledger.registry().version();
+    for (int i = 1; i <= 200; i++) {
+      var report = Report.newBuilder().setSequence(i).setThrough(revoke()).setRosterVersion(roster);
+      node.pass(3);
+      host.say(FromAgent.newBuilder().setReport(report));
+    }
+    assertThat(node.ledger.firstOpen()).isEqualTo(201);
+    assertThat(feeds(backup)).isEmpty();
+
+    long stalled = revoke();
+    node.pass(8);
+    assertThat(through(backup)).isEqualTo(stalled);
   }
 
   @Test
@@ -260,7 +314,8 @@ class RoundsTest {
 
   private void answer(OneNode.Agent agent) {
     node.core.received(
-        agent, FromAgent.newBuilder().setReport(Report.getDefaultInstance()).build());
+        agent,
+        FromAgent.newBuilder().setReport(Report.newBuilder().setThrough(through(agent))).build());
   }
 
   private static void assertFedEvery(int millis, List<OneNode.Agent> fleet) {
@@ -280,7 +335,12 @@ class RoundsTest {
   }
 
   private static long through(OneNode.Agent agent) {
-    return feeds(agent).getLast().getThrough();
+    return agent.heard.reversed().stream()
+        .filter(ToAgent::hasFeed)
+        .findFirst()
+        .orElseThrow()
+        .getFeed()
+        .getThrough();
   }
 
   private static List<Feed> revokeFeeds(OneNode.Agent agent) {

@@ -8,6 +8,7 @@ import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.NodeState;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +102,9 @@ final class Nodes {
   private @Nullable Node primary;
   private NodeState furthest = NodeState.getDefaultInstance();
   private @Nullable Node backup;
+
+  /** The primary that the backup has just replaced, though nothing was wrong with it. */
+  private @Nullable Node relieved;
 
   /** It has feeders, and its last primary was not a log node. */
   private boolean expectsFeeder;
@@ -274,6 +278,7 @@ final class Nodes {
       // No node has answered in time, so the network may just be slow.
       timeoutNanos = Math.min(2 * timeoutNanos, MAX_TIMEOUT_NANOS);
     }
+    relieved = !failing && best.equals(backup) ? current : null;
     primary = best;
     expectsFeeder = isFeeder(best.number);
     backup = best.equals(backup) ? null : backup;
@@ -298,10 +303,16 @@ final class Nodes {
           && nowNanos >= node.busyUntilNanos
           && suitsAsBackup(node, nowNanos)) {
         backup = node;
+        relieved = null;
         return true;
       }
     }
-    return false;
+    if (backup == null && relieved != null && relieved.inTouch(nowNanos)) {
+      // The nodes' advice does not change at one moment, and a stall may come in between.
+      backup = relieved;
+    }
+    relieved = null;
+    return !Objects.equals(backup, before);
   }
 
   private boolean suitsAsBackup(Node node, long nowNanos) {

@@ -6,6 +6,7 @@ import static io.fenceline.agent.core.Times.NEVER;
 import com.google.protobuf.ByteString;
 import io.fenceline.agent.core.FeederCore.Link;
 import io.fenceline.protocol.KeptFrames;
+import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.FromChild;
 import io.fenceline.protocol.pb.FromChildren;
@@ -26,6 +27,7 @@ final class Uplink {
   private final Outbox outbox;
   private final Map<Integer, Link> children = new LinkedHashMap<>();
   private final SequencedMap<Long, byte[]> keptByName = new LinkedHashMap<>();
+  private ReportSummary clean = new ReportSummary();
   private KeptFrames kept = new KeptFrames();
   private int lastNumber;
   private int owing;
@@ -63,12 +65,17 @@ final class Uplink {
     carried.forEach(this::detach);
     keptByName.clear();
     kept = new KeptFrames();
+    clean = new ReportSummary();
     clear();
     return carried;
   }
 
   void add(Link link, FromAgent message, long nowNanos) {
-    gather(FromChild.newBuilder().setMessage(message), link, nowNanos);
+    if (message.hasReport() && clean.add(link.number, 0, message.getReport())) {
+      gathered(message.getSerializedSize(), nowNanos);
+    } else {
+      gather(FromChild.newBuilder().setMessage(message), link, nowNanos);
+    }
     boolean completes = message.hasReport() && link.owesReport && owing == 1;
     if (message.hasReport()) {
       setOwing(link, false);
@@ -82,7 +89,11 @@ final class Uplink {
   private void gather(FromChild.Builder item, Link link, long nowNanos) {
     FromChild built = item.setChild(link.number).build();
     gathered.addItems(built);
-    gatheredBytes += built.getSerializedSize();
+    gathered(built.getSerializedSize(), nowNanos);
+  }
+
+  private void gathered(int bytes, long nowNanos) {
+    gatheredBytes += bytes;
     dueNanos = Math.min(dueNanos, nowNanos + GATHER_NANOS);
     if (gatheredBytes >= MESSAGE_BYTES) {
       send();
@@ -103,7 +114,10 @@ final class Uplink {
   }
 
   private void send() {
-    if (gathered.getItemsCount() > 0) {
+    if (!clean.isEmpty()) {
+      gathered.setClean(clean.take());
+    }
+    if (gathered.getItemsCount() > 0 || gathered.hasClean()) {
       outbox.send(node, FromAgent.newBuilder().setChildren(gathered).build());
     }
     clear();

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.protocol.pb.NodeState;
 import org.junit.jupiter.api.Test;
 
-/** When a host that has a feeder goes to the log's nodes. */
+/** When a host that has a feeder goes to the log's nodes, and which backup a host keeps. */
 class FallbackTest {
   private static final int FEEDER = 0;
   private static final int NODE = 1;
@@ -48,6 +48,23 @@ class FallbackTest {
     nodes.lost(FEEDER);
     hear(NODE, true, 10_000);
     assertThat(nodes.primary()).isEqualTo(Nodes.NONE);
+  }
+
+  @Test
+  void aHostThatIsAdvisedToMoveToItsBackupIsNeverWithoutOne() {
+    Nodes direct = new Nodes(2, 0, new Stagger(0));
+    for (long millis = 0; millis < 2_000; millis += 100) {
+      for (int node = 0; node < 2; node++) {
+        var state =
+            NodeState.newBuilder().setInTouch(true).setPreferred(node == (millis == 0 ? 0 : 1));
+        direct.heard(node, millis * MILLIS);
+        direct.introduced(node, state.setBackup(node == 1 && millis == 0).build(), 0);
+      }
+      direct.choose(millis * MILLIS, 0);
+      direct.chooseBackup(millis * MILLIS);
+      assertThat(direct.backup()).isEqualTo(1 - direct.primary());
+    }
+    assertThat(direct.primary()).isOne();
   }
 
   private void hear(int node, boolean inTouch, long millis) {

@@ -147,7 +147,7 @@ public final class Core {
             ledger,
             hosts,
             stages,
-            fleet::isFedByFollowers,
+            fleet,
             new Reads(log, ledger, setting.thread()),
             clock.bootNanos());
     if (!ledger.founded()) {
@@ -314,10 +314,12 @@ public final class Core {
     } else if (entry.hasRequest() || entry.hasExpiry()) {
       if (ledger.position() > positionBefore) {
         stages.applied(positionBefore + 1, nowNanos);
+        fleet.revoked(nowNanos);
       }
     } else if (entry.hasSeals()) {
       stages.forgetBefore(ledger.firstOpen());
       hosts.sealed();
+      fleet.sealed(entry.getSeals(), nowNanos);
     }
     return answer;
   }

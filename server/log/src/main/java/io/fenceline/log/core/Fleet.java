@@ -3,15 +3,22 @@ package io.fenceline.log.core;
 import io.fenceline.base.Clock;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.feed.AgentSessions;
+import io.fenceline.log.feed.FanOutProbe;
+import io.fenceline.log.feed.FeedAdviser;
 import io.fenceline.log.feed.Forwarder;
+import io.fenceline.log.feed.GatherMeters;
 import io.fenceline.log.feed.Placement;
+import io.fenceline.log.intake.RequestPacer;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry;
 import io.fenceline.log.ledger.Registry.TableKey;
+import io.fenceline.log.pacing.RunningMedian;
 import io.fenceline.log.seal.HostState;
 import io.fenceline.log.seal.HostStates;
 import io.fenceline.log.time.HostClockPoller;
+import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.AgentMessage;
+import io.fenceline.protocol.pb.FeedAdvice;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.Lease;
@@ -19,19 +26,25 @@ import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.PeerMessage;
 import io.fenceline.protocol.pb.PeerMessageOrBuilder;
 import io.fenceline.protocol.pb.Renewals;
+import io.fenceline.protocol.pb.Report;
+import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.TableReport;
 import io.fenceline.raft.ReplicatedLog;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What any node does for the hosts: it feeds them, passes their leases on, and carries what they
  * say to the leader. It runs on the core's thread.
  */
 final class Fleet {
+  private static final Logger LOG = LoggerFactory.getLogger(Fleet.class);
   private static final long CHORES_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long ADVICE_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final String self;
   private final ReplicatedLog log;
@@ -45,7 +58,15 @@ final class Fleet {
   private final HostClockPoller clocks;
   private final Forwarder forwarder;
   private final AgentSessions agents;
-  private Placement placement = Placement.of("", List.of(), 0);
+  private final FanOutProbe probe;
+  private final GatherMeters meters;
+  private final FeedAdviser adviser;
+  private final RunningMedian roundCost = new RunningMedian(RequestPacer.LONGEST_INTERVAL_NANOS);
+  private FeedAdvice advice = FeedAdvice.getDefaultInstance();
+  private Placement placement = Placement.of("", List.of(), 0, advice);
+  private long farthestNanos;
+  private long advisedNanos;
+  private boolean owesMark;
   private String knownLeader = "";
   private long knownTerm;
   private long lastChoresNanos;
@@ -71,7 +92,11 @@ final class Fleet {
         new HostClockPoller(
             setting.hostClocks(), clockId, setting.random(), this::toPeers, nowNanos);
     forwarder = new Forwarder(ledger, this::toLeader, nowNanos);
-    agents = new AgentSessions(ledger, forwarder, clocks, nowNanos);
+    probe = new FanOutProbe(clockId + 1, nowNanos);
+    agents = new AgentSessions(ledger, forwarder, clocks, probe, this::hasLease, nowNanos);
+    meters = new GatherMeters(self, setting.meters(), nowNanos);
+    adviser = new FeedAdviser(self, probe, meters, nowNanos);
+    advisedNanos = nowNanos;
     lastChoresNanos = nowNanos;
   }
 
@@ -81,13 +106,24 @@ final class Fleet {
 
   /** Takes the parts of another node's message that concern hosts. */
   void received(String node, PeerMessage message) {
-    fromAgents(message);
+    fromAgents(node, message);
+    if (message.getFromAgentsCount() > 0) {
+      adviser.followerFeeds(clock.bootNanos());
+    }
+    if (message.getReached() != 0) {
+      adviser.reached(node, message.getReached(), clock.bootNanos());
+    }
+    if (message.hasAdvice() && node.equals(knownLeader)) {
+      advice = message.getAdvice();
+    }
     if (message.hasClockQuestion()) {
       var samples = clocks.answer(message.getClockQuestion(), clock.bootNanos());
       versions.send(node, PeerMessage.newBuilder().setClockSamples(samples));
     }
     if (message.hasClockSamples()) {
-      clocks.answered(message.getClockSamples(), clock.bootNanos());
+      clocks
+          .answered(message.getClockSamples(), clock.bootNanos())
+          .ifPresent(nanos -> adviser.timed(node, nanos));
     }
   }
 
@@ -104,28 +140,78 @@ final class Fleet {
   }
 
   boolean isFedByFollowers() {
-    return placement.usesFollowers();
+    return adviser.followersFeed(clock.bootNanos());
+  }
+
+  private boolean hasLease(int table) {
+    HostState host = hosts.get(table);
+    return host != null && host.hasRenewedWithin(ledger.terms().leaseNanos(), lastChoresNanos);
+  }
+
+  /** What the gathering usually takes, beyond the time that distance accounts for. */
+  long roundNanos() {
+    return roundCost.nanos();
+  }
+
+  /** An entry has just given the ledger a new position. */
+  void revoked(long nowNanos) {
+    if (agents.feeds().hasPrimaries()) {
+      meters.applied(ledger.position(), nowNanos);
+    }
+    if (advice.getFollowersFeed() && FeedAdviser.isMark(ledger)) {
+      if (knownLeader.equals(self)) {
+        adviser.marked(ledger.position(), nowNanos);
+      } else {
+        owesMark = true;
+      }
+    }
+  }
+
+  /** This leader proposes seals up to a revoke that it applied so long ago. */
+  void gathered(long through, long tookNanos) {
+    roundCost.add(tookNanos - farthestNanos);
+    meters.sealed(through);
+  }
+
+  void sealed(Sealed entry, long nowNanos) {
+    if (entry.getSealsCount() > 0) {
+      long through = entry.getSealsList().getLast().getLast();
+      agents.feeds().sealed(through, nowNanos);
+      meters.sealed(through);
+    }
   }
 
   void leaderChanged(String leader, long term, long nowNanos) {
     knownLeader = leader;
     knownTerm = term;
+    adviser.followerFeeds(nowNanos);
     announce(true, nowNanos);
   }
 
-  /** Sends what is due. Reports come first, so that the leader's step can seal on them. */
+  /** Sends what is due. Call it before the leader's step, which can then seal on these reports. */
   void step(long nowNanos) {
-    if (nanosUntilForward(nowNanos) <= 0) {
-      forwarder.flush(nowNanos);
-    }
     if (ledger.founded()) {
       agents.feeds().step(nowNanos);
+      agents.flush();
     }
+    long answeredThrough = agents.feeds().answeredThrough();
+    meters.answered(answeredThrough, nowNanos);
+    if (knownLeader.equals(self)) {
+      forwarder.flush();
+    } else {
+      forwarder.step(answeredThrough, nowNanos);
+    }
+    if (owesMark && hasLeaderOfThisRelease() && !knownLeader.equals(self)) {
+      versions.send(knownLeader, PeerMessage.newBuilder().setReached(ledger.position()));
+    }
+    owesMark = false;
     clocks.step(agents.links(), nowNanos);
     if (nowNanos - lastChoresNanos >= CHORES_NANOS) {
       lastChoresNanos = nowNanos;
       clocks.follow(ledger.registry());
+      advise(nowNanos);
       announce(false, nowNanos);
+      meters.publish(nowNanos);
     }
     agents.flush();
   }
@@ -134,7 +220,7 @@ final class Fleet {
   long nanosUntilDue(long nowNanos) {
     long untilFeed = ledger.founded() ? agents.feeds().nanosUntilDue(nowNanos) : Long.MAX_VALUE;
     long untilChores = lastChoresNanos + CHORES_NANOS - nowNanos;
-    return Math.min(Math.min(untilFeed, untilChores), nanosUntilForward(nowNanos));
+    return Math.min(Math.min(untilFeed, untilChores), forwarder.nanosUntilDue(nowNanos));
   }
 
   void renewed(Renewals renewals, long nowNanos) {
@@ -164,19 +250,10 @@ final class Fleet {
 
   private void toLeader(PeerMessage.Builder gathered) {
     if (knownLeader.equals(self)) {
-      fromAgents(gathered);
+      fromAgents(self, gathered);
     } else if (hasLeaderOfThisRelease()) {
       versions.send(knownLeader, gathered);
     }
-  }
-
-  private long nanosUntilForward(long nowNanos) {
-    if (forwarder.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    return knownLeader.equals(self)
-        ? 0
-        : forwarder.nanosUntilDue(agents.feeds().isAnswered(), nowNanos);
   }
 
   /** An older leader would take a report of blocked components for their acknowledgement. */
@@ -185,17 +262,27 @@ final class Fleet {
   }
 
   /** A node that lags behind a withdrawal may have admitted whoever was withdrawn. */
-  private void fromAgents(PeerMessageOrBuilder gathered) {
+  private void fromAgents(String parent, PeerMessageOrBuilder gathered) {
     if (gathered.getWithdrawals() < ledger.withdrawals()) {
       return;
     }
     for (TableReport each : gathered.getReportsList()) {
-      HostState table = hosts.get(each.getTable());
-      if (table != null) {
-        hosts.reported(table, each.getIncarnation(), each.getReport());
-      }
+      reported(parent, each.getTable(), each.getIncarnation(), each.getReport());
     }
+    var _ =
+        ReportSummary.read(
+            gathered.getClean(),
+            (table, incarnation, report) -> reported(parent, table, incarnation, report));
     gathered.getFromAgentsList().forEach(this::fromAgent);
+  }
+
+  private void reported(String parent, int table, int incarnation, Report report) {
+    HostState host = hosts.get(table);
+    if (host != null) {
+      long before = host.reportedThrough();
+      hosts.reported(host, incarnation, report);
+      meters.reported(host, before, parent);
+    }
   }
 
   private void fromAgent(AgentMessage from) {
@@ -203,13 +290,28 @@ final class Fleet {
     HostState table = hosts.get(TableKey.of(from));
     Leader leader = leading.get();
     if (message.hasRenew() && table != null && leader != null) {
-      leader.renewer().renew(table, from.getIncarnation(), message.getRenew());
+      leader.renewer().renew(table, from.getIncarnation(), message.getRenew(), clock.bootNanos());
       hosts.noteKills(message.getRenew(), clock.bootNanos());
     } else if ((message.hasJoin() || message.hasAmend()) && leader != null && ledger.founded()) {
       foreignTables.joined(from.getHost());
       leader.amend(from);
     } else if (message.hasHello()) {
       foreignTables.heard(TableKey.of(from), clock.bootNanos());
+    }
+  }
+
+  private void advise(long nowNanos) {
+    if (knownLeader.equals(self) && nowNanos - advisedNanos >= ADVICE_NANOS) {
+      advisedNanos = nowNanos;
+      probe.step(agents.links(), nowNanos);
+      FeedAdvice next = adviser.advise(placement, nowNanos);
+      if (!next.getSlowList().equals(advice.getSlowList())) {
+        LOG.info(
+            "{}: the followers that are too slow to feed hosts are {}", self, next.getSlowList());
+      }
+      advice = next;
+      farthestNanos = adviser.farthestNanos(placement);
+      toPeers(PeerMessage.newBuilder().setAdvice(advice));
     }
   }
 
@@ -231,9 +333,9 @@ final class Fleet {
       // In a cold start the agents are connected long before they are in the registry.
       int size = Math.max(hosts.all().size(), agents.links().size());
       Placement before = placement;
-      placement = Placement.of(knownLeader, log.nodes(), size);
+      placement = Placement.of(knownLeader, log.nodes(), size, advice);
       agents.announce(
-          state.build(), changed || !placement.sites().equals(before.sites()), placement, nowNanos);
+          state.build(), changed || !placement.hasSameParents(before), placement, nowNanos);
     }
   }
 

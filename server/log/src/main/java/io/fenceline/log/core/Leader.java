@@ -34,7 +34,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -60,7 +59,7 @@ final class Leader {
   private final Function<LogEntry, CompletableFuture<ReadAhead>> reader;
   private final Ledger ledger;
   private final HostStates hosts;
-  private final BooleanSupplier usesFollowers;
+  private final Fleet fleet;
   private final Sealing sealing;
   private final Renewer renewer;
   private final Expirer expirer;
@@ -87,7 +86,7 @@ final class Leader {
       Ledger ledger,
       HostStates hosts,
       StageTimers stages,
-      BooleanSupplier usesFollowers,
+      Fleet fleet,
       Reads reads,
       long nowNanos) {
     this.term = term;
@@ -96,8 +95,8 @@ final class Leader {
     this.reader = reader;
     this.ledger = ledger;
     this.hosts = hosts;
-    this.usesFollowers = usesFollowers;
-    this.sealing = new Sealing(ledger, hosts, time, stages, this::propose, nowNanos);
+    this.fleet = fleet;
+    this.sealing = new Sealing(ledger, hosts, time, stages, fleet, this::propose, nowNanos);
     this.renewer = new Renewer(ledger, this::propose, nowNanos);
     BiConsumer<Expiry.Builder, Runnable> proposeExpiry =
         (expiry, settled) ->
@@ -212,7 +211,8 @@ final class Leader {
 
   void step(long nowNanos) {
     sealing.step(nowNanos);
-    if (renewer.takeTurn(nowNanos)) {
+    // In a storm, renewals and ends share the commit of the next requests.
+    if (pacer.nanosOfRest(nowNanos) <= 0 && renewer.takeTurn(nowNanos)) {
       if (ledger.founded()) {
         boolean gently = intake.isServingRevokes(nowNanos) && appRevokes.isEmpty();
         expirer.step(nowNanos, gently).ifPresent(renewer::propose);
@@ -230,7 +230,7 @@ final class Leader {
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();
-    pacer.step(hosts.all().size(), nowNanos);
+    pacer.step(hosts.all().size(), fleet.roundNanos(), nowNanos);
     gatherer.flush();
   }
 
@@ -238,7 +238,9 @@ final class Leader {
   long nanosUntilDue(long nowNanos) {
     return Math.min(
         pacer.nanosUntilDue(nowNanos),
-        Math.min(sealing.nanosUntilDue(nowNanos), renewer.nanosUntilDue(nowNanos)));
+        Math.min(
+            sealing.nanosUntilDue(nowNanos),
+            Math.max(pacer.nanosOfRest(nowNanos), renewer.nanosUntilDue(nowNanos))));
   }
 
   /**
@@ -262,7 +264,7 @@ final class Leader {
     boolean reads = ReadAhead.serves(entry);
     boolean fedByFollowers =
         (Requests.isFed(entry.getRequest().getRequest()) || entry.hasExpiry())
-            && usesFollowers.getAsBoolean();
+            && fleet.isFedByFollowers();
     CompletableFuture<ReadAhead> ahead =
         reads ? reader.apply(entry) : CompletableFuture.completedFuture(ReadAhead.NONE);
     log.propose(term, entry.toByteArray(), new Proposal(entry, ahead, fedByFollowers, then));

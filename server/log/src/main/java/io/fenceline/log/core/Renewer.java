@@ -15,6 +15,15 @@ import java.util.concurrent.TimeUnit;
 /** Gathers the hosts' requests for leases, and has the leader log them together. */
 final class Renewer {
   private static final long RENEWAL_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** In a large fleet some host is always asking, so routine renewals wait longer for company. */
+  private static final long ROUTINE_SPACING_PER_HOST_NANOS = 200_000;
+
+  private static final long LONGEST_ROUTINE_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A renewal is routine if the host has missed none. */
+  private static final long ROUTINE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private static final long ALLOWED_LAG_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private record Asked(int incarnation, long request) {}
@@ -24,6 +33,8 @@ final class Renewer {
   private final Map<HostState, Asked> renewals = new LinkedHashMap<>();
   private final DelayedPosition dueAtAgents = new DelayedPosition();
   private long lastRenewalsNanos;
+  private long lastEntryNanos;
+  private boolean allRoutine = true;
 
   /** How long the last renewals took. News of a commit, and a request, can take as long each. */
   private long commitNanos;
@@ -32,10 +43,11 @@ final class Renewer {
     this.ledger = ledger;
     this.log = log;
     lastRenewalsNanos = nowNanos - RENEWAL_SPACING_NANOS;
+    lastEntryNanos = nowNanos - LONGEST_ROUTINE_SPACING_NANOS;
   }
 
   /** An agent that can send but not hear falls behind, is turned down, and so gets fenced. */
-  void renew(HostState table, int incarnation, Renew renew) {
+  void renew(HostState table, int incarnation, Renew renew, long nowNanos) {
     if (!Registry.isServedBy(table.row(), incarnation)) {
       return;
     }
@@ -47,6 +59,8 @@ final class Renewer {
     } else {
       table.trouble(renew.getTrouble());
       table.deadlineKills(renew.getDeadlineKills());
+      table.site(renew.getSite());
+      allRoutine &= table.hasRenewedWithin(ROUTINE_NANOS, nowNanos);
       renewals.put(table, new Asked(incarnation, renew.getRequest()));
     }
   }
@@ -64,11 +78,18 @@ final class Renewer {
   long nanosUntilDue(long nowNanos) {
     return renewals.isEmpty()
         ? Long.MAX_VALUE
-        : lastRenewalsNanos + RENEWAL_SPACING_NANOS - nowNanos;
+        : Math.max(lastRenewalsNanos + RENEWAL_SPACING_NANOS - nowNanos, nanosOfPatience(nowNanos));
+  }
+
+  private long nanosOfPatience(long nowNanos) {
+    long forHosts = ledger.registry().tables().size() * ROUTINE_SPACING_PER_HOST_NANOS;
+    return allRoutine
+        ? lastEntryNanos + Math.min(forHosts, LONGEST_ROUTINE_SPACING_NANOS) - nowNanos
+        : 0;
   }
 
   void propose(long overdueMicros) {
-    if (renewals.isEmpty()) {
+    if (renewals.isEmpty() || nanosOfPatience(lastRenewalsNanos) > 0) {
       return;
     }
     Renewals.Builder batch = Renewals.newBuilder().setOverdueMicros(overdueMicros);
@@ -79,6 +100,8 @@ final class Renewer {
     });
     List<HostState> tables = List.copyOf(renewals.keySet());
     renewals.clear();
+    allRoutine = true;
+    lastEntryNanos = lastRenewalsNanos;
     long proposedNanos = lastRenewalsNanos;
     log.propose(
         LogEntry.newBuilder().setRenewals(batch),

@@ -36,6 +36,7 @@ final class Sealing {
   private final HostStates hosts;
   private final Supplier<Moment> time;
   private final StageTimers stages;
+  private final Fleet fleet;
   private final Proposer log;
   private final Sealer sealer;
   private final RollCaller rollCaller;
@@ -43,18 +44,21 @@ final class Sealing {
   private final TokenBucket sealRate;
   private final long electedNanos;
   private boolean sealWaits;
+  private long proposedThrough;
 
   Sealing(
       Ledger ledger,
       HostStates hosts,
       Supplier<Moment> time,
       StageTimers stages,
+      Fleet fleet,
       Proposer log,
       long nowNanos) {
     this.ledger = ledger;
     this.hosts = hosts;
     this.time = time;
     this.stages = stages;
+    this.fleet = fleet;
     this.log = log;
     sealer = new Sealer(ledger, hosts);
     rollCaller = new RollCaller(ledger, hosts, nowNanos);
@@ -77,12 +81,13 @@ final class Sealing {
 
   private void seal(long nowNanos) {
     sealWaits = !sealRate.isReady(nowNanos);
-    if (sealWaits || awaitsLostLeases(nowNanos)) {
+    if (ledger.firstOpen() > ledger.position() || sealWaits || awaitsLostLeases(nowNanos)) {
       return;
     }
     RangeSet<Long> candidates = ledger.open();
     candidates.removeAll(sealing);
-    if (candidates.isEmpty()) {
+    if (candidates.isEmpty()
+        || sealer.stillAwaitsHost(candidates.span().lowerEndpoint(), nowNanos)) {
       return;
     }
     List<Seal> seals = sealer.seal(candidates, nowNanos);
@@ -93,6 +98,11 @@ final class Sealing {
     var ranges = seals.stream().map(s -> Ledger.positions(s.getFirst(), s.getLast())).toList();
     sealing.addAll(ranges);
     Runnable committed = stages.startSeal(seals);
+    long through = seals.getLast().getLast();
+    if (through > proposedThrough) {
+      proposedThrough = through;
+      fleet.gathered(through, stages.nanosOpen(through, nowNanos));
+    }
     // The time is read after the facts, so they were all true by then.
     log.propose(
         LogEntry.newBuilder().setSeals(Sealed.newBuilder().addAllSeals(seals).setAt(time.get())),

@@ -45,6 +45,9 @@ public interface AgentConnection {
     send(Framing.frame(message));
   }
 
+  /** A feed follows, so whoever gathers this link's messages may wait a moment for a report. */
+  default void expectAnswer() {}
+
   /** False while earlier messages are backed up. */
   boolean writable();
 

@@ -15,6 +15,7 @@ import io.fenceline.protocol.pb.Hello;
 import io.fenceline.protocol.pb.Lease;
 import io.fenceline.protocol.pb.NodeState;
 import io.fenceline.protocol.pb.Refusal;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.Roster;
 import io.fenceline.protocol.pb.ToAgent;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /** The agents and feeders that are connected to this node, and the agents behind those feeders. */
 public final class AgentSessions {
@@ -35,6 +37,8 @@ public final class AgentSessions {
   private final Ledger ledger;
   private final Forwarder forwarder;
   private final HostClockPoller clocks;
+  private final FanOutProbe probe;
+  private final IntPredicate hasLease;
   private final Feeds feeds;
   private final Map<AgentConnection, Session> sessions = new LinkedHashMap<>();
   private final Set<AgentConnection> hosts = new LinkedHashSet<>();
@@ -43,7 +47,15 @@ public final class AgentSessions {
   /** A late Subscribe on a link that the agent has given up must not displace the live one. */
   private final Multimap<TableKey, Subscriber> primaries = ArrayListMultimap.create(0, 1);
 
-  public AgentSessions(Ledger ledger, Forwarder forwarder, HostClockPoller clocks, long nowNanos) {
+  public AgentSessions(
+      Ledger ledger,
+      Forwarder forwarder,
+      HostClockPoller clocks,
+      FanOutProbe probe,
+      IntPredicate hasLease,
+      long nowNanos) {
+    this.probe = probe;
+    this.hasLease = hasLease;
     this.ledger = ledger;
     this.clocks = clocks;
     this.forwarder = forwarder;
@@ -78,8 +90,14 @@ public final class AgentSessions {
     switch (message.getKindCase()) {
       case SUBSCRIBE -> subscribe(session, new Subscriber(link, message.getSubscribe()));
       case UNSUBSCRIBE -> unsubscribe(session);
-      case JOIN, AMEND, RENEW, REPORT -> forward(session, message);
-      case CLOCK_ANSWER -> clocks.answered(link.host(), message.getClockAnswer(), nowNanos);
+      case JOIN, AMEND, RENEW, REPORT -> forward(session, message, nowNanos);
+      case CLOCK_ANSWER -> {
+        if (!probe.answered(message.getClockAnswer().getQuestion(), nowNanos)) {
+          clocks
+              .answered(link.host(), message.getClockAnswer(), nowNanos)
+              .ifPresent(session::timed);
+        }
+      }
       case HELLO, NEW_KEY, CHILDREN, AVOID_NODE, KIND_NOT_SET ->
           refuse(link, "that message has no place here", false);
     }
@@ -148,11 +166,9 @@ public final class AgentSessions {
       if ((changed || session.isHeartbeatDue(intervalNanos, nowNanos)) && link.writable()) {
         session.announcedNanos = nowNanos;
         session.toldQuiet = quiet;
-        // An agent behind feeders chooses among them by itself.
         Placement.Role role =
-            link instanceof ChildLink
-                ? Placement.Role.NONE
-                : placement.roleOf(state.getNode(), session.table.generation(), session.site);
+            session.roleOf(
+                state.getNode(), placement, () -> hasLease.test(session.tableNumber(ledger)));
         tell(
             session,
             frames.computeIfAbsent(new Heartbeat(role, quiet), kind -> frame(state, kind)),
@@ -198,7 +214,7 @@ public final class AgentSessions {
       sessions.put(link, session);
       if (hello.getCluster() != 0 && ledger.founded() && hello.getCluster() != ledger.cluster()) {
         // The agent will hang up without another word, so this is all that the leader hears.
-        forwarder.add(session, message);
+        forwarder.add(session, message, nowNanos);
       }
       if (link.isFeeder()) {
         feeders.put(link, new FeederLink(link, this, nowNanos));
@@ -208,7 +224,7 @@ public final class AgentSessions {
     }
   }
 
-  private void forward(Session session, FromAgent message) {
+  private void forward(Session session, FromAgent message, long nowNanos) {
     try {
       message.getAmend().getEnrolList().forEach(enrolment -> Limits.check(enrolment.getInfo()));
       message.getAmend().getDepartList().forEach(gone -> checkAbsence(gone.getCause()));
@@ -218,12 +234,34 @@ public final class AgentSessions {
       refuse(session.link, String.valueOf(e.getMessage()), false);
       return;
     }
+    if (message.hasReport()) {
+      reported(session, message.getReport(), nowNanos);
+      return;
+    }
     if (message.hasRenew() && session.subscriber != null) {
       feeds.renewing(session.subscriber);
-    } else if (message.hasReport() && session.subscriber != null) {
-      feeds.reported(session.subscriber);
     }
-    forwarder.add(session, message);
+    forwarder.add(session, message, nowNanos);
+  }
+
+  /** A report that lists no exception, and so needs no check. */
+  void reported(ChildLink child, Report report, long nowNanos) {
+    Session session = sessions.get(child);
+    if (session != null) {
+      reported(session, report, nowNanos);
+    }
+  }
+
+  private void reported(Session session, Report report, long nowNanos) {
+    Report before = session.report;
+    session.report = report;
+    boolean outOfTurn =
+        session.subscriber == null || feeds.reported(session.subscriber, report.getThrough());
+    boolean mayFreeReceipts =
+        report.getRosterVersion() != before.getRosterVersion()
+            || (before.getLaggardsCount() > 0
+                && !before.getLaggardsList().equals(report.getLaggardsList()));
+    forwarder.add(session, report, outOfTurn || mayFreeReceipts, nowNanos);
   }
 
   private static void checkAbsence(Cause cause) {
@@ -242,6 +280,7 @@ public final class AgentSessions {
   private void subscribe(Session session, Subscriber subscriber) {
     unsubscribe(session);
     session.subscriber = subscriber;
+    subscriber.roundTripNanos = session.roundTripNanos;
     feeds.subscribe(subscriber);
     if (!subscriber.isBackup()) {
       primaries.put(session.table, subscriber);

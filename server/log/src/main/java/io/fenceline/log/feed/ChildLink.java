@@ -37,6 +37,11 @@ final class ChildLink implements AgentConnection {
   }
 
   @Override
+  public void expectAnswer() {
+    feeder.expectAnswer(this);
+  }
+
+  @Override
   public boolean writable() {
     return feeder.connection().writable();
   }

@@ -5,10 +5,12 @@ import io.fenceline.log.feed.AgentConnection.Admission;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.KeptFrames;
+import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.FromChild;
 import io.fenceline.protocol.pb.FromChildren;
 import io.fenceline.protocol.pb.HostTerms;
 import io.fenceline.protocol.pb.Refusal;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.ToChildren;
 import io.netty.util.collection.IntObjectHashMap;
@@ -66,6 +68,11 @@ final class FeederLink {
   }
 
   void received(FromChildren said, long nowNanos) {
+    if (!ReportSummary.read(
+        said.getClean(), (number, _, report) -> reported(number, report, nowNanos))) {
+      connection.close();
+      return;
+    }
     for (FromChild item : said.getItemsList()) {
       ChildLink child = children.get(item.getChild());
       if (child == null && item.hasOpened()) {
@@ -76,6 +83,13 @@ final class FeederLink {
       } else if (child != null && child.admission != Admission.ONLY_VISIT) {
         sessions.received(child, item.getMessage(), nowNanos);
       }
+    }
+  }
+
+  private void reported(int number, Report report, long nowNanos) {
+    ChildLink child = children.get(number);
+    if (child != null && child.admission != Admission.ONLY_VISIT) {
+      sessions.reported(child, report, nowNanos);
     }
   }
 

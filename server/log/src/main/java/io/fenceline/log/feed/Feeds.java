@@ -12,10 +12,9 @@ import java.util.function.BiConsumer;
  * Brings each subscriber's table up to the ledger.
  *
  * <p>A receipt waits for every host, so one stalled path would hold them all. Each host therefore
- * has two parents, on different paths, and both feed it all the time: the primary as often as
- * {@link Rounds} allows, and the backup an eighth as often. A stall then costs one of the backup's
- * cycles. Nothing has to notice that a host is late, and a node that is slow is asked for nothing
- * more.
+ * has two parents, on different paths. The primary feeds it as often as {@link Rounds} allows. The
+ * backup joins in while receipts are {@link Overdue}, at a fixed and much lower rate, so lateness
+ * cannot feed on itself. Nothing has to notice which host is late.
  *
  * <p>Nothing is queued for a slow subscriber: it keeps a cursor. Invariant: a subscriber is in at
  * most one of {@link #unchecked}, {@link #transfers} and a {@link FeedGroup}, and is sent nothing
@@ -28,6 +27,8 @@ public final class Feeds {
   private final Transfers transfers;
   private final Rounds primaries;
   private final Rounds backups;
+  private final Rounds returning;
+  private final Overdue overdue;
   private long steppedNanos;
 
   Feeds(Ledger ledger, BiConsumer<AgentConnection, String> otherHistory, long nowNanos) {
@@ -35,8 +36,10 @@ public final class Feeds {
     this.otherHistory = otherHistory;
     steppedNanos = nowNanos;
     transfers = new Transfers(ledger, this::addReturning, nowNanos);
-    primaries = new Rounds(ledger, Rounds.PRIMARY_FEED_NANOS, this::fellBehind, nowNanos);
-    backups = new Rounds(ledger, Rounds.BACKUP_FEED_NANOS, this::fellBehind, nowNanos);
+    primaries = new Rounds(ledger, Rounds.Price.FULL_PACE, this::fellBehind, nowNanos);
+    backups = new Rounds(ledger, Rounds.Price.SPARE, this::fellBehind, nowNanos);
+    returning = new Rounds(ledger, Rounds.Price.SPARE, this::fellBehind, nowNanos);
+    overdue = new Overdue(ledger.firstOpen() - 1);
   }
 
   /** Only the primary brings a host back from so far behind. */
@@ -65,7 +68,7 @@ public final class Feeds {
   }
 
   private Rounds roundsOf(Subscriber subscriber) {
-    return subscriber.isBackup() || subscriber.returning ? backups : primaries;
+    return subscriber.isBackup() ? backups : subscriber.returning ? returning : primaries;
   }
 
   void unsubscribe(Subscriber subscriber) {
@@ -78,22 +81,40 @@ public final class Feeds {
   /** Its agent asks for a lease, which it does only once it has caught up. */
   void renewing(Subscriber subscriber) {
     transfers.confirm(subscriber);
-    reported(subscriber);
+    heardFrom(subscriber);
   }
 
-  void reported(Subscriber subscriber) {
+  /** Returns whether it is news that no round of this node's waits for. */
+  boolean reported(Subscriber subscriber, long through) {
+    boolean news = through > subscriber.reportedThrough;
+    boolean inRound = roundsOf(subscriber) == primaries;
+    heardFrom(subscriber);
+    boolean awaited = subscriber.group != null && subscriber.group.reported(subscriber, through);
+    return news && !(awaited && inRound);
+  }
+
+  private void heardFrom(Subscriber subscriber) {
     if (subscriber.group != null && subscriber.returning) {
-      backups.remove(subscriber);
+      returning.remove(subscriber);
       subscriber.returning = false;
       addLive(subscriber);
-    } else if (subscriber.group != null) {
-      subscriber.group.setOwing(subscriber, false);
     }
   }
 
-  /** Whether every host that has this node as its primary parent has answered its last round. */
-  public boolean isAnswered() {
-    return primaries.isAnswered();
+  /**
+   * The hosts that have this node as their primary have answered up to here, but for the silent.
+   */
+  public long answeredThrough() {
+    return primaries.answeredThrough();
+  }
+
+  public boolean hasPrimaries() {
+    return !primaries.isEmpty();
+  }
+
+  /** A seal that ends at this position has been applied. */
+  public void sealed(long position, long nowNanos) {
+    overdue.sealed(position, nowNanos);
   }
 
   /** Sends a frame with the feed that the subscriber is waiting for, or now if there is none. */
@@ -101,16 +122,17 @@ public final class Feeds {
     subscriber.hold(frame);
     if (subscriber.position() >= ledger.position()
         || subscriber.group == null
-        || roundsOf(subscriber) == backups) {
+        || roundsOf(subscriber) != primaries) {
       subscriber.flush();
     }
   }
 
   /** Zero or less if a round is due. */
   public long nanosUntilDue(long nowNanos) {
+    long untilBackups = Math.max(overdue.nanosUntil(nowNanos), backups.nanosUntilDue(nowNanos));
     return Math.min(
-        Math.min(primaries.nanosUntilDue(nowNanos), backups.nanosUntilDue(nowNanos)),
-        transfers.nanosUntilDue(nowNanos));
+        Math.min(primaries.nanosUntilDue(nowNanos), untilBackups),
+        Math.min(returning.nanosUntilDue(nowNanos), transfers.nanosUntilDue(nowNanos)));
   }
 
   public void step(long nowNanos) {
@@ -120,7 +142,11 @@ public final class Feeds {
     }
     transfers.round(nowNanos);
     primaries.step(nowNanos);
-    backups.step(nowNanos);
+    returning.step(nowNanos);
+    overdue.applied(ledger.position(), nowNanos);
+    if (overdue.nanosUntil(nowNanos) <= 0) {
+      backups.step(nowNanos);
+    }
   }
 
   /** A subscriber from beyond this node's position stays unchecked until the node gets there. */

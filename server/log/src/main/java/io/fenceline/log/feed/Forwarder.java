@@ -1,6 +1,7 @@
 package io.fenceline.log.feed;
 
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.ReportSummary;
 import io.fenceline.protocol.pb.AgentMessage;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.PeerMessage;
@@ -11,27 +12,33 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Gathers what agents say to the leader, so that a round's answers reach it in one message. Reports
- * are merged by host, so a stalled host holds up no other.
+ * Gathers what agents say to the leader, so that a round's answers reach it as one summary. The
+ * summary leaves with the last answer. A host that is late holds it up for a few milliseconds at
+ * most, and one that is silent not at all.
  */
 public final class Forwarder {
   private static final int MESSAGE_BYTES = 256 << 10;
 
-  /** While answers are still coming, messages are this far apart for each host in the registry. */
-  private static final long SPACING_PER_HOST_NANOS = 5_000;
+  /** Urgent reports come one by one, and leave this far apart for each host in the registry. */
+  private static final long SPACING_PER_HOST_NANOS = 2_000;
 
-  private static final long LONGEST_SPACING_NANOS = 1_500_000;
+  private static final long LONGEST_SPACING_NANOS = 1_000_000;
+  private static final long PATIENCE_NANOS = 4_000_000;
 
   /** With no receipt open, only leases and roll calls wait. */
-  private static final long IDLE_SPACING_NANOS = 10_000_000;
+  private static final long IDLE_SPACING_NANOS = 20_000_000;
 
   private final Ledger ledger;
   private final Consumer<PeerMessage.Builder> toLeader;
-  private final List<TableReport> reports = new ArrayList<>();
+  private final ReportSummary clean = new ReportSummary();
+  private final List<TableReport> exceptions = new ArrayList<>();
   private final List<AgentMessage> others = new ArrayList<>();
   private int withdrawals;
   private int bytes;
+  private boolean urgent;
+  private long oldestNanos;
   private long sentNanos;
+  private long answeredThrough;
 
   public Forwarder(Ledger ledger, Consumer<PeerMessage.Builder> toLeader, long nowNanos) {
     this.ledger = ledger;
@@ -39,86 +46,112 @@ public final class Forwarder {
     sentNanos = nowNanos - IDLE_SPACING_NANOS;
   }
 
-  void add(Session from, FromAgent message) {
-    if (from.isWithdrawn(ledger)) {
+  void add(Session from, FromAgent message, long nowNanos) {
+    if (!admits(from, nowNanos)) {
       return;
     }
-    withdrawals = isEmpty() ? ledger.withdrawals() : withdrawals;
-    if (message.hasReport()) {
-      addReport(from, message.getReport());
-    } else {
-      others.add(
-          AgentMessage.newBuilder()
-              .setHost(from.table.host())
-              .setGeneration(from.table.generation())
-              .setIncarnation(from.incarnation)
-              .setMessage(message)
-              .build());
+    AgentMessage.Builder named =
+        AgentMessage.newBuilder()
+            .setHost(from.table.host())
+            .setGeneration(from.table.generation())
+            .setIncarnation(from.incarnation)
+            .setMessage(message);
+    if (message.hasRenew() && !from.site.isEmpty()) {
+      named.getMessageBuilder().getRenewBuilder().setSite(from.site);
     }
-    bytes += message.getSerializedSize();
+    others.add(named.build());
+    added(message.getSerializedSize());
+  }
+
+  /** Takes a report, which is urgent if a receipt may wait for it and no round does. */
+  void add(Session from, Report report, boolean isUrgent, long nowNanos) {
+    int table = from.tableNumber(ledger);
+    if (table == 0 || !admits(from, nowNanos)) {
+      return;
+    }
+    if (!clean.add(table, from.incarnation, report)) {
+      addException(from, table, report);
+    }
+    urgent |= isUrgent;
+    added(report.getSerializedSize());
+  }
+
+  private boolean admits(Session from, long nowNanos) {
+    if (isEmpty()) {
+      withdrawals = ledger.withdrawals();
+      oldestNanos = nowNanos;
+    }
+    return !from.isWithdrawn(ledger);
+  }
+
+  private void added(int size) {
+    bytes += size + Integer.BYTES;
     if (bytes > MESSAGE_BYTES) {
       flush();
     }
   }
 
-  private void addReport(Session from, Report report) {
-    int table = from.tableNumber(ledger);
-    if (table == 0) {
-      return;
-    }
+  private void addException(Session from, int table, Report report) {
     TableReport next =
         TableReport.newBuilder()
             .setTable(table)
             .setIncarnation(from.incarnation)
             .setReport(report)
             .build();
-    TableReport earlier = from.reportIndex < reports.size() ? reports.get(from.reportIndex) : null;
+    TableReport earlier =
+        from.reportIndex < exceptions.size() ? exceptions.get(from.reportIndex) : null;
     if (earlier != null
         && earlier.getTable() == table
         && earlier.getIncarnation() == from.incarnation
         && earlier.getReport().getSequence() <= report.getSequence()) {
-      reports.set(from.reportIndex, next);
+      exceptions.set(from.reportIndex, next);
     } else {
-      from.reportIndex = reports.size();
-      reports.add(next);
+      from.reportIndex = exceptions.size();
+      exceptions.add(next);
     }
   }
 
-  /**
-   * Zero or less if it should be flushed.
-   *
-   * @param complete whether there is nothing more to wait for
-   */
-  public long nanosUntilDue(boolean complete, long nowNanos) {
+  /** Sends a summary if a further round has been answered, or the wait is over. */
+  public void step(long nowAnsweredThrough, long nowNanos) {
+    boolean roundIsOver = nowAnsweredThrough > answeredThrough;
+    answeredThrough = nowAnsweredThrough;
+    if (!isEmpty() && (roundIsOver || nanosUntilDue(nowNanos) <= 0)) {
+      sentNanos = nowNanos;
+      flush();
+    }
+  }
+
+  public long nanosUntilDue(long nowNanos) {
     if (isEmpty()) {
       return Long.MAX_VALUE;
     }
-    long busyNanos =
-        Math.min(ledger.registry().tables().size() * SPACING_PER_HOST_NANOS, LONGEST_SPACING_NANOS);
+    if (urgent) {
+      long spacingNanos = ledger.registry().tables().size() * SPACING_PER_HOST_NANOS;
+      return sentNanos + Math.min(spacingNanos, LONGEST_SPACING_NANOS) - nowNanos;
+    }
     boolean idle = ledger.firstOpen() > ledger.position();
-    return sentNanos
-        + (idle ? IDLE_SPACING_NANOS : complete ? busyNanos / 8 : busyNanos)
-        - nowNanos;
+    return (idle ? sentNanos + IDLE_SPACING_NANOS : oldestNanos + PATIENCE_NANOS) - nowNanos;
   }
 
-  public void flush(long nowNanos) {
-    sentNanos = nowNanos;
-    flush();
-  }
-
-  public boolean isEmpty() {
-    return reports.isEmpty() && others.isEmpty();
-  }
-
-  private void flush() {
+  /** Sends what it has, if anything. */
+  public void flush() {
+    if (isEmpty()) {
+      return;
+    }
     PeerMessage.Builder message =
         PeerMessage.newBuilder()
-            .addAllReports(reports)
+            .addAllReports(exceptions)
+            .setClean(clean.take())
             .addAllFromAgents(others)
             .setWithdrawals(withdrawals);
-    reports.clear();
+    exceptions.clear();
     others.clear();
     bytes = 0;
+    urgent = false;
     toLeader.accept(message);
+  }
+
+  private boolean isEmpty() {
+    return clean.isEmpty() && exceptions.isEmpty() && others.isEmpty();
   }
 }

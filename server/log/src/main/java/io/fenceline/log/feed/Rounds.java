@@ -14,27 +14,34 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Sends the live feed to some subscribers, at a rate that has a fixed limit.
+ * Sends the live feed to some subscribers, as fast as they answer, up to a fixed limit.
  *
  * <p>Every revoke must reach every host, and a packet costs the same whether it holds one revoke or
  * a thousand. So feeds are cumulative, and groups take turns, round robin. After a round, the node
- * rests for a fixed price for each feed that it sent, and the group for that price for each of its
- * hosts. A lone revoke goes out at once. In a storm a host gets several at a time, one cycle apart.
+ * rests for a fixed price for each feed that it sent, and the {@link FeedGroup} waits for answers.
+ * A lone revoke goes out at once. In a storm a host gets several at a time.
  */
 final class Rounds {
-  /** The prices of a feed. With 200 hosts, a follower's cycles are 4 and 32 ms. */
-  static final long PRIMARY_FEED_NANOS = 80_000;
+  /** What one feed adds to the rest after its round, and to the longest wait for answers. */
+  record Price(long restNanos, long waitNanos) {
+    /** The least that a feed and its report cost a node, across its network threads. */
+    static final Price FULL_PACE = new Price(10_000, 640_000);
 
-  static final long BACKUP_FEED_NANOS = 8 * PRIMARY_FEED_NANOS;
+    /** So slow that it cannot fill a link that the other feeds are already late on. */
+    static final Price SPARE = new Price(640_000, 8 * 640_000);
+  }
 
   /** A longer burst would be partly dropped by the network, and would delay Raft's packets. */
   private static final int PACKETS_AT_ONCE = 100;
 
   /**
    * Hosts behind a feeder share a packet, but the leader still reads a report from each. At this
-   * share of the price, it gets at most 62,500 a second from each follower, whatever the fleet.
+   * share of the price, it gets at most 200,000 a second from each follower, whatever the fleet.
    */
-  private static final int CHEAPER_BEHIND_FEEDER = 4;
+  private static final int CHEAPER_BEHIND_FEEDER = 2;
+
+  /** No further group is fed in a step that has earned this much rest. */
+  private static final long LONGEST_REST_NANOS = 5_000_000;
 
   /** 500 MB a second, so that a large batch leaves the network room for Raft. */
   private static final long NANOS_PER_BYTE = 2;
@@ -47,15 +54,15 @@ final class Rounds {
   private record Batch(byte[] frame, Extent end) {}
 
   private final Ledger ledger;
-  private final long feedNanos;
+  private final Price price;
   private final Consumer<Subscriber> tooFarBehind;
   private final Deque<FeedGroup> groups = new ArrayDeque<>();
   private final Map<Long, Batch> encoded = new HashMap<>();
   private long readyNanos;
 
-  Rounds(Ledger ledger, long feedNanos, Consumer<Subscriber> tooFarBehind, long nowNanos) {
+  Rounds(Ledger ledger, Price price, Consumer<Subscriber> tooFarBehind, long nowNanos) {
     this.ledger = ledger;
-    this.feedNanos = feedNanos;
+    this.price = price;
     this.tooFarBehind = tooFarBehind;
     readyNanos = nowNanos;
   }
@@ -82,8 +89,17 @@ final class Rounds {
     }
   }
 
-  boolean isAnswered() {
-    return groups.stream().allMatch(FeedGroup::isAnswered);
+  /** Every host but the silent has answered the rounds up to here. */
+  long answeredThrough() {
+    long through = ledger.position();
+    for (FeedGroup group : groups) {
+      through = Math.min(through, group.answeredThrough());
+    }
+    return through;
+  }
+
+  boolean isEmpty() {
+    return groups.isEmpty();
   }
 
   /** Zero or less if a round is due. */
@@ -91,7 +107,10 @@ final class Rounds {
     Extent whole = Extent.of(ledger);
     long until = Long.MAX_VALUE;
     for (FeedGroup group : groups) {
-      until = whole.equals(group.served) ? until : Math.min(until, group.nanosUntilReady(nowNanos));
+      until =
+          whole.equals(group.served)
+              ? until
+              : Math.min(until, group.nanosUntilReady(whole, nowNanos));
     }
     return Math.max(until, readyNanos - nowNanos);
   }
@@ -103,12 +122,14 @@ final class Rounds {
     Extent whole = Extent.of(ledger);
     List<Subscriber> behind = new ArrayList<>();
     long costNanos = 0;
+    int packets = 0;
     for (int left = groups.size();
-        left > 0 && costNanos < PACKETS_AT_ONCE * feedNanos / 2;
+        left > 0 && packets < PACKETS_AT_ONCE / 2 && costNanos < LONGEST_REST_NANOS;
         left--) {
       FeedGroup group = groups.removeFirst();
       groups.addLast(group);
-      if (!whole.equals(group.served) && group.nanosUntilReady(nowNanos) <= 0) {
+      if (!whole.equals(group.served) && group.nanosUntilReady(whole, nowNanos) <= 0) {
+        packets += group.feeder == null ? group.members.size() : 1;
         costNanos += round(group, whole, behind, nowNanos);
       }
     }
@@ -128,7 +149,6 @@ final class Rounds {
     long sealed = ledger.firstOpen() - 1;
     for (Subscriber subscriber : group.members) {
       long after = Math.max(subscriber.position(), subscriber.isBackup() ? sealed : 0);
-      group.setOwing(subscriber, false);
       if (!ledger.recent().reaches(after)) {
         behind.add(subscriber);
       } else if (!subscriber.link().writable()) {
@@ -136,7 +156,7 @@ final class Rounds {
         group.served = null;
       } else if (subscriber.isBackup() ? after < whole.position() : !subscriber.has(whole)) {
         Batch batch = encoded.computeIfAbsent(after, _ -> encode(after, whole));
-        send(batch, subscriber, group);
+        send(batch, subscriber);
         group.served = batch.end.equals(whole) ? group.served : null;
         feeds++;
         bytes =
@@ -144,16 +164,16 @@ final class Rounds {
       }
     }
     group.roundStarted(
-        nowNanos, Math.max(feeds * feedNanos, blocked && feeds == 0 ? RETRY_NANOS : 0));
-    long restNanos = feeds * feedNanos / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
+        whole.position(),
+        blocked && feeds == 0 ? RETRY_NANOS : feeds * price.restNanos(),
+        feeds * price.waitNanos(),
+        nowNanos);
+    long restNanos = feeds * price.restNanos() / (group.feeder == null ? 1 : CHEAPER_BEHIND_FEEDER);
     return Math.max(restNanos, bytes * NANOS_PER_BYTE);
   }
 
-  private static void send(Batch batch, Subscriber subscriber, FeedGroup group) {
-    group.setOwing(subscriber, true);
-    if (subscriber.link() instanceof ChildLink child) {
-      child.feeder.expectAnswer(child);
-    }
+  private static void send(Batch batch, Subscriber subscriber) {
+    subscriber.link().expectAnswer();
     subscriber.hold(batch.frame, batch.end);
     subscriber.flush();
   }

@@ -4,7 +4,9 @@ import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.protocol.AgentLinkTimings;
 import io.fenceline.protocol.pb.Hello;
+import io.fenceline.protocol.pb.Report;
 import io.fenceline.protocol.pb.TableRow;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One link that has said Hello. */
@@ -21,6 +23,15 @@ final class Session {
   /** Its latest report's place among those that wait for the leader, if it is there. */
   int reportIndex;
 
+  /** Its latest report on this link. */
+  Report report = Report.getDefaultInstance();
+
+  /** The shortest recent round trip, or {@code Long.MAX_VALUE} before the first. */
+  long roundTripNanos = Long.MAX_VALUE;
+
+  private @Nullable Placement placedBy;
+  private Placement.Role role = Placement.Role.NONE;
+  private int placedWithShare;
   private int tableNumber;
   private long registryVersion = -1;
   private int withdrawals = -1;
@@ -39,6 +50,31 @@ final class Session {
   boolean isHeartbeatDue(long intervalNanos, long nowNanos) {
     long intoInterval = Math.floorMod(announcedNanos + table.generation(), intervalNanos);
     return nowNanos - announcedNanos >= intervalNanos - intoInterval;
+  }
+
+  /** A queue comes and goes within a few samples, so the estimate rises only slowly. */
+  void timed(long sampleNanos) {
+    roundTripNanos =
+        sampleNanos <= roundTripNanos
+            ? sampleNanos
+            : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 4 + 100_000);
+    if (subscriber != null) {
+      subscriber.roundTripNanos = roundTripNanos;
+    }
+  }
+
+  /** An agent behind feeders chooses among them by itself. */
+  Placement.Role roleOf(String node, Placement placement, BooleanSupplier hasLease) {
+    if (link instanceof ChildLink) {
+      return Placement.Role.NONE;
+    }
+    int share = placement.leaderShare(link.isFeeder(), hasLease.getAsBoolean());
+    if (!placement.equals(placedBy) || share != placedWithShare) {
+      role = placement.roleOf(node, table.generation(), site, share);
+    }
+    placedBy = placement;
+    placedWithShare = share;
+    return role;
   }
 
   /** 0 while the registry lacks it. */

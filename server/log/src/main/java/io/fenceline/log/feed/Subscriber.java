@@ -36,12 +36,16 @@ final class Subscriber {
   /** Whether it has been sent a catch-up, and has not been heard from since. */
   boolean returning;
 
-  /** Whether it has yet to answer its group's last round. */
-  boolean owesReport;
+  /** The position that its agent has last shown on this link. It only paces the feed. */
+  long reportedThrough;
+
+  /** The link's shortest recent round trip, or {@code Long.MAX_VALUE} before the first. */
+  long roundTripNanos = Long.MAX_VALUE;
 
   Subscriber(AgentConnection link, Subscribe subscribe) {
     this.link = link;
     request = subscribe;
+    reportedThrough = subscribe.getPosition();
     sent = new Extent(subscribe.getPosition(), -1, -1);
   }
 

@@ -91,6 +91,7 @@ public final class HostState {
   private long accountedThrough;
   private long answeredThrough;
   private String trouble = "";
+  private String site = "";
   private int deadlineKills;
 
   /** Counts from now, as if the host had renewed just before every revoke that is still open. */
@@ -181,6 +182,13 @@ public final class HostState {
 
   public long nanosSinceRenewal(long nowNanos) {
     return nowNanos - lastRenewalNanos;
+  }
+
+  /** Whether this node has seen it get a lease so lately. */
+  public boolean hasRenewedWithin(long nanos, long nowNanos) {
+    return lastRenewalNanos != firstSeenNanos
+        && recalledThrough != Long.MAX_VALUE
+        && nanosSinceRenewal(nowNanos) < nanos;
   }
 
   /** No lease of it is left, and this node has none on its way into the log. */
@@ -355,6 +363,15 @@ public final class HostState {
 
   public void trouble(String text) {
     trouble = text;
+  }
+
+  /** As its last renewal through this leader said, or empty. */
+  public String site() {
+    return site;
+  }
+
+  public void site(String name) {
+    site = name;
   }
 
   public int deadlineKills() {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out which revokes have no component left pending. All that it relies on stays true once it
@@ -31,9 +32,21 @@ public final class Sealer {
   private final Ledger ledger;
   private final HostStates hosts;
 
+  /** The host that kept the last look from finding anything. */
+  private @Nullable HostState awaited;
+
   public Sealer(Ledger ledger, HostStates hosts) {
     this.ledger = ledger;
     this.hosts = hosts;
+  }
+
+  /** Whether a look from that position on would again find nothing. It reads only one host. */
+  public boolean stillAwaitsHost(long first, long nowNanos) {
+    HostState host = awaited;
+    return host != null
+        && host.equals(hosts.get(host.row().getNumber()))
+        && Math.max(host.accountedThrough(), host.recalledThrough()) < first
+        && host.expiredThrough(nowNanos) < first;
   }
 
   /** Seals for those of the candidates that are complete. It consumes the set. */
@@ -49,6 +62,7 @@ public final class Sealer {
       long vouched = Math.max(host.accountedThrough(), host.recalledThrough());
       through = Math.min(through, Math.max(vouched, expired));
       if (through < first) {
+        awaited = host;
         return List.of();
       }
       if (through > host.reportedThrough()) {

@@ -15,6 +15,7 @@ import io.fenceline.raft.time.Interval;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ public final class HostClockPoller {
   private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long PEERS_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long LONGEST_ROUND_TRIP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final HostClockSamples hostClocks;
   private final long clockId;
@@ -82,14 +84,15 @@ public final class HostClockPoller {
     }
   }
 
-  public void answered(String host, ClockAnswer answer, long nowNanos) {
+  /** Returns how long the answer took, unless the question was not this node's. */
+  public OptionalLong answered(String host, ClockAnswer answer, long nowNanos) {
     Interval time = new Interval(answer.getWallMicros(), answer.getWallMicros());
     ClockSample sample = ClockSample.newBuilder().setHost(host).setTime(time.toMoment()).build();
-    add(answer.getQuestion(), List.of(sample), nowNanos);
+    return add(answer.getQuestion(), List.of(sample), nowNanos);
   }
 
-  public void answered(ClockSamples samples, long nowNanos) {
-    add(samples.getQuestion(), samples.getSamplesList(), nowNanos);
+  public OptionalLong answered(ClockSamples samples, long nowNanos) {
+    return add(samples.getQuestion(), samples.getSamplesList(), nowNanos);
   }
 
   public ClockSamples answer(ClockQuestion question, long nowNanos) {
@@ -109,9 +112,12 @@ public final class HostClockPoller {
     }
   }
 
-  private void add(ClockQuestion question, List<ClockSample> heard, long nowNanos) {
-    if (question.getClockId() == clockId) {
-      hostClocks.add(heard, question.getAskedNanos(), nowNanos);
+  private OptionalLong add(ClockQuestion question, List<ClockSample> heard, long nowNanos) {
+    long tookNanos = nowNanos - question.getAskedNanos();
+    if (question.getClockId() != clockId || tookNanos < 0) {
+      return OptionalLong.empty();
     }
+    hostClocks.add(heard, question.getAskedNanos(), nowNanos);
+    return OptionalLong.of(Math.min(tookNanos, LONGEST_ROUND_TRIP_NANOS));
   }
 }

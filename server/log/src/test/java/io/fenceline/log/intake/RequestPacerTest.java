@@ -16,6 +16,7 @@ class RequestPacerTest {
 
   private final RequestPacer pacer = new RequestPacer(0);
   private final List<Integer> released = new ArrayList<>();
+  private long roundNanos = 1_000 * MILLIS;
 
   @ParameterizedTest
   @CsvSource({"4, 1", "40, 2", "200, 10", "10000, 10"})
@@ -29,9 +30,29 @@ class RequestPacerTest {
   }
 
   @Test
+  void quickRoundsShortenTheInterval() {
+    roundNanos = 4 * MILLIS;
+    aStormGoesInOrderAndOnceAnInterval(200, 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 0", "5, 5"})
+  void aRushSharesItsCommitsHoweverFewTheHosts(int eachMillisecond, int mostWaiting) {
+    int waiting = 0;
+    for (int i = 0; i < 300 * eachMillisecond; i++) {
+      pacer.add(SINGLE, () -> released.add(0));
+      if ((i + 1) % eachMillisecond == 0) {
+        pacer.step(1, roundNanos, i / eachMillisecond * MILLIS);
+        waiting = Math.max(waiting, i + 1 - released.size());
+      }
+    }
+    assertThat(waiting).isEqualTo(mostWaiting);
+  }
+
+  @Test
   void aRequestAfterAPauseGoesAtOnce() {
     offer(0, SINGLE, 200);
-    pacer.step(200, 12 * MILLIS);
+    pacer.step(200, roundNanos, 12 * MILLIS);
 
     offer(13, SINGLE, 200);
 
@@ -52,6 +73,6 @@ class RequestPacerTest {
 
   private void offer(int millis, int weight, int hosts) {
     pacer.add(weight, () -> released.add(millis));
-    pacer.step(hosts, millis * MILLIS);
+    pacer.step(hosts, roundNanos, millis * MILLIS);
   }
 }

@@ -25,6 +25,7 @@ import io.fenceline.cli.grants.GrantsCommand;
 import io.fenceline.cli.grants.HoldCommands;
 import io.fenceline.cli.grants.RecoverCommands;
 import io.fenceline.cli.grants.RevokeCommand;
+import io.fenceline.cli.local.DelaysCommand;
 import io.fenceline.cli.local.DownCommand;
 import io.fenceline.cli.local.UpCommand;
 import io.fenceline.cli.security.CredentialCommands;
@@ -64,6 +65,7 @@ public final class Main {
           DemoCommand.class,
           UpCommand.class,
           DownCommand.class,
+          DelaysCommand.class,
           StatusCommand.class,
           GrantCommand.class,
           GrantsCommand.class,

@@ -11,9 +11,9 @@ import java.util.Objects;
 import java.util.Optional;
 
 /**
- * A log node or an agent in the background, whose process id and output lie beside its config file.
+ * A process in the background, whose id and output lie beside its config file.
  *
- * @param command {@code log} or {@code agent}
+ * @param command {@code log}, {@code agent} or {@code delays}
  * @param config a real path, since it identifies the process
  */
 record Daemon(String name, String command, Path config) {

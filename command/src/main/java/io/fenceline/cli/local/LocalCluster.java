@@ -1,5 +1,7 @@
 package io.fenceline.cli.local;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.ServerConfig;
@@ -68,9 +70,13 @@ public final class LocalCluster {
 
   /** Adds a host, whose configuration may be changed until it is started. */
   public AgentConfig addHost(String host) throws IOException {
+    return addHost(host, "");
+  }
+
+  AgentConfig addHost(String host, String site) throws IOException {
     files.issueHost(host);
     linkSharedMemory(host);
-    AgentConfig config = AgentConfig.of(files, host, sharedDirectory(host));
+    AgentConfig config = AgentConfig.of(files, host, sharedDirectory(host), site);
     config.write(AgentConfig.fileOf(files, host));
     return config;
   }
@@ -82,7 +88,7 @@ public final class LocalCluster {
     }
     Map<Daemon, Process> started = new LinkedHashMap<>();
     try {
-      for (Daemon daemon : Stream.concat(nodes().stream(), agents().stream()).toList()) {
+      for (Daemon daemon : Iterables.concat(delays(), nodes(), agents())) {
         if (daemon.process().isEmpty()) {
           started.put(daemon, daemon.start());
         }
@@ -152,7 +158,7 @@ public final class LocalCluster {
 
   /** Stops the agents and then the log nodes, and returns the names of those that were running. */
   public List<String> stop() throws IOException, InterruptedException {
-    return Stream.concat(stop(agents()), stop(nodes())).toList();
+    return Streams.concat(stop(agents()), stop(nodes()), stop(delays())).toList();
   }
 
   private static Stream<String> stop(List<Daemon> daemons)
@@ -203,6 +209,11 @@ public final class LocalCluster {
         .map(ServerConfig::name)
         .map(name -> new Daemon(name, "log", files.configFile(name)))
         .toList();
+  }
+
+  private List<Daemon> delays() {
+    Path config = Delays.fileOf(files);
+    return Files.exists(config) ? List.of(new Daemon("delays", "delays", config)) : List.of();
   }
 
   private List<Daemon> agents() throws IOException {

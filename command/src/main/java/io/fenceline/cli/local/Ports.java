@@ -2,12 +2,16 @@ package io.fenceline.cli.local;
 
 import com.google.common.net.HostAndPort;
 import io.fenceline.api.ClusterFiles;
+import io.fenceline.base.Addresses;
 import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** A log node takes three ports in a row, and nodes on one machine are ten apart. */
+/**
+ * A log node takes three ports in a row, and nodes on one machine are ten apart. With local sites,
+ * the ports between them are for relays.
+ */
 public final class Ports {
   public static final int USUAL = 7401;
 
@@ -32,6 +36,11 @@ public final class Ports {
     return IntStream.range(0, nodes)
         .mapToObj(i -> node("n" + (i + 1), "127.0.0.1", first + i * STRIDE))
         .toList();
+  }
+
+  /** The port of the first or the second relay to one of a node's addresses. */
+  static int relayOf(String address, int which) {
+    return Addresses.parse(address).getPort() + which * PER_NODE;
   }
 
   private static boolean areFree(int nodes, int first) {

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,8 +26,27 @@ public final class UpCommand extends BaseCommand {
   private record Started(
       String cluster, String leader, List<String> api, String profile, String guardDirectory) {}
 
-  @Option(names = "--nodes", paramLabel = "N", description = "3 or 5. Default: ${DEFAULT-VALUE}.")
-  int nodes = 3;
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "3 or 5. Default: 3, or 5 with --sites.")
+  @Nullable Integer nodes;
+
+  @Option(
+      names = "--sites",
+      description = "Spread it over the sites east, central and west, with a host in each.")
+  boolean sites;
+
+  @Option(
+      names = "--round-trips",
+      split = ",",
+      paramLabel = "MS",
+      defaultValue = "25,45,70",
+      description = {
+        "With --sites: east to central, central to west, and west to east.",
+        "Default: ${DEFAULT-VALUE}."
+      })
+  List<Integer> roundTripMillis = List.of();
 
   @Option(
       names = "--port",
@@ -69,15 +90,30 @@ public final class UpCommand extends BaseCommand {
   }
 
   private LocalCluster create() throws IOException {
-    if (nodes != 3 && nodes != 5) {
+    int count = Objects.requireNonNullElse(nodes, sites ? 5 : 3);
+    if (count != 3 && count != 5) {
       throw new IllegalArgumentException("--nodes must be 3 or 5");
     }
-    return LocalCluster.create(directory.path, nodes, firstPort);
+    if (isGiven("--round-trips") && !sites) {
+      throw new IllegalArgumentException("--round-trips needs --sites");
+    }
+    LocalSites layout = new LocalSites(roundTripMillis);
+    LocalCluster cluster = LocalCluster.create(directory.path, count, firstPort);
+    if (sites) {
+      layout.spread(cluster, HOST);
+    }
+    return cluster;
+  }
+
+  private boolean isGiven(String option) {
+    return spec.commandLine().getParseResult().hasMatchedOption(option);
   }
 
   private LocalCluster reopen() throws IOException {
-    var given = spec.commandLine().getParseResult();
-    if (given.hasMatchedOption("--nodes") || given.hasMatchedOption("--port")) {
+    if (Stream.of("--sites", "--round-trips").anyMatch(this::isGiven)) {
+      note(directory.path + " holds a cluster already, whose sites do not change.");
+    }
+    if (isGiven("--nodes") || isGiven("--port")) {
       note(directory.path + " holds a cluster already, which keeps its nodes and ports.");
     }
     return LocalCluster.open(directory.path);

@@ -46,12 +46,23 @@ public final class TcpProxy implements AutoCloseable {
   /** Listens on a loopback port until it is closed or the threads end. */
   public TcpProxy(
       EventLoopGroup threads, NetworkPath outward, NetworkPath inward, InetSocketAddress target) {
-    this(threads, outward, inward, target, ChannelInboundHandlerAdapter::new);
+    this(threads, 0, outward, inward, target);
+  }
+
+  /** The same on a given port. */
+  public TcpProxy(
+      EventLoopGroup threads,
+      int port,
+      NetworkPath outward,
+      NetworkPath inward,
+      InetSocketAddress target) {
+    this(threads, port, outward, inward, target, ChannelInboundHandlerAdapter::new);
   }
 
   /** Each end of each connection gets a filter of its own, which sees what that end sends. */
   TcpProxy(
       EventLoopGroup threads,
+      int port,
       NetworkPath outward,
       NetworkPath inward,
       InetSocketAddress target,
@@ -73,7 +84,7 @@ public final class TcpProxy implements AutoCloseable {
                     accept(caller);
                   }
                 })
-            .bind(InetAddress.getLoopbackAddress(), 0)
+            .bind(InetAddress.getLoopbackAddress(), port)
             .syncUninterruptibly()
             .channel();
     channels.add(listener);

@@ -31,7 +31,9 @@ class LocalSitesIT {
       shell.ok("grant " + GRANT + "bob");
       JsonNode receipt = shell.ok("revoke " + GRANT + "ada").json();
       // Wherever the leader is, a commit and the farthest host take this long.
-      assertThat(Duration.between(time(receipt, "/requested/earliest"), time(receipt, "/completed/latest")))
+      assertThat(
+              Duration.between(
+                  time(receipt, "/requested/earliest"), time(receipt, "/completed/latest")))
           .isGreaterThan(Duration.ofMillis(25 + 45));
 
       for (String home : List.of("nodes/n1", "hosts/local")) {

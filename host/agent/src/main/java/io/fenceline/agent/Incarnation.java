@@ -1,6 +1,7 @@
 package io.fenceline.agent;
 
 import io.fenceline.agent.core.AgentCore;
+import io.fenceline.guard.internal.shm.HostDirectory;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.protocol.pb.FromAgent;
 import io.fenceline.protocol.pb.ToAgent;
@@ -184,7 +185,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     if (drainFirst) {
       core.drain(false);
     }
-    core.stop();
+    core.stop(() -> Standby.isWaitingIn(new HostDirectory(directory)));
     tick();
     return stopped || core.hasStopped();
   }

@@ -85,7 +85,13 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
   /** Stops in order. The next run starts so long after this one has ended. */
   void stopFor(long nanos) {
     downNanos = nanos;
-    input(AgentCore::stop);
+    input(running -> running.stop(() -> false));
+  }
+
+  /** The same beside a waiting standby, which takes so long to serve. */
+  void handOverIn(long nanos) {
+    downNanos = nanos;
+    input(running -> running.stop(() -> true));
   }
 
   /** The same after a drain. */

@@ -125,6 +125,16 @@ class LeavingTest {
   void aLongEffectIsNotAbortedAndTheNextAgentCarriesItOn() {
     scene.world.judge.workMustFlow = true;
     scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS);
+    agent.handOverIn(300 * MILLIS);
+    scene.time.pass(1_100 * MILLIS);
+    assertThat(scene.keepTrying(12 * SECONDS)).containsOnly(Outcome.STARTED);
+    assertThat(agent.program.alive()).isFalse();
+  }
+
+  @Test
+  void soDoesOneThatWasNoStandbyAndJobsWaitOnlyWhileNoneRuns() {
+    scene.world.judge.workMustFlow = true;
+    scene.attempt(scene.worker, scene.job, Effect.Kind.STUBBORN, 20 * SECONDS);
     agent.stopFor(300 * MILLIS);
     scene.time.pass(1_100 * MILLIS);
     assertThat(scene.keepTrying(4_200 * MILLIS)).containsOnly(Outcome.STARTED);

@@ -27,6 +27,7 @@ import io.fenceline.protocol.pb.TablePart;
 import io.fenceline.protocol.pb.ToAgent;
 import io.fenceline.protocol.pb.Unsubscribe;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -293,9 +294,9 @@ public final class AgentCore {
   }
 
   /** Begins an orderly stop. Go on as before until {@link #hasStopped}. */
-  public void stop() {
+  public void stop(BooleanSupplier hasStandby) {
     if (leaving == null) {
-      leaving = new Shutdown(guards, lease.terms(), clock.bootNanos());
+      leaving = new Shutdown(guards, lease.terms(), hasStandby, clock.bootNanos());
     } else if (leaving instanceof Drain drain) {
       drain.mustExit(clock.bootNanos());
     }

@@ -5,6 +5,7 @@ import static io.fenceline.agent.core.Times.NEVER;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import java.util.function.BooleanSupplier;
 
 /**
  * An agent's orderly stop. It recalls the guards' leases, waits until nothing can land, and gives
@@ -14,7 +15,8 @@ import io.fenceline.guard.internal.shm.DamagedFileException;
  * the recall, it leases again and tries once that has ended. It goes on for as long as the host's
  * components are stopping too, and otherwise until a frozen effect would be over. Its last recall
  * is final: nothing more can start, so it leaves with a list of the cells that still have effects
- * open. If it cannot make that list, it stops as it is.
+ * open. If it cannot make that list, it stops as it is. So it does if a standby is waiting, which
+ * serves long before the leases are out: a final recall would only hold up the jobs.
  */
 final class Shutdown implements Leaving {
   /** The longest that one try holds up the host's jobs. */
@@ -38,6 +40,7 @@ final class Shutdown implements Leaving {
   }
 
   private final GuardSet guards;
+  private final BooleanSupplier hasStandby;
   private final long patienceNanos;
   private final long beganNanos;
   private Phase phase = Phase.SERVING;
@@ -45,7 +48,8 @@ final class Shutdown implements Leaving {
   private long inTouchNanos;
   private boolean triedListing;
 
-  Shutdown(GuardSet guards, LeaseTerms terms, long nowNanos) {
+  Shutdown(GuardSet guards, LeaseTerms terms, BooleanSupplier hasStandby, long nowNanos) {
+    this.hasStandby = hasStandby;
     this.guards = guards;
     patienceNanos = terms.fenceWaitNanos() + SPARE_NANOS;
     beganNanos = nowNanos;
@@ -82,7 +86,7 @@ final class Shutdown implements Leaving {
           yield Phase.OVER;
         }
         if (inTouch && nowNanos >= lastTryNanos()) {
-          yield Phase.LISTING;
+          yield hasStandby.getAsBoolean() ? Phase.OVER : Phase.LISTING;
         }
         yield inTouch && guards.areDrained() ? Phase.DRAINING : Phase.SERVING;
       }

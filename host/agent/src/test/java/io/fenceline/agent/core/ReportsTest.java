@@ -481,7 +481,7 @@ class ReportsTest extends OnMemoryHost {
   void agentThatStopsDuringALongEffectHoldsNoOtherGrantsReceipt() throws Exception {
     Component component = enrolled();
     try (Permit _ = component.begin(1)) {
-      agent.stop();
+      agent.stop(() -> false);
       for (int millis = 0; millis < 30_000 && !agent.hasStopped(); millis++) {
         run(1);
       }
@@ -502,7 +502,7 @@ class ReportsTest extends OnMemoryHost {
     guardsRevision = 1;
     Component component = enrolled();
     try (Permit _ = component.begin(1)) {
-      agent.stop();
+      agent.stop(() -> false);
       run(6_000);
       assertThat(agent.hasStopped()).isTrue();
       assertThat(component.receipt(log.revoke(2))).isEqualTo(PENDING);

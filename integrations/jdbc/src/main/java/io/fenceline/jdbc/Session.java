@@ -258,6 +258,12 @@ final class Session implements AutoCloseable {
           PSQLState.IN_FAILED_SQL_TRANSACTION.getState(),
           null);
     }
+    String fence = source.scope.fence();
+    if (fence != null
+        && driver.getTransactionState() == TransactionState.OPEN
+        && source.catalog.listing(driver).isInstalled()) {
+      DriverStatement.send(driver, fence).orThrow();
+    }
     // Set before the look at the effects: an abort either is seen there, or sends no cancel.
     committing = true;
     if (isIdle() || !transaction.hasTickets()) {

@@ -47,6 +47,14 @@ public interface TicketScope {
   /** Is asked after a transaction's last statement, and throws if the work may not commit. */
   default void beforeCommit() throws Refused {}
 
+  /**
+   * A query that fails unless the work may commit what it has written, or null. It runs in the
+   * transaction after the last statement, and may wait for a lock. Its text seldom changes.
+   */
+  default @Nullable String fence() {
+    return null;
+  }
+
   /** Learns of a refusal, which an ORM may swallow or report as something else. */
   default void refused(Refused why) {}
 

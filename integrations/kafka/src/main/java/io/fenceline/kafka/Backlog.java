@@ -112,6 +112,9 @@ final class Backlog {
 
   private boolean isReplaying;
 
+  /** Whether no record can be judged now. */
+  private boolean isBlind;
+
   /** When {@link #isReplaying} last changed. */
   private long changedAtNanos;
 
@@ -136,6 +139,31 @@ final class Backlog {
     apps.or(earlier.apps());
     summary = earlier.from(unread);
     isInUse = true;
+  }
+
+  /** Whether it has yet to read some of what an earlier owner has passed. */
+  boolean isInheriting() {
+    return inherited != null;
+  }
+
+  /** Whether an earlier owner has passed this offset, and kept no job there. */
+  boolean wasNotKept(long offset) {
+    return inherited != null && offset >= unread && !inherited.mayNameJobAt(offset);
+  }
+
+  /** The earlier owner's word no longer counts, so every job from this offset on runs. */
+  void disinheritFrom(long offset) {
+    inherited = null;
+    seen = Math.min(seen, offset);
+    done = Math.min(done, seen);
+  }
+
+  void setBlind(boolean isSo) {
+    isBlind = isSo;
+  }
+
+  private boolean mustWait(boolean isFull) {
+    return isBlind || (isFull && !lanes.isEmpty());
   }
 
   boolean isInUse() {
@@ -192,7 +220,7 @@ final class Backlog {
     List<QueuedJob> giving = new ArrayList<>(jobs.size());
     for (int i = 0; i < jobs.size(); i++) {
       QueuedJob job = jobs.get(i);
-      if (job.offset() >= edge() && (cursor > edge() || (isFull && !lanes.isEmpty()))) {
+      if (job.offset() >= edge() && (cursor > edge() || mustWait(isFull))) {
         cursor = job.offset() + 1;
       } else if (admit(job)) {
         admitted.set(i);
@@ -209,7 +237,13 @@ final class Backlog {
   private boolean admit(QueuedJob job) {
     long offset = job.offset();
     Lane lane = laneOf(job);
-    boolean isInherited = inherited != null && offset >= unread && inherited.claims(job);
+    if (inherited != null && offset >= unread && job.aside() == SetAside.Verdict.MENDED) {
+      disinheritFrom(offset);
+    }
+    boolean isInherited =
+        inherited != null
+            && offset >= unread
+            && (job.aside() != SetAside.Verdict.NO || inherited.claims(job));
     boolean isNew = offset >= seen;
     advanceTo(offset + 1);
     if (lane == null && !isInherited && !isNew) {
@@ -327,8 +361,11 @@ final class Backlog {
     } else if (!anyRefused && !isReplaying && lent.isEmpty()) {
       retryNanos = 0;
     }
-    boolean mustWait = isFull && !lanes.isEmpty();
-    cursor = isReplaying ? target : mustWait ? Math.max(cursor, edge()) : edge();
+    if (inherited != null) {
+      unread = inherited.skipFrom(unread);
+      dropInheritedIfRead();
+    }
+    cursor = isReplaying ? target : mustWait(isFull) ? Math.max(cursor, edge()) : edge();
     return cursor;
   }
 

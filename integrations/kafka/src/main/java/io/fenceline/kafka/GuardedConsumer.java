@@ -74,9 +74,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private final Map<TopicPartition, Long> resumeAt = new HashMap<>();
 
   private final Map<TopicPartition, Long> rewinds = new HashMap<>();
-  private final Map<TopicPartition, SetAside> setAside = new HashMap<>();
+
   private final ClosedRecords closed = new ClosedRecords(/* waitsAtDamage= */ false);
-  private final Places places;
+
   private final Refetches refetches = new Refetches();
 
   /** Whether the rest of the poll in progress is to be fetched again. */
@@ -84,9 +84,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
 
   /** Ends the poll in progress, if that has set a partition's first record aside. */
   private SetAside.@Nullable Unhandled firstSetAside;
-
-  /** The cluster of the last job that was finished with, or 0. */
-  private int cluster;
 
   /** Gives jobs to a destination that checks them, such as {@code GuardedTable.putAll}. */
   @FunctionalInterface
@@ -116,14 +113,14 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     startsAtEarliest = "earliest".equals(settings.get(AUTO_OFFSET_RESET_CONFIG));
     this.guard = guard;
     this.skipped = skipped;
-    places = new Places(settings);
+
     settings.put(INTERCEPTOR_CLASSES_CONFIG, Screening.interceptorsIn(settings));
     Consumer<K, V> plain =
         new KafkaConsumer<>(
             settings,
             new Decrypting<>(guard, settings, keys, true, Set.of()).complete(settings),
             new Decrypting<>(guard, settings, values, false, Set.of()).complete(settings));
-    kept = new KeptJobs<>(guard, plain, places, this::beforeSetAside);
+    kept = new KeptJobs<>(guard, plain, settings, record -> false);
     consumer = kept.consumer();
     consumer.subscribe(topics, new Reassignment());
   }
@@ -182,34 +179,20 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       partitions.forEach(resumeAt::remove);
-      partitions.forEach(setAside::remove);
     }
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-      if (partitions.isEmpty()) {
+      if (partitions.isEmpty() || startsAtEarliest) {
         return;
       }
       var committed = consumer.committed(Set.copyOf(partitions));
       for (TopicPartition partition : partitions) {
-        OffsetAndMetadata offset = committed.get(partition);
-        if (offset != null) {
-          takeOverSetAside(partition, offset);
-        } else if (!startsAtEarliest) {
+        if (committed.get(partition) == null) {
           // Or the next owner would start at a later end, past the jobs that came during a pause.
           resumeAt.put(partition, consumer.position(partition));
           consumer.commitAsync(offsets(), null);
         }
-      }
-    }
-
-    private void takeOverSetAside(TopicPartition partition, OffsetAndMetadata committed) {
-      if (SetAside.isNotedIn(committed)) {
-        long end = consumer.endOffsets(Set.of(partition)).getOrDefault(partition, 0L);
-        setAside.put(partition, SetAside.of(committed, places.of(partition), end));
-        // Retention may have removed the record, and Kafka would then reset the position.
-        long earliest = consumer.beginningOffsets(Set.of(partition)).getOrDefault(partition, 0L);
-        consumer.seek(partition, Math.max(earliest, committed.offset()));
       }
     }
   }
@@ -218,20 +201,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     resumeAt.forEach((partition, offset) -> offsets.put(partition, new OffsetAndMetadata(offset)));
     return offsets;
-  }
-
-  /**
-   * The metadata has room for one of the two, so a set-aside record vouches up to the kept jobs.
-   */
-  private OffsetAndMetadata beforeSetAside(TopicPartition partition, OffsetAndMetadata offset) {
-    SetAside aside = setAside.get(partition);
-    OffsetAndMetadata earlier = aside == null ? offset : aside.commit(offset.offset(), cluster);
-    return SetAside.isNotedIn(earlier) ? earlier : offset;
-  }
-
-  private boolean isFinished(ConsumerRecord<K, V> record) throws InterruptedException {
-    SetAside aside = setAside.isEmpty() ? null : setAside.get(partitionOf(record));
-    return aside != null && aside.isFinished(guard, record);
   }
 
   private <X extends Exception> int step(Duration timeout, Advance<X> advance)
@@ -246,7 +215,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     polled.forEach(records::add);
     try {
       resumeIfLeased();
-      dropFinished(polled);
+
       while (finished < records.size() && !refetching && firstSetAside == null) {
         advance.run();
       }
@@ -261,30 +230,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     return finished;
   }
 
-  /** Call it after the fetch, since the topic may be made again with no new assignment. */
-  private void confirmPlace(ConsumerRecord<K, V> first) {
-    SetAside aside = setAside.get(partitionOf(first));
-    if (aside != null && aside.vouchesFor(first.offset())) {
-      aside.foundAt(places.of(partitionOf(first)));
-    }
-  }
-
-  private void dropFinished(ConsumerRecords<K, V> polled) throws InterruptedException {
-    if (!setAside.isEmpty()) {
-      for (TopicPartition partition : polled.partitions()) {
-        polled.records(partition).stream().findFirst().ifPresent(this::confirmPlace);
-      }
-      List<ConsumerRecord<K, V>> left = new ArrayList<>();
-      for (ConsumerRecord<K, V> record : records) {
-        if (!isFinished(record)) {
-          left.add(record);
-        }
-      }
-      records.clear();
-      records.addAll(left);
-    }
-  }
-
   /** The exception comes once, even to a program that it ends and that is then started again. */
   private void commit() {
     SetAside.Unhandled first = firstSetAside;
@@ -297,20 +242,20 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   }
 
   /** Kafka hands out all earlier records first, and then fails each poll at this one. */
-  private void passOver(RecordDeserializationException garbled) throws InterruptedException {
+  private void passOver(RecordDeserializationException garbled) {
     TopicPartition partition = garbled.topicPartition();
     var record =
         new ConsumerRecord<K, V>(
             partition.topic(), partition.partition(), garbled.offset(), null, null);
     garbled.headers().forEach(record.headers()::add);
-    confirmPlace(record);
+
     if (garbled.getCause() instanceof Decrypting.Closed damaged) {
       reportNoTicket(
           record, new IllegalArgumentException(damaged.getMessage(), damaged.getCause()));
-    } else if (Jobs.isDeletion(record) || !isFinished(record)) {
+    } else if (Jobs.isDeletion(record) || !kept.wasFinished(record)) {
       reportGarbled(record);
     }
-    rewinds.put(partition, record.offset() + 1);
+    kept.stepOver(record);
     resumeAt.put(partition, record.offset() + 1);
     commit();
   }
@@ -332,7 +277,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     } else {
       skipped.unreadable(record, unreadable);
     }
-    cluster = (int) tickets.get(0).cluster();
   }
 
   private ConsumerRecords<K, V> fetch(Duration timeout) {
@@ -381,7 +325,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
         if (refetching) {
           return;
         }
-        cluster = (int) job.tickets().get(0).cluster();
       }
     } finally {
       RUNNING.remove();
@@ -468,7 +411,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     while (true) {
       try {
         this.<X>runBatch(jobs, handler, attempts);
-        cluster = (int) jobs.get(0).tickets().get(0).cluster();
         return;
       } catch (Exception failure) {
         Refused refused = Refused.find(failure);
@@ -566,13 +508,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       skipped.unreadable(record, cause);
     } catch (SetAside.Unhandled unhandled) {
       LOG.log(System.Logger.Level.ERROR, unhandled.getMessage() + "; it is set aside");
-      SetAside aside = setAside.get(partitionOf(record));
-      if (aside == null) {
-        aside = new SetAside(places.of(partitionOf(record)));
-        setAside.put(partitionOf(record), aside);
+      if (kept.setAside(record)) {
         firstSetAside = unhandled;
       }
-      aside.add(record.offset());
     }
   }
 
@@ -583,12 +521,7 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     for (TopicPartition partition : polled.partitions()) {
       List<ConsumerRecord<K, V>> fetched = polled.records(partition);
       if (!fetched.isEmpty()) {
-        long next = fetched.get(fetched.size() - 1).offset() + 1;
-        resumeAt.put(partition, next);
-        SetAside aside = setAside.get(partition);
-        if (aside != null && aside.skipFrom(next) > next) {
-          rewinds.putIfAbsent(partition, aside.skipFrom(next));
-        }
+        resumeAt.put(partition, fetched.get(fetched.size() - 1).offset() + 1);
       }
     }
     resumeAt.putAll(rewinds);

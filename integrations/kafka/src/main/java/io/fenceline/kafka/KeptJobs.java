@@ -15,7 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * those of other keys run. Only the consumer's thread uses it.
  *
  * <p>The owner polls, seeks and commits through {@link #consumer}, as if a job that it keeps were
- * finished. The group's offset stays at the first kept job, and a later poll returns it again.
+ * finished. The group's offset stays at the first kept job, and a later poll returns it again. It
+ * also stays at a record that is {@linkplain #setAside set aside}.
  *
  * @param <K> the key's type
  * @param <V> the value's type
@@ -53,7 +55,8 @@ public final class KeptJobs<K, V> {
   private final Guard guard;
   private final Consumer<K, V> consumer;
   private final Places places;
-  private final BiFunction<TopicPartition, OffsetAndMetadata, OffsetAndMetadata> lastWord;
+  private final Predicate<ConsumerRecord<?, ?>> needsNoTicket;
+  private final Map<TopicPartition, SetAside> asides = new HashMap<>();
   private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
   private final Map<TopicPartition, UUID> knownPlaces = new HashMap<>();
 
@@ -67,25 +70,24 @@ public final class KeptJobs<K, V> {
 
   private boolean isFull;
 
+  /** The cluster of the last job that a leased guard could judge, or 0. */
+  private int cluster;
+
   /**
    * Stands before a consumer that has no partition yet, and commits nothing by itself.
    *
    * @param settings the consumer's
+   * @param needsNoTicket whether the owner runs a record even if it has none
    */
-  public KeptJobs(Guard guard, Consumer<K, V> consumer, Map<String, Object> settings) {
-    this(guard, consumer, new Places(settings), (partition, offset) -> offset);
-  }
-
-  /** The last word may put an earlier offset in place of each that is committed. */
-  KeptJobs(
+  public KeptJobs(
       Guard guard,
       Consumer<K, V> consumer,
-      Places places,
-      BiFunction<TopicPartition, OffsetAndMetadata, OffsetAndMetadata> lastWord) {
+      Map<String, Object> settings,
+      Predicate<ConsumerRecord<?, ?>> needsNoTicket) {
     this.guard = guard;
     this.consumer = consumer;
-    this.places = places;
-    this.lastWord = lastWord;
+    this.needsNoTicket = needsNoTicket;
+    places = new Places(settings);
   }
 
   /** How many keys have a kept job, in all consumers of this process. */
@@ -124,6 +126,24 @@ public final class KeptJobs<K, V> {
     return isKept;
   }
 
+  /**
+   * Leaves a record that has no usable ticket to its partition's next owner. Its key goes on.
+   *
+   * @return whether it is the first in its partition, of this owner and those before it
+   */
+  public boolean setAside(ConsumerRecord<?, ?> record) {
+    boolean isFirst = !asides.containsKey(partitionOf(record));
+    asides.computeIfAbsent(partitionOf(record), first -> new SetAside()).add(record);
+    return isFirst;
+  }
+
+  /** Names these partitions of the consumer's, as each member of its group does and no other. */
+  public Map<TopicPartition, UUID> placesOf(Collection<TopicPartition> partitions) {
+    try (places) {
+      return partitions.stream().collect(Collectors.toMap(each -> each, this::placeOf));
+    }
+  }
+
   /** For an owner that wants its jobs from this offset on again, wherever the consumer is now. */
   public void takeBack(TopicPartition partition, long offset) {
     backlogOf(partition).takeBack(offset);
@@ -146,6 +166,24 @@ public final class KeptJobs<K, V> {
     return lanes > 0;
   }
 
+  /** Whether an earlier owner has finished with a record that failed the last poll. */
+  boolean wasFinished(ConsumerRecord<?, ?> garbled) {
+    TopicPartition partition = partitionOf(garbled);
+    confirmPlace(partition, garbled.offset());
+    SetAside aside = inheritedAside(partition);
+    return aside != null
+        && backlogOf(partition).wasNotKept(garbled.offset())
+        && aside.judge(guard, garbled, false) == SetAside.Verdict.NO;
+  }
+
+  /** Goes on behind a record that failed the last poll. An owner's seek could repeat jobs. */
+  void stepOver(ConsumerRecord<?, ?> garbled) {
+    Backlog backlog = backlogOf(partitionOf(garbled));
+    backlog.foundAt(garbled.offset());
+    consumer.seek(partitionOf(garbled), garbled.offset() + 1);
+    backlog.foundAt(garbled.offset() + 1);
+  }
+
   ConsumerRecords<K, V> poll(Duration timeout) {
     boolean isInUse = backlogs.values().stream().anyMatch(Backlog::isInUse);
     if (isInUse && System.nanoTime() - nextPlanNanos >= 0) {
@@ -159,8 +197,39 @@ public final class KeptJobs<K, V> {
     }
   }
 
-  private BitSet admit(TopicPartition partition, List<QueuedJob> jobs) {
+  private BitSet admit(
+      TopicPartition partition,
+      List<? extends ConsumerRecord<?, ?>> records,
+      List<QueuedJob> jobs) {
+    boolean hasLease = guard.hasLease();
+    int found = 0;
+    for (int i = records.size() - 1; hasLease && found == 0 && i >= 0; i--) {
+      found = SetAside.clusterOf(guard, records.get(i));
+    }
+    cluster = found == 0 ? cluster : found;
+    confirmPlace(partition, records.get(0).offset());
+    SetAside aside = inheritedAside(partition);
+    for (int i = 0; aside != null && hasLease && i < jobs.size(); i++) {
+      ConsumerRecord<?, ?> record = records.get(i);
+      jobs.set(i, jobs.get(i).judged(aside.judge(guard, record, needsNoTicket.test(record))));
+    }
+    backlogOf(partition).setBlind(aside != null && !hasLease);
     return backlogOf(partition).admit(jobs, isFull);
+  }
+
+  /** Null once the consumer has read all that an earlier owner may have set aside. */
+  private @Nullable SetAside inheritedAside(TopicPartition partition) {
+    return backlogOf(partition).isInheriting() ? asides.get(partition) : null;
+  }
+
+  /** Call it after the fetch, since the topic may be made again with no new assignment. */
+  private void confirmPlace(TopicPartition partition, long fetchedFrom) {
+    if (inheritedAside(partition) != null) {
+      UUID now = places.of(partition);
+      if (!now.equals(knownPlaces.put(partition, now))) {
+        backlogOf(partition).disinheritFrom(fetchedFrom);
+      }
+    }
   }
 
   void ownerSeeks(TopicPartition partition, long offset) {
@@ -174,7 +243,7 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogOf(partition);
       backlog.finish(offset.offset());
       if (!backlog.isInUse()) {
-        allowed.put(partition, lastWord.apply(partition, offset));
+        allowed.put(partition, beforeSetAside(partition, offset));
       } else if (backlog.hasPosition()) {
         allowed.put(partition, commitOf(partition, backlog));
       }
@@ -183,7 +252,12 @@ public final class KeptJobs<K, V> {
   }
 
   private OffsetAndMetadata commitOf(TopicPartition partition, Backlog backlog) {
-    return lastWord.apply(partition, backlog.commit(() -> placeOf(partition)));
+    return beforeSetAside(partition, backlog.commit(() -> placeOf(partition)));
+  }
+
+  private OffsetAndMetadata beforeSetAside(TopicPartition partition, OffsetAndMetadata offset) {
+    SetAside aside = asides.get(partition);
+    return aside == null ? offset : aside.before(offset, cluster, () -> placeOf(partition));
   }
 
   /** If the brokers do not answer, every job behind the group's offset runs. */
@@ -200,7 +274,7 @@ public final class KeptJobs<K, V> {
   private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
     if (committed == null) {
       return;
-    } else if (!KeptSummary.isIn(committed)) {
+    } else if (!KeptSummary.isIn(committed) && !SetAside.isNotedIn(committed)) {
       backlogOf(partition).foundAt(committed.offset());
       return;
     }
@@ -208,6 +282,11 @@ public final class KeptJobs<K, V> {
     consumer.seek(partition, start);
     long end = consumer.endOffsets(Set.of(partition)).getOrDefault(partition, 0L);
     KeptSummary summary = KeptSummary.parse(committed, placeOf(partition), end);
+    if (SetAside.isNotedIn(committed)) {
+      SetAside aside = SetAside.of(committed, placeOf(partition), end);
+      asides.put(partition, aside);
+      summary = KeptSummary.behind(aside, committed.offset(), placeOf(partition), end);
+    }
     if (summary != null) {
       backlogOf(partition).inherit(summary);
       backlogOf(partition).foundAt(start);
@@ -218,7 +297,7 @@ public final class KeptJobs<K, V> {
     for (TopicPartition partition : partitions) {
       Backlog backlog = backlogs.remove(partition);
       knownPlaces.remove(partition);
-      if (backlog != null && backlog.isInUse()) {
+      if (asides.remove(partition) != null || (backlog != null && backlog.isInUse())) {
         leftUnfinished.add(partition);
       }
     }
@@ -262,6 +341,7 @@ public final class KeptJobs<K, V> {
     long position = backlog.followOwner();
     // A guard with no table knows of no hold.
     boolean hasLease = guard.hasLease();
+    backlog.setBlind(inheritedAside(partition) != null && !hasLease);
     long startNanos = System.nanoTime();
     long target =
         backlog.plan(

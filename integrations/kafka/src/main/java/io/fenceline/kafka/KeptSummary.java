@@ -42,11 +42,13 @@ final class KeptSummary {
   private @Nullable BitSet filter;
   private long first = Long.MAX_VALUE;
 
-  /** These three are only for a summary that was read. */
+  /** These five are only for a summary that was read. */
   private long end;
 
   private final BitSet apps = new BitSet();
   private final Set<Long> claimed = new HashSet<>();
+  private long lastAside = -1;
+  private long firstKept;
 
   static boolean isIn(OffsetAndMetadata committed) {
     return committed.metadata().startsWith(PREFIX);
@@ -73,7 +75,37 @@ final class KeptSummary {
     } catch (IllegalArgumentException | BufferUnderflowException damaged) {
       return null;
     }
+    read.firstKept =
+        read.filter != null
+            ? read.first
+            : read.listed.values().stream().reduce(read.end, Math::min);
     return read.first < read.end && read.end <= endOfLog ? read : null;
+  }
+
+  /** As {@link #parse}, for a commit of this offset that notes set-aside records. */
+  static @Nullable KeptSummary behind(SetAside aside, long offset, UUID place, long endOfLog) {
+    OffsetAndMetadata rest = aside.rest();
+    if (rest == null) {
+      return null;
+    }
+    KeptSummary read = parse(rest, place, endOfLog);
+    if (read == null) {
+      read = new KeptSummary();
+      read.end = rest.offset();
+      read.firstKept = read.end;
+    }
+    read.first = offset;
+    read.lastAside = aside.earlierLast();
+    return offset < read.end ? read : null;
+  }
+
+  /** Where to go on from this offset, past a stretch that holds only finished jobs. */
+  long skipFrom(long offset) {
+    return offset > lastAside ? Math.max(offset, firstKept) : offset;
+  }
+
+  boolean mayNameJobAt(long offset) {
+    return offset >= firstKept;
   }
 
   /** The metadata for a commit of {@link #first}, when all else before the end is finished. */
@@ -139,7 +171,7 @@ final class KeptSummary {
    * later ones of its lane, so those are named too.
    */
   boolean claims(QueuedJob job) {
-    if (job.offset() >= end || !hasLaneOf(job)) {
+    if (job.offset() >= end || job.offset() < firstKept || !hasLaneOf(job)) {
       return false;
     }
     boolean isNamed = apps.get(job.apps()) || claimed.contains(job.lane());

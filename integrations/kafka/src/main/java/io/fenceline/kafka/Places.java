@@ -24,7 +24,7 @@ final class Places implements AutoCloseable {
 
   private final Map<String, Object> settings;
 
-  /** Most consumers never set a record aside, and need none. */
+  /** It is seldom needed, and is made again after {@link #close}. */
   private @Nullable Admin admin;
 
   Places(Map<String, Object> settings) {
@@ -66,6 +66,7 @@ final class Places implements AutoCloseable {
   public void close() {
     if (admin != null) {
       admin.close(Duration.ZERO);
+      admin = null;
     }
   }
 }

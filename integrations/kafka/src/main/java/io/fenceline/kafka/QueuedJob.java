@@ -18,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * @param lane a hash of its key's bytes, or of its tickets if it has no key
  * @param closedBy the ticket whose hold kept it from being decrypted, if any
  */
-record QueuedJob(long offset, long lane, @Nullable Header tickets, @Nullable Ticket closedBy) {
+record QueuedJob(
+    long offset,
+    long lane,
+    @Nullable Header tickets,
+    @Nullable Ticket closedBy,
+    SetAside.Verdict aside) {
   /** The lane of every record whose key's bytes are not known. */
   static final long ANY_LANE = 0;
 
@@ -27,6 +32,14 @@ record QueuedJob(long offset, long lane, @Nullable Header tickets, @Nullable Tic
 
   /** An odd number, which spreads keys that differ little. */
   private static final long SPREAD = 0x9E3779B97F4A7C15L;
+
+  QueuedJob(long offset, long lane, @Nullable Header tickets, @Nullable Ticket closedBy) {
+    this(offset, lane, tickets, closedBy, SetAside.Verdict.NO);
+  }
+
+  QueuedJob judged(SetAside.Verdict verdict) {
+    return new QueuedJob(offset, lane, tickets, closedBy, verdict);
+  }
 
   /** The key's lane is null unless its deserializer was watched. */
   static QueuedJob of(ConsumerRecord<?, ?> record, @Nullable Long ofKey) {

@@ -11,7 +11,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -34,7 +33,15 @@ import org.jspecify.annotations.Nullable;
 public final class Screening {
   private static final ThreadLocal<@Nullable Screening> UNDER_WAY = new ThreadLocal<>();
 
-  private final BiFunction<TopicPartition, List<QueuedJob>, BitSet> admit;
+  /** Chooses the indexes of those of a partition's records that the owner is given. */
+  interface Admission {
+    BitSet apply(
+        TopicPartition partition,
+        List<? extends ConsumerRecord<?, ?>> records,
+        List<QueuedJob> jobs);
+  }
+
+  private final Admission admit;
 
   /** A deserializer is told no offset, but it is given the record's own headers. */
   private final IdentityHashMap<Headers, Long> lanes = new IdentityHashMap<>();
@@ -60,7 +67,7 @@ public final class Screening {
     public void close() {}
   }
 
-  Screening(BiFunction<TopicPartition, List<QueuedJob>, BitSet> admit) {
+  Screening(Admission admit) {
     this.admit = admit;
   }
 
@@ -138,7 +145,8 @@ public final class Screening {
       List<QueuedJob> jobs = new ArrayList<>(records.size());
       records.forEach(record -> jobs.add(QueuedJob.of(record, lanes.get(record.headers()))));
       if (!jobs.isEmpty()) {
-        admit.apply(partition, jobs).stream().forEach(index -> admitted.add(records.get(index)));
+        admit.apply(partition, records, jobs).stream()
+            .forEach(index -> admitted.add(records.get(index)));
       }
     }
     isDone = true;

@@ -1,19 +1,26 @@
 package io.fenceline.kafka;
 
+import io.fenceline.base.Ticket;
+import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
-import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.header.Header;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of one partition that have no usable ticket, and that nobody has dealt with.
  *
- * <p>The group's offset stays at the first of them, so none is dropped. The offset's metadata says
- * how far the jobs behind it have run, so that the next owner offers those records again and runs
- * no job twice.
+ * <p>The group's offset stays at the first of them, so none is dropped. The offset's metadata names
+ * the last, and the cluster whose jobs between them were not set aside. It also holds the commit
+ * that would have been made without them, with any {@link KeptSummary}. So the next owner is
+ * offered those records again, and runs no job twice.
  *
  * <p>Mirrors and tools copy metadata to where its offsets mean other records. So it names its
  * {@linkplain Places place} and the offset that it was committed with, and anywhere else it vouches
@@ -27,27 +34,38 @@ final class SetAside {
     }
   }
 
+  /** Whether an earlier owner may have set a record aside. */
+  enum Verdict {
+    NO,
+    STILL_UNUSABLE,
+    /** This owner can run it, which would undo the later jobs, so all of those run again. */
+    MENDED
+  }
+
   private static final String PREFIX = "fenceline-set-aside ";
   private static final Pattern METADATA =
-      Pattern.compile(PREFIX + "v2 (\\S+) (\\d{1,18}) (\\d{1,18}) (-?\\d{1,10})");
+      Pattern.compile(PREFIX + "v[23] (\\S+) (\\d{1,18}) (\\d{1,18}) (-?\\d{1,10})(?: (.+))?");
 
-  /** Where the offsets below count. */
-  private UUID place;
+  private static final long NEVER = Long.MAX_VALUE;
 
-  /** The first that this owner has set aside, or -1. */
-  private long first = -1;
+  /** The first and the last that this owner has set aside. */
+  private long first = NEVER;
 
-  /** The last that any owner has. */
-  private long last;
+  private long last = -1;
 
-  /** Earlier owners have run or skipped all jobs of {@link #ranUnder} before this offset. */
-  private long ranUpTo;
+  /** The last that earlier owners have. */
+  private long earlierLast = -1;
 
+  /** Earlier owners have set aside no job of this cluster. */
   private int ranUnder;
 
-  SetAside(UUID place) {
-    this.place = place;
-  }
+  /** What the last of them would have committed without those records, or null if not known. */
+  private @Nullable OffsetAndMetadata rest;
+
+  /**
+   * The first job of {@link #ranUnder} that this owner has set aside, and that may not have run.
+   */
+  private long firstDisputed = NEVER;
 
   /** Whether the consumer that committed this had set a record aside, here or elsewhere. */
   static boolean isNotedIn(OffsetAndMetadata committed) {
@@ -56,75 +74,98 @@ final class SetAside {
 
   /** What an earlier owner's commit proves about the partition at that place, with that end. */
   static SetAside of(OffsetAndMetadata committed, UUID place, long end) {
-    var aside = new SetAside(place);
+    var aside = new SetAside();
     Matcher fields = METADATA.matcher(committed.metadata());
     if (fields.matches()
         && fields.group(1).equals(place + "@" + committed.offset())
         && Long.parseLong(fields.group(3)) <= end) {
-      aside.last = Long.parseLong(fields.group(2));
-      aside.ranUpTo = Long.parseLong(fields.group(3));
+      aside.earlierLast = Long.parseLong(fields.group(2));
       aside.ranUnder = (int) Long.parseLong(fields.group(4));
+      aside.rest = new OffsetAndMetadata(Long.parseLong(fields.group(3)), fields.group(5));
     }
     return aside;
   }
 
-  /** Whether a job at this offset may be skipped on an earlier owner's word. */
-  boolean vouchesFor(long offset) {
-    return offset < ranUpTo;
+  /** The cluster of a job that the guard can judge, or 0. */
+  static int clusterOf(Guard guard, ConsumerRecord<?, ?> record) {
+    List<Ticket> tickets = ticketsOf(record);
+    return tickets.isEmpty() || tickets.stream().anyMatch(guard::isForeign)
+        ? 0
+        : (int) tickets.get(0).cluster();
   }
 
-  /** Takes the partition's place as it is now. If that is a new one, no job there has run. */
-  void foundAt(UUID now) {
-    if (!now.equals(place)) {
-      place = now;
-      ranUpTo = 0;
-    }
-  }
-
-  void add(long offset) {
-    first = first < 0 ? offset : Math.min(first, offset);
-    last = Math.max(last, offset);
-  }
-
-  /** Whether an earlier owner has run this job, or passed on this deletion marker. */
-  boolean isFinished(Guard guard, ConsumerRecord<?, ?> record) throws InterruptedException {
-    if (!vouchesFor(record.offset())) {
-      return false;
-    }
+  private static List<Ticket> ticketsOf(ConsumerRecord<?, ?> record) {
+    Header header = record.headers().lastHeader(Tickets.HEADER);
     try {
-      if (Jobs.ticketsIn(guard, record.headers()).get(0).isOf(ranUnder)) {
-        return true;
-      }
-    } catch (IllegalArgumentException noJob) {
-      return Jobs.isDeletion(record);
+      return header == null
+              || header.value() == null
+              || record.headers().lastHeader(EncryptedRecords.HEADER) != null
+          ? List.of()
+          : Jobs.marked(Ticketed.of(Tickets.parse(header.value()), true), record.headers())
+              .tickets();
+    } catch (IllegalArgumentException damaged) {
+      return List.of();
     }
-    // A guard that has never had a lease does not know its cluster.
-    if (guard.awaitLease(Duration.ZERO)) {
-      // The earlier owner belonged to another cluster, so everything runs from here.
-      ranUpTo = 0;
-    }
-    return false;
   }
 
-  /** Where to go on from this offset, past a stretch that holds only finished jobs. */
-  long skipFrom(long offset) {
-    return offset > last ? Math.max(offset, ranUpTo) : offset;
+  @Nullable OffsetAndMetadata rest() {
+    return rest;
+  }
+
+  long earlierLast() {
+    return earlierLast;
+  }
+
+  void add(ConsumerRecord<?, ?> record) {
+    long offset = record.offset();
+    first = Math.min(first, offset);
+    last = Math.max(last, offset);
+    if (rest != null
+        && offset >= rest.offset()
+        && ticketsOf(record).stream().anyMatch(ticket -> ticket.isOf(ranUnder))) {
+      firstDisputed = Math.min(firstDisputed, offset);
+    }
+  }
+
+  /** The guard needs a lease, without which it may not know its cluster. */
+  Verdict judge(Guard guard, ConsumerRecord<?, ?> record, boolean needsNoTicket) {
+    if (record.offset() > earlierLast || Jobs.isDeletion(record)) {
+      return Verdict.NO;
+    }
+    int cluster = clusterOf(guard, record);
+    if (cluster != 0 && cluster == ranUnder) {
+      return Verdict.NO;
+    }
+    return cluster != 0 || needsNoTicket ? Verdict.MENDED : Verdict.STILL_UNUSABLE;
   }
 
   /**
-   * What to commit when all before the offset is finished or set aside.
+   * What to commit in place of an offset before which all is finished or set aside.
    *
-   * @param cluster that of the jobs which this consumer has finished, or 0 before the first
+   * @param cluster that of the last job which this consumer could judge, or 0 before the first
    */
-  OffsetAndMetadata commit(long offset, int cluster) {
-    if (first < 0 && offset >= ranUpTo) {
-      return new OffsetAndMetadata(offset);
+  OffsetAndMetadata before(OffsetAndMetadata wanted, int cluster, Supplier<UUID> place) {
+    long offset = Math.min(first, wanted.offset());
+    if (first == NEVER && offset > earlierLast) {
+      return wanted;
     }
-    // A consumer that has finished no job may be another cluster's, and can vouch for none.
-    boolean gotFurther = cluster != 0 && offset > ranUpTo;
-    String ran = gotFurther ? offset + " " + cluster : ranUpTo + " " + ranUnder;
-    long kept = first < 0 ? offset : Math.min(first, offset);
+    int vouched = cluster == 0 || wanted.offset() <= earlierLast ? ranUnder : cluster;
+    // This consumer may be another cluster's, and then cannot say that those jobs have run.
+    OffsetAndMetadata told =
+        vouched == cluster || firstDisputed == NEVER
+            ? wanted
+            : new OffsetAndMetadata(Math.min(firstDisputed, wanted.offset()));
+    String kept = KeptSummary.isIn(told) ? " " + told.metadata() : "";
     return new OffsetAndMetadata(
-        kept, PREFIX + "v2 " + place + "@" + kept + " " + last + " " + ran);
+        offset,
+        PREFIX
+            + "v3 %s@%s %s %s %s%s"
+                .formatted(
+                    place.get(),
+                    offset,
+                    Math.max(last, earlierLast),
+                    told.offset(),
+                    vouched,
+                    kept));
   }
 }

@@ -531,6 +531,35 @@ class GuardedQueueIT {
   }
 
   @Test
+  void norDoesAnyIfAHeldJobWaitsBehindThem() throws Exception {
+    Ticket held = cluster.grant("held", topic);
+    Ticket free = cluster.grant("free", topic);
+    producer.send(job(free, "a"));
+    plain.send(new ProducerRecord<>(topic, "bare")).get();
+    producer.sendAll(List.of(job(free, "b"), job(held, "kept"), job(free, "c")));
+    plain.send(new ProducerRecord<>(topic, "bare")).get();
+    producer.send(job(free, "d"));
+    long hold = hold("held");
+    try (var consumer = consumer(guard)) {
+      assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+          .hasMessageStartingWith("cannot run offset 1 of");
+      pollUntil(consumer, guard, false, () -> events.contains("d"));
+    }
+    producer.send(job(free, "e"));
+    try (var restarted = consumer(guard)) {
+      pollUntil(restarted, guard, false, () -> events.contains("e"));
+    }
+    assertThat(committed()).isOne();
+    cluster.client().lift(hold, "cleared").get();
+    passOver = true;
+    try (var willing = consumer(guard)) {
+      pollUntil(willing, guard, false, () -> committed() == 8);
+    }
+    String why = " it has no fenceline-tickets header";
+    assertThat(events).containsExactlyInAnyOrder("a", "b", "c", "d", "e", 1 + why, "kept", 5 + why);
+  }
+
+  @Test
   void jobsThatAConsumerOfTheWrongClusterSetAsideRunOnceThatIsMended() throws Exception {
     Ticket ticket = cluster.grant("misled", topic);
     producer.send(job(ticket, "a"));

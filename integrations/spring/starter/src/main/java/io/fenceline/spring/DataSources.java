@@ -217,7 +217,23 @@ final class DataSources
 
   @Override
   public void failed(SQLException failure) {
-    Objections.raiseAnyIn(failure);
+    Tenures.Claim claim = claim();
+    if (claim != null && claim.takeRefusal(failure)) {
+      refused(Refused.leaseExpired("the database knows another owner of the job's partition"));
+    } else {
+      Objections.raiseAnyIn(failure);
+    }
+  }
+
+  @Override
+  public @Nullable String fence() {
+    Tenures.Claim claim = claim();
+    return claim == null ? null : claim.sql();
+  }
+
+  private static Tenures.@Nullable Claim claim() {
+    Work work = Work.orNull();
+    return work == null ? null : work.claim();
   }
 
   private static boolean isNamed(String qualified, String table) {

@@ -49,7 +49,9 @@ final class HeldOffsets implements MethodInterceptor {
       Guard guard, Consumer<?, ?> consumer, GroupContact contact, @Nullable KeptJobs<?, ?> kept) {
     this.kept = kept;
     this.consumer = consumer;
-    membership = new Membership(guard, consumer, contact);
+    membership =
+        new Membership(
+            guard, consumer, contact, new Tenures(kept == null ? any -> Map.of() : kept::placesOf));
   }
 
   /** The container's factory of consumers, for which Spring has no getter. */
@@ -66,7 +68,8 @@ final class HeldOffsets implements MethodInterceptor {
   }
 
   /** Applies to each consumer that the container makes from now on. */
-  static void install(Guard guard, AbstractMessageListenerContainer<?, ?> container) {
+  static void install(
+      Guard guard, Set<String> unguardedTopics, AbstractMessageListenerContainer<?, ?> container) {
     MethodInterceptor wrap =
         call -> {
           Object made = call.proceed();
@@ -75,7 +78,13 @@ final class HeldOffsets implements MethodInterceptor {
           }
           var settings = Decryption.settingsOf(consumersOf(container), call.getArguments());
           KeptJobs<?, ?> kept =
-              Listeners.canKeepJobs(container) ? new KeptJobs<>(guard, plain, settings) : null;
+              Listeners.canKeepJobs(container)
+                  ? new KeptJobs<>(
+                      guard,
+                      plain,
+                      settings,
+                      job -> Recovery.unguardedSource(job, unguardedTopics) != null)
+                  : null;
           Consumer<?, ?> consumer = kept == null ? plain : kept.consumer();
           var contact = new GroupContact(consumer, name -> settingOf(container, name));
           return Proxies.as(
@@ -120,6 +129,12 @@ final class HeldOffsets implements MethodInterceptor {
   static Set<TopicPartition> takeGivenUp() {
     Membership membership = membershipOfThisThread();
     return membership == null ? Set.of() : membership.takeGivenUp();
+  }
+
+  /** This thread's consumer if a database has named another owner of its partitions, or null. */
+  static @Nullable Consumer<?, ?> consumerIfRivalled() {
+    HeldOffsets polled = POLLED.get();
+    return polled != null && polled.membership.hasRival() ? polled.consumer : null;
   }
 
   /** Whether the group confirms that this thread's consumer still has its partitions. */
@@ -184,7 +199,7 @@ final class HeldOffsets implements MethodInterceptor {
               && now.generationId() == last.generationId() + 1;
       last = now;
       redeliveries.settle(isUnbroken ? partitions : Set.of());
-      membership.assigned();
+      membership.assigned(partitions, now.generationId(), isUnbroken);
       container.onPartitionsAssigned(partitions);
     }
 

@@ -102,11 +102,16 @@ final class ListenerAdvice implements MethodInterceptor {
     commits.callBegins(records);
     var delivery = new Delivery(call, acknowledgments, commits, pass);
     List<Job> jobs = new ArrayList<>();
-    for (ConsumerRecord<?, ?> record : records) {
+    for (int place = 0; place < records.size(); place++) {
+      ConsumerRecord<?, ?> record = records.get(place);
       try {
-        jobs.add(jobOnceLeased(call, record, jobs.size()));
+        jobs.add(jobOnceLeased(call, record, place));
       } catch (IllegalArgumentException noTicket) {
         String why = "cannot run " + place(record) + ": " + noTicket.getMessage();
+        if (Recoverers.onlyLogs(container.getCommonErrorHandler()) && Recoverers.setAside(record)) {
+          LOG.error(why + "; it is set aside");
+          continue;
+        }
         // Spring's error handlers and retry topics do not try this kind of failure again.
         var hopeless = new ConversionException(why, noTicket);
         if (!call.isBatch()) {
@@ -208,7 +213,7 @@ final class ListenerAdvice implements MethodInterceptor {
       Work work = Work.ofListener(guard, principal, again);
       var acknowledgment = acknowledgments.attempt(jobs.stream().map(Job::place).toList());
       Runnable restoreHeaders = Refetches.saveHeaders(recordsOf(jobs.stream()));
-      Outcome outcome = attempt(call, work, jobs, acknowledgment);
+      Outcome outcome = attempt(delivery, work, jobs, acknowledgment);
       Exception trouble = outcome.trouble();
       if (trouble == null) {
         followTasks(delivery, jobs, attempts, work, acknowledgment::skip);
@@ -306,12 +311,14 @@ final class ListenerAdvice implements MethodInterceptor {
   }
 
   private Outcome attempt(
-      ListenerCall call, Work work, List<Job> jobs, Acknowledgment acknowledgment) {
+      Delivery delivery, Work work, List<Job> jobs, Acknowledgment acknowledgment) {
+    ListenerCall call = delivery.call();
     List<ConsumerRecord<?, ?>> records = recordsOf(jobs.stream());
     List<Ticket> tickets = work.principal().input();
     Membership membership = HeldOffsets.membershipOfThisThread();
     if (membership != null) {
       membership.setWithListener(true);
+      work.tasks().setClaim(membership.claimFor(delivery.redeliveries().partitions()));
       // Any other container may be unable to ask its group in a pause.
       if (!areUnguarded(jobs) && Recovery.handlesErrorsOf(container)) {
         work.tasks().commitOnlyAs(membership);

@@ -78,7 +78,7 @@ final class Listeners implements BeanPostProcessor {
         }
         chain.add(0, new ListenerAdvice(guard.get(), unguarded, container));
         settings.setAdviceChain(chain.toArray(Advice[]::new));
-        HeldOffsets.install(guard.get(), container);
+        HeldOffsets.install(guard.get(), unguarded, container);
       }
       Interceptors.guard(container);
       CommonErrorHandler errors = container.getCommonErrorHandler();

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * Knows whether a consumer may have lost its partitions unawares. One that was cut off or frozen
  * keeps its assignment until it next hears from its group, and the lease's return would release its
  * old jobs before that. So from the end of each outage it is in doubt, until the group confirms it.
- * So it is once it has lost contact with its group, even if its host has kept the lease.
+ * So it is once it has lost contact with its group, even if its host has kept the lease, and once a
+ * database has named another owner.
  */
 final class Membership {
   private static final Duration LOOK = Duration.ofMillis(250);
@@ -35,6 +36,7 @@ final class Membership {
   private final Guard guard;
   private final Consumer<?, ?> consumer;
   private final GroupContact contact;
+  private final Tenures tenures;
 
   /** The first offset that was fetched of each partition. It passes no job. */
   private final Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
@@ -57,7 +59,8 @@ final class Membership {
   /** The doubt that holds no task back any more, since the listener kept it from being settled. */
   private volatile @Nullable Long waived;
 
-  Membership(Guard guard, Consumer<?, ?> consumer, GroupContact contact) {
+  Membership(Guard guard, Consumer<?, ?> consumer, GroupContact contact, Tenures tenures) {
+    this.tenures = tenures;
     this.guard = guard;
     this.consumer = consumer;
     this.contact = contact;
@@ -92,8 +95,23 @@ final class Membership {
     look();
   }
 
-  void assigned() {
+  /** As {@link Tenures#assigned}. */
+  void assigned(Collection<TopicPartition> partitions, int generation, boolean isUnbroken) {
     note(contact::heard);
+    tenures.assigned(partitions, generation, isUnbroken);
+  }
+
+  /** What the commits of these partitions' present jobs must show their database, if anything. */
+  Tenures.@Nullable Claim claimFor(Set<TopicPartition> partitions) {
+    return tenures.claimFor(partitions, this::doubt);
+  }
+
+  boolean hasRival() {
+    return tenures.haveRival();
+  }
+
+  private synchronized void doubt() {
+    doubtSince = guard.lease().nowNanos();
   }
 
   void setPolling(boolean isSo) {
@@ -127,6 +145,7 @@ final class Membership {
   /** Called when the group takes these from the consumer. */
   void gaveUp(Collection<TopicPartition> partitions) {
     givenUp.addAll(partitions);
+    tenures.gaveUp(partitions);
   }
 
   /** The partitions that were taken since this was last called, even if they have come back. */
@@ -142,6 +161,7 @@ final class Membership {
    */
   boolean confirm() {
     Long doubt = look();
+    Runnable outlastRivals = tenures.outlastRivals();
     boolean hasAsked;
     try {
       hasAsked = !consumer.subscription().isEmpty() && commitAgain();
@@ -153,6 +173,7 @@ final class Membership {
     }
     synchronized (this) {
       if (hasAsked) {
+        outlastRivals.run();
         contact.heard();
         isCutOff = false;
       }

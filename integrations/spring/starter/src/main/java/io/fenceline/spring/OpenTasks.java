@@ -27,6 +27,8 @@ final class OpenTasks {
   /** That on which the commits of the call and its tasks depend, if any. */
   private @Nullable Membership committer;
 
+  private Tenures.@Nullable Claim claim;
+
   /** Whether a rebalance has yet to say who gets the job's partition. */
   private boolean suspended;
 
@@ -75,6 +77,15 @@ final class OpenTasks {
 
   synchronized void commitOnlyAs(Membership ofConsumer) {
     committer = ofConsumer;
+  }
+
+  synchronized void setClaim(Tenures.@Nullable Claim ofJobs) {
+    claim = ofJobs;
+  }
+
+  /** What a commit must show its database. A late task's job would not be delivered again. */
+  synchronized Tenures.@Nullable Claim claim() {
+    return late ? null : claim;
   }
 
   /** Whether later jobs may have run elsewhere, so that a commit could undo their work. */

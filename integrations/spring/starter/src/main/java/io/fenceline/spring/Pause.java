@@ -48,7 +48,9 @@ final class Pause {
       throw Recovery.rewind(Set.of());
     }
     Runnable stepForward = HeldOffsets.stepBack();
-    Set<TopicPartition> lost = untilLeased(guard, container, consumer);
+    Set<TopicPartition> lost =
+        untilLeased(
+            guard, container, consumer != null ? consumer : HeldOffsets.consumerIfRivalled());
     if (lost.isEmpty()) {
       stepForward.run();
       return;

@@ -3,10 +3,13 @@ package io.fenceline.spring;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.kafka.Jobs;
+import io.fenceline.kafka.KeptJobs;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.LogFactory;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.listener.CommonErrorHandler;
+import org.springframework.kafka.listener.CommonLoggingErrorHandler;
 import org.springframework.kafka.listener.DeadLetterPublishingRecoverer;
 import org.springframework.kafka.listener.DefaultErrorHandler;
 
@@ -27,11 +31,14 @@ record Recoverers(Guard guard, Set<String> unguardedTopics) implements MethodInt
   private static final List<String> PLACES =
       List.of("failureTracker.recoverer", "fallbackBatchHandler.recoverer");
 
+  /** Its lambdas call a recoverer that takes no consumer, or log if the handler was given none. */
+  private static final String TRACKER = "org.springframework.kafka.listener.FailedRecordTracker";
+
   /** A guarded connection's state for a write with no tickets, and PostgreSQL's for a null. */
   private static final Set<String> NO_TICKET_STATES = Set.of("FL003", "23502");
 
   static void guard(CommonErrorHandler errors, Guard guard, Set<String> unguardedTopics) {
-    Object handler = Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(errors), errors);
+    Object handler = behindProxy(errors);
     var fields = new DirectFieldAccessor(handler);
     // Sends gets the letters of Spring's own recoverer through, without their data.
     if (!(handler instanceof DefaultErrorHandler)
@@ -45,6 +52,32 @@ record Recoverers(Guard guard, Set<String> unguardedTopics) implements MethodInt
             place, Proxies.around(recoverer, new Recoverers(guard, unguardedTopics)));
       }
     }
+  }
+
+  /** Whether the handler, or Spring's default for null, would log a failed job and discard it. */
+  static boolean onlyLogs(@Nullable CommonErrorHandler errors) {
+    Object handler = errors == null ? null : behindProxy(errors);
+    if (!(handler instanceof DefaultErrorHandler)) {
+      return handler == null || handler instanceof CommonLoggingErrorHandler;
+    }
+    Object recoverer = new DirectFieldAccessor(handler).getPropertyValue(PLACES.get(0));
+    Class<?> type = behindProxy(Objects.requireNonNull(recoverer)).getClass();
+    return type.getNestHost().getName().equals(TRACKER)
+        && Stream.of(type.getDeclaredFields())
+            .noneMatch(field -> field.getType() == BiConsumer.class);
+  }
+
+  /** Holds the offset of this thread's consumer at the record. False if it cannot. */
+  static boolean setAside(ConsumerRecord<?, ?> record) {
+    KeptJobs<?, ?> kept = HeldOffsets.keptOfThisThread();
+    if (kept != null) {
+      var unused = kept.setAside(record);
+    }
+    return kept != null;
+  }
+
+  private static Object behindProxy(Object object) {
+    return Objects.requireNonNullElse(AopProxyUtils.getSingletonTarget(object), object);
   }
 
   @Override

@@ -591,6 +591,11 @@ public final class Work {
     }
   }
 
+  /** What its commits must show their database, if it is part of a job. */
+  Tenures.@Nullable Claim claim() {
+    return isPartOfJob() ? outermost().tasks.claim() : null;
+  }
+
   /** For a listener's call. */
   OpenTasks tasks() {
     return tasks;

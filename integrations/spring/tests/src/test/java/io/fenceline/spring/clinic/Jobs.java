@@ -272,6 +272,7 @@ class Jobs {
   @KafkaListener(
       id = "${topic}-flaky",
       topics = "${topic}-flaky",
+      containerFactory = "recovering",
       autoStartup = "false",
       batch = "true")
   @KafkaListener(

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.stereotype.Component;
@@ -28,6 +29,9 @@ class Offsets {
   private final Jobs.Background background;
   private final Semaphore room = new Semaphore(2);
   private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
+
+  @Value("${topic}")
+  private String instance;
 
   Offsets(
       Guard guard, Charts charts, TransactionTemplate transactions, Jobs.Background background) {
@@ -141,6 +145,30 @@ class Offsets {
     } else {
       store.run();
     }
+  }
+
+  /** Both instances share the group. Each stores its name, in a task that waits for the test. */
+  @KafkaListener(
+      id = "rivals",
+      topics = "rivals",
+      autoStartup = "false",
+      containerFactory = "manual",
+      properties = {Queues.RARE_HEARTBEATS, Queues.LONG_SESSION})
+  @KafkaListener(
+      id = "twins",
+      topics = "twins",
+      autoStartup = "false",
+      containerFactory = "manual",
+      properties = {Queues.RARE_HEARTBEATS, Queues.LONG_SESSION, "group.instance.id=twin"})
+  void sign(ConsumerRecord<String, String> job) {
+    background.run(() -> {
+      Clinic.awaitTest(instance + "-" + job.topic());
+      try {
+        charts.save(new Chart(job.key(), instance));
+      } finally {
+        Clinic.say("tried " + job.key());
+      }
+    });
   }
 
   /** Its task reads the chart that the marker names, until two runs have found that revoked. */

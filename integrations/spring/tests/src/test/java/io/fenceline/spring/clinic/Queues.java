@@ -253,6 +253,16 @@ class Queues {
     return factory;
   }
 
+  /** Its own recoverer takes a record with no ticket, which would otherwise be set aside. */
+  @Bean
+  ConcurrentKafkaListenerContainerFactory<Object, Object> recovering(
+      ConsumerFactory<Object, Object> consumers) {
+    var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
+    factory.setConsumerFactory(consumers);
+    factory.setCommonErrorHandler(new DefaultErrorHandler((job, failure) -> {}));
+    return factory;
+  }
+
   @Bean
   ConcurrentKafkaListenerContainerFactory<Object, Object> parking(
       ConsumerFactory<Object, Object> consumers, Charts charts) {

@@ -27,6 +27,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -149,7 +150,11 @@ final class Broker implements AutoCloseable {
 
   /** What that group has stored beside its offset of the first partition. */
   String metadata(String topic) throws Exception {
-    var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    return metadata(topic, topic);
+  }
+
+  String metadata(String group, String topic) throws Exception {
+    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
     var offset = offsets.get(new TopicPartition(topic, 0));
     return offset == null ? "" : offset.metadata();
   }
@@ -172,6 +177,15 @@ final class Broker implements AutoCloseable {
   void commit(String topic, long offset) throws Exception {
     var offsets = Map.of(new TopicPartition(topic, 0), new OffsetAndMetadata(offset));
     admin.alterConsumerGroupOffsets(topic, offsets).all().get();
+  }
+
+  long end(String topic) throws Exception {
+    var partition = new TopicPartition(topic, 0);
+    return admin
+        .listOffsets(Map.of(partition, OffsetSpec.latest()))
+        .partitionResult(partition)
+        .get()
+        .offset();
   }
 
   int members(String group) throws Exception {

@@ -7,7 +7,6 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.jdbc.GuardedTable;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.ds.PGSimpleDataSource;
 
 /**
@@ -744,28 +744,32 @@ class JobsIT extends ClinicWithBroker {
         .isFalse();
   }
 
-  @Test
-  @KnownBug(name = "cut-off-listener-overwrites-newer-rows", failsWith = "the old owner's runs")
-  void andSoIsOneWhoseConsumerHasNotYetHeardOfTheMove() throws Exception {
-    Boot boot = Boot.BOOT4;
-    App app = site.app(boot);
-    String topic = newTopic(boot, "unaware");
-    String ticket = site.patient().ticket().toString();
-    broker.send(topic, topic + "-first", "job", ticket);
-    broker.send(topic, topic + "-job", "job", ticket);
-    site.open(topic + "-job");
-    listen(boot, topic);
-    app.awaitSaid("at " + topic + "-first");
-    app.awaitSaid("took " + topic + "-job");
+  /** An administrator removes a rival, and a twin takes over within one generation of the group. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rivals", "twins"})
+  void aConsumerThatHasNotYetHeardOfTheMoveOverwritesNoRow(String topic) throws Exception {
+    App old = site.app(Boot.BOOT3);
+    App next = site.app(Boot.BOOT4);
+    Patient patient = site.patient();
+    broker.create(topic);
+    queue(topic, patient, "job");
+    listen(Boot.BOOT3, topic);
+    old.awaitSaid("at " + topic(Boot.BOOT3, topic));
+    String newer =
+        "SELECT count(*) FROM chart WHERE body = 'boot4' AND id = '" + patient.id() + "'";
     try {
-      broker.dropMembers(topic, 2);
+      if (topic.equals("rivals")) {
+        broker.dropMembers(topic);
+      }
+      site.open(topic(Boot.BOOT4, topic));
+      listen(Boot.BOOT4, topic);
+      next.child.await("the next owner's row", () -> site.postgres.number(newer) == 1);
     } finally {
-      site.open(topic + "-first");
+      site.open(topic(Boot.BOOT3, topic));
     }
-    assertThat(app.post("/after-queue?say=" + topic).statusCode()).isEqualTo(200);
-    app.awaitSaid(topic);
+    old.awaitSaid("tried " + patient.id());
 
-    assertThat(app.said("ran " + topic + "-job")).as("the old owner's runs").isZero();
+    assertThat(site.postgres.number(newer)).as("the next owner's rows").isOne();
   }
 
   @ParameterizedTest

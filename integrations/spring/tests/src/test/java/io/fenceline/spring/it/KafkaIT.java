@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.spring.it.Site.Patient;
 import java.io.IOException;
@@ -213,23 +212,28 @@ class KafkaIT {
     assertThat(site.app(Boot.BOOT3).child.output()).doesNotContain("poll timeout has expired");
   }
 
-  @Test
-  @KnownBug(
-      name = "listener-discards-ticketless-job",
-      failsWith = "the offset at a job with no ticket")
-  void theDefaultErrorHandlerLetsNoOffsetPassAJobWithNoTicket() throws Exception {
-    String topic = Boot.BOOT3.id();
-    Patient after = site.patient();
-    broker.send(topic, "forgotten", "no ticket", null);
-    queue(topic, after);
-    awaitStored(after);
-    var job =
-        broker.readRaw(topic).stream().filter(each -> "forgotten".equals(each.key())).toList();
-    for (int looks = 0; looks < PATIENCE.toSeconds(); looks++) {
-      assertThat(broker.committed("importer-" + topic, topic, 0))
-          .as("the offset at a job with no ticket")
-          .isLessThanOrEqualTo(job.get(0).offset());
-      Thread.sleep(1_000);
+  @ParameterizedTest
+  @EnumSource
+  void theDefaultErrorHandlerLetsNoOffsetPassAJobWithNoTicket(Boot boot) throws Exception {
+    for (String topic : List.of(boot.id(), boot.id() + "-batch")) {
+      String group = (topic.equals(boot.id()) ? "importer-" : "batch-") + boot.id();
+      Patient after = site.patient();
+      broker.send(topic, after.id(), "forgotten", null);
+      queue(topic, after);
+      awaitStored(after);
+      var job =
+          broker.readRaw(topic).stream().filter(each -> "forgotten".equals(each.value())).toList();
+      String end = " " + (job.get(0).offset() + 2) + " ";
+      Wait.until(
+          "the commit of the job behind it",
+          PATIENCE,
+          () -> {
+            boolean isCommitted = broker.metadata(group, topic).contains(end);
+            assertThat(broker.committed(group, topic, 0))
+                .as("the offset at a job with no ticket")
+                .isLessThanOrEqualTo(job.get(0).offset());
+            return isCommitted;
+          });
     }
   }
 

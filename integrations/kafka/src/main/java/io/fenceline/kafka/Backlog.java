@@ -292,6 +292,11 @@ final class Backlog {
     return true;
   }
 
+  long laneAt(long offset) {
+    int index = indexOf(offset);
+    return index < 0 ? QueuedJob.ANY_LANE : given.get(index).lane();
+  }
+
   /** Whether a job that the owner was given has been kept since, and so must not run now. */
   boolean isKept(long offset) {
     int index = lanes.isEmpty() ? -1 : indexOf(offset);

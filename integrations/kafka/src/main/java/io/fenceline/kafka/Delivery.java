@@ -84,7 +84,8 @@ final class Delivery implements AutoCloseable {
     encryptedTopics = new EncryptedTopics(admin, settings);
   }
 
-  private long millis(String name) {
+  /** A setting, or its default. */
+  long millis(String name) {
     Object value =
         settings.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
     return Long.parseLong(String.valueOf(value).strip());

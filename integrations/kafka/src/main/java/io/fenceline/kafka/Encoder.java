@@ -104,6 +104,35 @@ final class Encoder<K, V> implements AutoCloseable {
       return source.topic();
     }
 
+    /** With bytes of its own, since a serializer may return an array that the sender uses again. */
+    Encoded detached() {
+      return new Encoded(
+          source, copyOf(key), copyOf(value), copyOf(headers), tickets, copyOf(ofKey));
+    }
+
+    private static byte @Nullable [] copyOf(byte @Nullable [] bytes) {
+      return bytes == null ? null : bytes.clone();
+    }
+
+    private static List<Header> copyOf(List<Header> headers) {
+      List<Header> copies = new ArrayList<>(headers.size());
+      headers.forEach(each -> copies.add(new RecordHeader(each.key(), copyOf(each.value()))));
+      return copies;
+    }
+
+    /** About how many bytes it has. */
+    int size() {
+      int size = lengthOf(key) + lengthOf(value);
+      for (Header header : headers) {
+        size += header.key().length() + lengthOf(header.value());
+      }
+      return size;
+    }
+
+    private static int lengthOf(byte @Nullable [] bytes) {
+      return bytes == null ? 0 : bytes.length;
+    }
+
     ProducerRecord<byte[], byte[]> stamped(int partition, long timestamp) {
       return new ProducerRecord<>(topic(), partition, timestamp, key, value, headers);
     }

@@ -11,15 +11,22 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Encoder.Encoded;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.Serializer;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +55,14 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
    */
   public static final String PLAIN_TOPICS_CONFIG = "fenceline.plain.topics";
 
+  /** Others may be waiting for a queued send in ways that do not hurry it. */
+  private static final long MAX_LINGER_MILLIS = 20;
+
   private final Guard guard;
   private final Encoder<K, V> encoder;
   private final Delivery delivery;
+  private final Duration linger;
+  private final Map<String, SendQueue> queues = new ConcurrentHashMap<>();
 
   /**
    * Connects to Kafka. A serializer that is null is taken from the settings.
@@ -75,6 +87,9 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
     this.guard = guard;
     encoder = new Encoder<>(settings, keys, values);
     delivery = new Delivery(guard, settings, encoder);
+    linger =
+        Duration.ofMillis(
+            Math.min(delivery.millis(ProducerConfig.LINGER_MS_CONFIG), MAX_LINGER_MILLIS));
   }
 
   /** Sends a job, and waits until it is stored. {@link #sendAll} is far quicker for many. */
@@ -93,12 +108,61 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
    */
   public RecordMetadata send(ProducerRecord<K, V> record)
       throws Refused, ExecutionException, InterruptedException {
+    Ticketed<ProducerRecord<K, V>> job = asJob(record);
+    return job == null ? sendMarker(record) : send(job);
+  }
+
+  /**
+   * As {@link #send(ProducerRecord)}, for a framework that can deal with a later failure. The job
+   * is checked and serialized now. If only a refusal or a fault is likely to stop it, it is queued,
+   * and is checked again and sent with the others that come within {@code linger.ms}.
+   *
+   * @param ifSent gets the answer, on this thread, if the job is not queued
+   * @param ifQueued is asked on this thread otherwise
+   * @return null if the job is not queued
+   */
+  public @Nullable QueuedSend sendSoon(
+      ProducerRecord<K, V> record, Callback ifSent, Supplier<QueuedSend.Watcher> ifQueued) {
+    try {
+      var job = Objects.requireNonNull(asJob(record), "a deletion marker cannot be queued");
+      List<Ticket> tickets = Tickets.withCurrent(job.tickets());
+      Encoded encoded = encode(List.of(job), tickets).get(0);
+      SendQueue queue =
+          queues.computeIfAbsent(
+              encoded.topic(), first -> new SendQueue(guard, delivery, encoder, linger));
+      if (queue.takes(encoded)) {
+        var send = new QueuedSend(queue, encoded.detached(), tickets, ifQueued.get());
+        queue.add(send);
+        return send;
+      }
+      RecordMetadata stored = deliver(List.of(encoded), tickets).get(0);
+      queue.noteStored(encoded);
+      ifSent.onCompletion(stored, null);
+    } catch (Refused refused) {
+      ifSent.onCompletion(ProducerView.nowhereIn(record.topic()), refused);
+    } catch (ExecutionException failed) {
+      ifSent.onCompletion(ProducerView.nowhereIn(record.topic()), ProducerView.causeOf(failed));
+    } catch (InterruptedException interrupted) {
+      throw new InterruptException(interrupted);
+    }
+    return null;
+  }
+
+  /** Waits until each job that {@link #sendSoon} has queued is stored or has failed. */
+  public void flush() throws InterruptedException {
+    for (SendQueue queue : queues.values()) {
+      queue.flush();
+    }
+  }
+
+  /** Null for a deletion marker. */
+  private @Nullable Ticketed<ProducerRecord<K, V>> asJob(ProducerRecord<K, V> record) {
     Header header = record.headers().lastHeader(Tickets.HEADER);
     Ticketed<?> running = GuardedConsumer.runningJob();
     if (header != null && header.value() != null) {
       List<Ticket> stated = Tickets.parse(header.value());
       if (running == null || !Set.copyOf(stated).equals(Set.copyOf(running.tickets()))) {
-        return send(Jobs.marked(Ticketed.of(stated, record), record.headers()));
+        return Jobs.marked(Ticketed.of(stated, record), record.headers());
       }
     }
     Permit permit = Permit.current();
@@ -107,10 +171,10 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
     if (!tickets.isEmpty()) {
       List<Ticket> readers =
           running != null ? running.readers() : permit != null ? permit.readers() : List.of();
-      return send(Ticketed.of(tickets, record).withReaders(readers));
+      return Ticketed.of(tickets, record).withReaders(readers);
     }
     if (record.value() == null && record.key() != null) {
-      return sendMarker(record);
+      return null;
     }
     throw new IllegalStateException(
         "a job for %s has no ticket: send it inside guard.run, or name its tickets in the %s header"
@@ -192,19 +256,28 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
   private List<RecordMetadata> store(List<Ticketed<ProducerRecord<K, V>>> jobs)
       throws Refused, ExecutionException, InterruptedException {
     List<Ticket> tickets = Tickets.withCurrent(Tickets.of(jobs));
+    return deliver(encode(jobs, tickets), tickets);
+  }
+
+  private List<Encoded> encode(List<Ticketed<ProducerRecord<K, V>>> jobs, List<Ticket> tickets)
+      throws Refused {
     // Interceptors and serializers read the jobs. The check that holds the deadline comes later.
     guard.check(tickets);
     jobs.forEach(this::requireNoTimestamp);
-    return deliver(
-        jobs.stream()
-            .map(job -> encoder.encode(job.uncheckedValue(), job.tickets(), job.readers()))
-            .toList(),
-        tickets);
+    return jobs.stream()
+        .map(job -> encoder.encode(job.uncheckedValue(), job.tickets(), job.readers()))
+        .toList();
   }
 
   private List<RecordMetadata> deliver(List<Encoded> records, List<Ticket> tickets)
       throws Refused, ExecutionException, InterruptedException {
     try {
+      for (Encoded record : records) {
+        SendQueue earlier = queues.get(record.topic());
+        if (earlier != null) {
+          earlier.flush();
+        }
+      }
       List<RecordMetadata> stored = delivery.store(records, tickets);
       stored.forEach(metadata -> encoder.acknowledge(metadata, null));
       return stored;

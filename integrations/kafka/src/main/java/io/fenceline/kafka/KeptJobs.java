@@ -106,6 +106,17 @@ public final class KeptJobs<K, V> {
     return backlog != null && backlog.isKept(job.offset());
   }
 
+  /** Stands for the key of these jobs of the last poll, or for their tickets if they have none. */
+  public long laneOf(List<ConsumerRecord<?, ?>> jobs) {
+    Backlog backlog = jobs.size() == 1 ? backlogs.get(partitionOf(jobs.get(0))) : null;
+    return backlog == null ? QueuedJob.ANY_LANE : backlog.laneAt(jobs.get(0).offset());
+  }
+
+  /** Whether the jobs of these two lanes may have to keep their order. */
+  public static boolean mayBeOneLane(long first, long second) {
+    return first == second || first == QueuedJob.ANY_LANE || second == QueuedJob.ANY_LANE;
+  }
+
   /** Keeps a job of the last poll if one of these tickets is on hold, and says whether it did. */
   public boolean keepIfHeld(ConsumerRecord<?, ?> job, List<Ticket> tickets) {
     int held = guard.findHeld(tickets).nextSetBit(0);

@@ -68,10 +68,18 @@ final class ProducerView<K, V> implements InvocationHandler {
     }
   }
 
+  /** What a failed send is answered with. */
+  static RecordMetadata nowhereIn(String topic) {
+    return new RecordMetadata(new TopicPartition(topic, -1), -1, -1, -1, -1, -1);
+  }
+
+  static Exception causeOf(ExecutionException failed) {
+    return failed.getCause() instanceof Exception cause ? cause : failed;
+  }
+
   private Future<RecordMetadata> send(ProducerRecord<K, V> record, @Nullable Callback callback)
       throws InterruptedException {
-    RecordMetadata metadata =
-        new RecordMetadata(new TopicPartition(record.topic(), -1), -1, -1, -1, -1, -1);
+    RecordMetadata metadata = nowhereIn(record.topic());
     Exception failure = null;
     try {
       metadata = producer.send(record);
@@ -79,7 +87,7 @@ final class ProducerView<K, V> implements InvocationHandler {
       CaughtRefusals.note(record, refused);
       failure = refused;
     } catch (ExecutionException failed) {
-      failure = failed.getCause() instanceof Exception cause ? cause : failed;
+      failure = causeOf(failed);
     }
     if (callback != null) {
       callback.onCompletion(metadata, failure);

@@ -203,6 +203,7 @@ final class DataSources
   public void beforeCommit() throws Refused {
     Work work = Work.orNull();
     if (work != null) {
+      work.requireSent();
       work.requirePartition();
     }
   }

@@ -40,6 +40,7 @@ final class HeldOffsets implements MethodInterceptor {
   private final Consumer<?, ?> consumer;
   private final Redeliveries redeliveries = new Redeliveries();
   private final OwnCommits ownCommits = new OwnCommits();
+  private final ListenerSends sends = new ListenerSends();
   private final Membership membership;
 
   /** Null if offsets reach the broker by other ways too, as only an unguarded topic's may. */
@@ -123,6 +124,12 @@ final class HeldOffsets implements MethodInterceptor {
   static @Nullable KeptJobs<?, ?> keptOfThisThread() {
     HeldOffsets polled = POLLED.get();
     return polled == null ? null : polled.kept;
+  }
+
+  /** Null unless this thread's consumer holds every offset for its jobs' sends. */
+  static @Nullable ListenerSends sendsOfThisThread() {
+    HeldOffsets polled = POLLED.get();
+    return polled == null || polled.kept == null ? null : polled.sends;
   }
 
   /** As {@link Membership#takeGivenUp}, for this thread's consumer. */
@@ -241,6 +248,7 @@ final class HeldOffsets implements MethodInterceptor {
     Object last = arguments.length == 0 ? null : arguments[arguments.length - 1];
     return () -> {
       membership.setWithListener(false);
+      sends.awaitAll();
       var offsets = redeliveries.limit(named != null ? named : ownCommits.finished(consumer));
       if (method.equals("commitAsync")) {
         consumer.commitAsync(offsets, last instanceof OffsetCommitCallback then ? then : null);
@@ -256,6 +264,7 @@ final class HeldOffsets implements MethodInterceptor {
     POLLED.set(this);
     membership.setWithListener(false);
     membership.watch();
+    sends.awaitAll();
     commitDue();
     Map<TopicPartition, Long> waysBack = redeliveries.waysBack();
     redeliveries.takeFinished(kept == null ? (partition, offset) -> {} : kept::finish);
@@ -293,6 +302,9 @@ final class HeldOffsets implements MethodInterceptor {
         redeliveries.wentBack(partition, offset, offset);
       }
     });
+    if (!records.isEmpty()) {
+      sends.polledJobs();
+    }
     return records;
   }
 

@@ -198,6 +198,9 @@ final class ListenerAdvice implements MethodInterceptor {
     List<Job> jobs = new ArrayList<>(given);
     boolean waited = false;
     for (boolean again = isResumed; !acknowledgments.isNacked(); again = true) {
+      if (!awaitTurn(delivery)) {
+        return;
+      }
       jobs.removeIf(job -> isLeftOut(job, attempts));
       if (jobs.isEmpty()) {
         return;
@@ -269,6 +272,16 @@ final class ListenerAdvice implements MethodInterceptor {
     }
   }
 
+  /** False if an earlier job's send has failed, so that the call's jobs are delivered again. */
+  private static boolean awaitTurn(Delivery delivery) {
+    ListenerSends sends = HeldOffsets.sendsOfThisThread();
+    if (sends == null) {
+      return true;
+    }
+    sends.beforeCall();
+    return !sends.cutsShort(delivery.redeliveries());
+  }
+
   private void runHalves(Delivery delivery, List<Job> jobs) {
     run(delivery, jobs.subList(0, jobs.size() / 2), new Attempts(guard), false);
     run(delivery, jobs.subList(jobs.size() / 2, jobs.size()), new Attempts(guard), false);
@@ -314,7 +327,7 @@ final class ListenerAdvice implements MethodInterceptor {
       Delivery delivery, Work work, List<Job> jobs, Acknowledgment acknowledgment) {
     ListenerCall call = delivery.call();
     List<ConsumerRecord<?, ?>> records = recordsOf(jobs.stream());
-    List<Ticket> tickets = work.principal().input();
+
     Membership membership = HeldOffsets.membershipOfThisThread();
     if (membership != null) {
       membership.setWithListener(true);
@@ -324,6 +337,33 @@ final class ListenerAdvice implements MethodInterceptor {
         work.tasks().commitOnlyAs(membership);
       }
     }
+    ListenerSends.Call sends = sendsOf(delivery, records);
+    work.tasks().setSends(sends);
+    Outcome outcome = perform(call, work, records, acknowledgment);
+    if (sends == null || outcome.thrown() == null || outcome.refused() != null) {
+      return outcome;
+    }
+    // An error handler would finish with the job, and nothing would then repeat a refused send.
+    sends.awaitOwn();
+    return new Outcome(outcome.thrown(), work.spoiledBy());
+  }
+
+  private ListenerSends.@Nullable Call sendsOf(
+      Delivery delivery, List<ConsumerRecord<?, ?>> records) {
+    ListenerSends sends = HeldOffsets.sendsOfThisThread();
+    KeptJobs<?, ?> kept = HeldOffsets.keptOfThisThread();
+    return sends == null || kept == null
+        ? null
+        : sends.new Call(guard, delivery.redeliveries(), kept.laneOf(records));
+  }
+
+  private Outcome perform(
+      ListenerCall call,
+      Work work,
+      List<ConsumerRecord<?, ?>> records,
+      Acknowledgment acknowledgment) {
+    List<Ticket> tickets = work.principal().input();
+    ListenerSends.Call sends = work.tasks().sends();
     try {
       work.requirePartition();
       if (tickets.isEmpty()) {
@@ -335,6 +375,9 @@ final class ListenerAdvice implements MethodInterceptor {
           tickets,
           EffectOptions.DEFAULT,
           permit -> {
+            if (sends != null) {
+              sends.runsAs(permit);
+            }
             call.proceed(work, records, acknowledgment);
             Refused abort =
                 Pause.hasLease(guard)

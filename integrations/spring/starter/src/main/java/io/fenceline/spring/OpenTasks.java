@@ -28,6 +28,7 @@ final class OpenTasks {
   private @Nullable Membership committer;
 
   private Tenures.@Nullable Claim claim;
+  private ListenerSends.@Nullable Call sends;
 
   /** Whether a rebalance has yet to say who gets the job's partition. */
   private boolean suspended;
@@ -77,6 +78,14 @@ final class OpenTasks {
 
   synchronized void commitOnlyAs(Membership ofConsumer) {
     committer = ofConsumer;
+  }
+
+  synchronized void setSends(ListenerSends.@Nullable Call ofCall) {
+    sends = ofCall;
+  }
+
+  synchronized ListenerSends.@Nullable Call sends() {
+    return sends;
   }
 
   synchronized void setClaim(Tenures.@Nullable Claim ofJobs) {

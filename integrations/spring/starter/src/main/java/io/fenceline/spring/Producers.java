@@ -39,7 +39,12 @@ final class Producers implements BeanPostProcessor {
       }
       requireNoGuardedReplies(template, name);
       boolean isOwned = Proxies.has(template.getProducerFactory(), OwnConnections.class);
-      return Proxies.around(isOwned ? bean : owned(bean), receives);
+      return Proxies.around(
+          isOwned ? bean : owned(bean),
+          call ->
+              call.getMethod().getName().startsWith("send")
+                  ? HurriedFuture.aroundTemplate(call)
+                  : receives.invoke(call));
     } else if (bean instanceof ProducerFactory<?, ?> factory) {
       guard(factory, name);
       return owned(bean);

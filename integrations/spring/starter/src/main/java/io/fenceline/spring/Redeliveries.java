@@ -161,7 +161,9 @@ final class Redeliveries {
         progress.pass.forgetEnd(record.offset() + 1);
       }
       progress.pass.highest = Math.max(progress.pass.highest, record.offset());
-      call.places.put(partition, new Place(progress, progress.pass, record.offset()));
+      Place earlier = call.places.get(partition);
+      long first = earlier == null ? record.offset() : earlier.first();
+      call.places.put(partition, new Place(progress, progress.pass, first, record.offset()));
     }
     return call;
   }
@@ -329,8 +331,8 @@ final class Redeliveries {
     }
   }
 
-  /** Where a call is in one partition, in which that offset is its last. */
-  private record Place(Progress progress, Pass pass, long last) {}
+  /** Where a call is in one partition, in which those offsets are its first and last. */
+  private record Place(Progress progress, Pass pass, long first, long last) {}
 
   /** One call of the listener. */
   final class Call {
@@ -376,6 +378,11 @@ final class Redeliveries {
     /** Whether some of its jobs will be delivered again, so that it must commit nothing. */
     boolean isOvertaken() {
       return places.values().stream().anyMatch(place -> place.pass().backTo <= place.last());
+    }
+
+    /** Whether all of them will. */
+    boolean isWhollyOvertaken() {
+      return places.values().stream().allMatch(place -> place.pass().backTo <= place.first());
     }
 
     /** Keeps the offsets before these of its jobs, until their tasks have ended. */

@@ -16,13 +16,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.framework.ProxyFactory;
@@ -44,7 +48,7 @@ final class Sends<K, V> implements MethodInterceptor {
   private final ProducerFactory<K, V> factory;
   private final Guard guard;
   private final Set<String> unguardedTopics;
-  private @Nullable GuardedProducer<K, V> guarded;
+  private volatile @Nullable GuardedProducer<K, V> guarded;
 
   Sends(
       Producer<K, V> plain,
@@ -62,6 +66,13 @@ final class Sends<K, V> implements MethodInterceptor {
     return OPEN.stream().flatMap(each -> each.unprotectedTopics().stream()).distinct().count();
   }
 
+  /** Those of the listener's call that this thread is in, unless it is a task's thread. */
+  static ListenerSends.@Nullable Call ofThisThread() {
+    Work work = Work.orNull();
+    ListenerSends.Call sends = work == null ? null : work.sends();
+    return sends != null && sends.isOnConsumersThread() ? sends : null;
+  }
+
   @SuppressWarnings("unchecked")
   Producer<K, V> asProducer() {
     var proxy = new ProxyFactory(Producer.class, this);
@@ -76,6 +87,8 @@ final class Sends<K, V> implements MethodInterceptor {
     Object[] arguments = call.getArguments();
     if (method.equals("close")) {
       close();
+    } else if (method.equals("flush")) {
+      flush();
     }
     if (!method.equals("send")) {
       return call.proceed();
@@ -89,6 +102,7 @@ final class Sends<K, V> implements MethodInterceptor {
         return call.proceed();
       }
     }
+    requireInTurn();
     if (holdsData(record)) {
       String never = Recovery.isUnderWay() ? whyNeverPermitted(record) : null;
       if (never == null) {
@@ -101,8 +115,26 @@ final class Sends<K, V> implements MethodInterceptor {
     return sendWith(guarded().asProducerOfMarkers(), call);
   }
 
+  private static void requireInTurn() {
+    ListenerSends.Call sends = ofThisThread();
+    try {
+      if (sends != null) {
+        sends.requireInTurn();
+      }
+    } catch (Refused refused) {
+      Work.current().refused(refused);
+      throw refused.unchecked();
+    }
+  }
+
   private @Nullable Object sendData(MethodInvocation call, ProducerRecord<K, V> record)
       throws Throwable {
+    ListenerSends.Call sends = ofThisThread();
+    if (sends != null && !Work.current().isForListenerAgain()) {
+      Object last = call.getArguments()[call.getArguments().length - 1];
+      return sendSoon(
+          sends, record, last instanceof Callback callback ? callback : (metadata, failure) -> {});
+    }
     call.getArguments()[0] = record;
     Object sent = sendWith(guarded().asProducer(), call);
     Work work = Work.orNull() != null ? Work.orNull() : Work.behindEffect();
@@ -116,6 +148,30 @@ final class Sends<K, V> implements MethodInterceptor {
           });
     }
     return sent;
+  }
+
+  private Future<RecordMetadata> sendSoon(
+      ListenerSends.Call sends, ProducerRecord<K, V> record, Callback callback) {
+    Work work = Work.current();
+    var answer = new CompletableFuture<RecordMetadata>();
+    Callback both =
+        (metadata, failure) -> {
+          if (failure instanceof Refused refused) {
+            work.refused(refused);
+          }
+          try {
+            callback.onCompletion(metadata, failure);
+          } finally {
+            var unused =
+                failure == null ? answer.complete(metadata) : answer.completeExceptionally(failure);
+          }
+        };
+    try {
+      return HurriedFuture.of(answer, sends.send(guarded(), record, both));
+    } catch (RuntimeException failure) {
+      Objections.raiseAnyIn(failure);
+      throw failure;
+    }
   }
 
   private @Nullable Object sendWith(Producer<K, V> producer, MethodInvocation call)
@@ -207,6 +263,17 @@ final class Sends<K, V> implements MethodInterceptor {
       OPEN.add(guarded);
     }
     return guarded;
+  }
+
+  private void flush() {
+    GuardedProducer<K, V> used = guarded;
+    try {
+      if (used != null) {
+        used.flush();
+      }
+    } catch (InterruptedException interrupted) {
+      throw new InterruptException(interrupted);
+    }
   }
 
   private synchronized void close() {

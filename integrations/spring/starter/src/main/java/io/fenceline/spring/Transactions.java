@@ -68,6 +68,21 @@ final class Transactions implements BeanPostProcessor, PriorityOrdered {
           Work.ofTransaction(guard.get(), reads.get().isStartingThread()).enterUntilEnd();
       TransactionSynchronizationManager.registerSynchronization(
           new TransactionSynchronization() {
+            /** An unguarded data source would not ask. */
+            @Override
+            public void beforeCommit(boolean readOnly) {
+              Work current = readOnly ? null : Work.orNull();
+              if (current == null) {
+                return;
+              }
+              try {
+                current.requireSent();
+              } catch (Refused refused) {
+                current.refused(refused);
+                throw refused.unchecked();
+              }
+            }
+
             @Override
             public void afterCompletion(int status) {
               work.close();

@@ -591,6 +591,19 @@ public final class Work {
     }
   }
 
+  /** Those of the listener's call that it is part of, if they may be queued. */
+  ListenerSends.@Nullable Call sends() {
+    return isPartOfJob() ? outermost().tasks.sends() : null;
+  }
+
+  /** Waits for the sends that its commit must not overtake, and refuses it if one has failed. */
+  void requireSent() throws Refused {
+    ListenerSends.Call sends = sends();
+    if (sends != null) {
+      sends.beforeCommit();
+    }
+  }
+
   /** What its commits must show their database, if it is part of a job. */
   Tenures.@Nullable Claim claim() {
     return isPartOfJob() ? outermost().tasks.claim() : null;

@@ -55,7 +55,6 @@ public class Lab {
   }
 
   @KafkaListener(topics = "jobs", groupId = "jobs")
-  @SuppressWarnings("FutureReturnValueIgnored")
   void store(ConsumerRecord<String, String> job) {
     Result result = new Result();
     result.id = job.key();
@@ -63,7 +62,10 @@ public class Lab {
     result.body = job.value();
     result.carry(Tickets.parse(job.headers().lastHeader(Tickets.HEADER).value()));
     results.save(result);
-    kafka.send("changes", job.key(), "stored");
+    var sent = kafka.send("changes", job.key(), "stored");
+    if (job.value().startsWith("join")) {
+      sent.join();
+    }
     if (job.key().endsWith("last")) {
       System.out.println("stored " + job.key());
     }

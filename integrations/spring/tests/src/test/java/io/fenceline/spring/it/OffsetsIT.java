@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -151,6 +153,112 @@ class OffsetsIT extends ClinicWithBroker {
     for (var job : jobs.entrySet()) {
       job.getValue().child.await("its next run", () -> site.rows("chart", job.getKey().id()) == 1);
     }
+  }
+
+  /**
+   * Each listener's first job shows that its topic takes such records, so later sends are queued.
+   */
+  @ParameterizedTest
+  @EnumSource
+  void aSendHoldsUpOnlyTheCommitsThatMustFollowIt(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient live = site.patient();
+    Patient revoked = site.patient();
+    String ahead = announce(boot, "ahead", live, "send", "wait send passed");
+    String marks = announce(boot, "marks", live, "send", "wait send save");
+    String follows = announce(boot, "follows", live, "send", "wait send passed", "save");
+    String joins = announce(boot, "joins", revoked, "send", "wait send passed join");
+    List<String> topics = List.of(ahead, marks, follows, joins);
+    for (String topic : topics) {
+      app.awaitSaid("at " + topic + 1);
+    }
+    broker.signal("STOP");
+    try {
+      for (String topic : List.of(ahead, follows, joins)) {
+        site.open(topic + 1);
+        app.awaitSaid("passed " + topic + 1);
+      }
+      site.open(marks + 1);
+      site.revoke(revoked);
+      app.child.awaitOutput(joins + "-0@1 revoked");
+      Thread.sleep(500);
+      assertThat(site.rows("chart", marks)).as("rows before their own job's send").isZero();
+      assertThat(site.rows("chart", follows)).as("rows before their key's earlier send").isZero();
+    } finally {
+      broker.signal("CONT");
+    }
+    for (String topic : topics) {
+      awaitCommitted(boot, topic, topic.equals(follows) ? 3 : 2);
+      assertThat(sentFor(topic).contains(1))
+          .as("the send of " + topic)
+          .isEqualTo(!topic.equals(joins));
+    }
+    assertThat(site.rows("chart", marks) + site.rows("chart", follows)).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aQueuedSendThatFailsForGoodReachesItsOwnJobsErrorHandler(Boot boot) throws Exception {
+    broker.createGuarded(topic(boot, "shrinks-dlt"));
+    String topic = announce(boot, "shrinks", site.patient(), "large", "wait send", "large", "send");
+    site.app(boot).awaitSaid("at " + topic + 1);
+    broker.alter(topic + "-out", "max.message.bytes", "2000");
+    site.open(topic + 1);
+    awaitCommitted(boot, topic, 4);
+
+    assertThat(broker.read(topic + "-dlt")).extracting(ConsumerRecord::value).containsOnly("large");
+    assertThat(sentFor(topic)).containsOnly(1, 3).endsWith(3);
+  }
+
+  @Test
+  void holdsAndRevokesAmongQueuedSendsCostNoOtherSend() throws Exception {
+    Boot boot = Boot.BOOT4;
+    String topic = newTopic(boot, "streams");
+    broker.createGuarded(topic + "-out");
+    List<Patient> patients = Stream.generate(site::patient).limit(8).toList();
+    int jobs = 3_000;
+    for (int job = 0; job < jobs; job++) {
+      queue(topic, patients.get(job % patients.size()), "send rest");
+    }
+    listen(boot, topic);
+    site.app(boot).child.await("the first sends", () -> broker.end(topic + "-out") > 16);
+    for (int turn = 0; turn < 12; turn++) {
+      site.lift(site.hold(patients.get(3 + turn % 3)));
+      if (turn < 3) {
+        site.revoke(patients.get(turn));
+      }
+    }
+    awaitCommitted(boot, topic, jobs);
+
+    List<Integer> sent = sentFor(topic);
+    for (int live = 3; live < patients.size(); live++) {
+      var own =
+          IntStream.iterate(live, job -> job < jobs, job -> job + patients.size()).boxed().toList();
+      assertThat(own.stream().map(sent::lastIndexOf).toList())
+          .as("where each send's last copy is")
+          .doesNotContain(-1)
+          .isSorted();
+    }
+  }
+
+  private static String announce(Boot boot, String name, Patient patient, String... jobs)
+      throws Exception {
+    String topic = newTopic(boot, name);
+    broker.createGuarded(topic + "-out");
+    for (String job : jobs) {
+      queue(topic, patient, job);
+    }
+    listen(boot, topic);
+    return topic;
+  }
+
+  /** The offsets of the jobs whose small sends are stored. */
+  private static List<Integer> sentFor(String topic) {
+    return broker.read(topic + "-out").stream()
+        .map(ConsumerRecord::value)
+        .filter(value -> !value.startsWith("x"))
+        .map(Integer::valueOf)
+        .toList();
   }
 
   @Test

@@ -1,45 +1,63 @@
 package io.fenceline.spring.it;
 
-import io.fenceline.base.Ticket;
-import io.fenceline.data.Tickets;
-import io.fenceline.harness.Child;
 import io.fenceline.harness.Directories;
-import io.fenceline.harness.FreePorts;
-import io.fenceline.spring.FencelineAutoConfiguration;
-import io.fenceline.spring.bench.Lab;
-import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
- * Measures what the starter costs a service: reads from four clients, and a listener that saves and
- * sends. It runs the same service with the starter and without, in turns, and prints each turn's
- * rate and the service's processor time. Arguments go to both services.
+ * Measures what the starter costs a service. It runs the same one with the starter and without, in
+ * short turns, and prints the medians: the rate, its share of the plain one, and the processor time
+ * of the service and of its database.
+ *
+ * <p>The arguments are a pattern for the cases' names, the turns of warm-up, and the measured
+ * turns. Any others go to both services. With {@code -Dtrace=true}, strace then counts messages to
+ * the database and system calls.
  */
 final class RatesBench {
-  private static final int CLIENTS = 4;
-  private static final int READS_EACH = 2_500;
-  private static final int JOBS = 3_000;
-  private static final int WARM_UPS = 2;
-  private static final int TURNS = 3;
+  private static final int REQUESTS = 2_000;
+  private static final int JOBS = 1_000;
+
+  private interface Load {
+    /** Returns how many operations it has done and checked. */
+    int run(TimedService service) throws Exception;
+  }
+
+  private record Turn(double rate, double serviceMicros, double databaseMicros) {}
 
   private RatesBench() {}
 
+  private static Map<String, Load> cases() {
+    Map<String, Load> cases = new LinkedHashMap<>();
+    cases.put("one-row", service -> service.ask(REQUESTS, "GET", "/one#", "one#-0"));
+    cases.put("twenty-rows", service -> service.ask(REQUESTS, "GET", "/twenty#", "twenty#-19"));
+    cases.put("save-and-send", service -> service.work(JOBS, JOBS, "send"));
+    cases.put("save-and-join", service -> service.work(JOBS / 10, JOBS, "join"));
+    cases.put("save-one-key", service -> service.work(JOBS / 4, 1, "send"));
+    return cases;
+  }
+
   public static void main(String[] args) throws Exception {
     Path directory = Files.createTempDirectory("starter");
-    try (Service plain = new Service(directory, false, args);
-        Service guarded = new Service(directory, true, args)) {
-      for (int turn = -WARM_UPS; turn < TURNS; turn++) {
-        for (Service service : List.of(plain, guarded)) {
-          service.measure(turn);
+    List<String> more = List.of(args).subList(3, args.length);
+    try (var plain = new TimedService(directory, false, more);
+        var guarded = new TimedService(directory, true, more)) {
+      plain.awaitStart();
+      guarded.awaitStart();
+      for (var each : cases().entrySet()) {
+        if (each.getKey().matches(args[0])) {
+          compare(
+              each.getKey(),
+              each.getValue(),
+              plain,
+              guarded,
+              Integer.parseInt(args[1]),
+              Integer.parseInt(args[2]));
         }
       }
     } finally {
@@ -48,94 +66,54 @@ final class RatesBench {
     System.exit(0);
   }
 
-  private static final class Service implements AutoCloseable {
-    private final ExecutorService clients = Executors.newFixedThreadPool(CLIENTS);
-    private final int port = FreePorts.one();
-    private final String name;
-    private final Site site;
-    private final Broker broker;
-    private final Ticket ticket;
-    private final Child child;
-
-    Service(Path parent, boolean guarded, String[] more) throws Exception {
-      name = guarded ? "starter" : "plain";
-      Path directory = Files.createDirectory(parent.resolve(name));
-      site = new Site(directory, guarded);
-      site.insertNotes("one", 1, 1);
-      site.insertNotes("twenty", 20, 2);
-      ticket = site.patient().ticket();
-      broker = new Broker(directory);
-      broker.create("jobs");
-      broker.createGuarded("changes");
-      List<String> arguments = new ArrayList<>(List.of(more));
-      Collections.addAll(
-          arguments,
-          "-XX:TieredStopAtLevel=4",
-          "--server.port=" + port,
-          "--spring.datasource.url=" + site.databaseUrl(),
-          "--fenceline.directory=" + site.cluster.addHost(name).directory(),
-          "--spring.autoconfigure.exclude="
-              + (guarded ? "" : FencelineAutoConfiguration.class.getName()),
-          broker.setting());
-      child = Boot.BOOT4.start(directory.resolve("service.log"), Lab.class, arguments.toArray());
-      child.awaitOutput("Started Lab");
-    }
-
-    void measure(int turn) throws Exception {
-      time(turn, "read 1 row", () -> read("one"));
-      time(turn, "read 20 rows", () -> read("twenty"));
-      time(turn, "save and send", () -> work(turn));
-    }
-
-    private int read(String patient) throws Exception {
-      var url = URI.create("http://127.0.0.1:" + port + "/" + patient).toURL();
-      Callable<Void> client =
-          () -> {
-            for (int i = 0; i < READS_EACH; i++) {
-              var call = url.openConnection();
-              call.setRequestProperty(Tickets.HEADER, ticket.toString());
-              try (var body = call.getInputStream()) {
-                body.readAllBytes();
-              }
-            }
-            return null;
-          };
-      for (Future<Void> done : clients.invokeAll(Collections.nCopies(CLIENTS, client))) {
-        done.get();
+  private static void compare(
+      String name, Load load, TimedService plain, TimedService guarded, int warmUps, int turns)
+      throws Exception {
+    List<Turn> without = new ArrayList<>();
+    List<Turn> with = new ArrayList<>();
+    for (int turn = -warmUps; turn < turns; turn++) {
+      if (turn == 0) {
+        without.clear();
+        with.clear();
       }
-      return CLIENTS * READS_EACH;
+      without.add(time(load, plain));
+      with.add(time(load, guarded));
     }
+    double[] shares =
+        IntStream.range(0, turns)
+            .mapToDouble(i -> 100 * with.get(i).rate / without.get(i).rate)
+            .sorted()
+            .toArray();
+    System.out.printf(
+        "%s: %.0f%% (%.0f to %.0f); plain %s; starter %s%n",
+        name, shares[turns / 2], shares[0], shares[turns - 1], summary(without), summary(with));
+    if (Boolean.getBoolean("trace")) {
+      System.out.printf(
+          "%s: plain %s; starter %s%n",
+          name, plain.trace(() -> load.run(plain)), guarded.trace(() -> load.run(guarded)));
+    }
+  }
 
-    private int work(int turn) throws Exception {
-      for (int i = 1; i <= JOBS; i++) {
-        broker.send(
-            "jobs", turn + "/" + (i < JOBS ? i : "last"), "x".repeat(100), ticket.toString());
-      }
-      child.awaitOutput("stored " + turn + "/last");
-      return JOBS;
-    }
+  private static Turn time(Load load, TimedService service) throws Exception {
+    long databaseNanos = service.databaseCpuNanos();
+    long serviceNanos = service.cpuNanos();
+    long startNanos = System.nanoTime();
+    int count = load.run(service);
+    return new Turn(
+        count * 1e9 / (System.nanoTime() - startNanos),
+        (service.cpuNanos() - serviceNanos) / 1e3 / count,
+        (service.databaseCpuNanos() - databaseNanos) / 1e3 / count);
+  }
 
-    private void time(int turn, String what, Callable<Integer> load) throws Exception {
-      long cpuNanos = cpuNanos();
-      long startNanos = System.nanoTime();
-      int count = load.call();
-      double seconds = (System.nanoTime() - startNanos) / 1e9;
-      if (turn >= 0) {
-        System.out.printf(
-            "%s, %s: %.0f a second, %d us of CPU each%n",
-            what, name, count / seconds, (cpuNanos() - cpuNanos) / count / 1_000);
-      }
-    }
+  private static String summary(List<Turn> turns) {
+    return "%.0f/s, %.0f+%.0f us"
+        .formatted(
+            median(turns, Turn::rate),
+            median(turns, Turn::serviceMicros),
+            median(turns, Turn::databaseMicros));
+  }
 
-    private long cpuNanos() {
-      return child.process().info().totalCpuDuration().orElseThrow().toNanos();
-    }
-
-    @Override
-    public void close() throws IOException {
-      child.close();
-      broker.close();
-      site.close();
-    }
+  private static double median(List<Turn> turns, ToDoubleFunction<Turn> figure) {
+    return turns.stream().mapToDouble(figure).sorted().toArray()[turns.size() / 2];
   }
 }

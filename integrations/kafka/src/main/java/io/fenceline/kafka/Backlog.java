@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -19,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  * The jobs of one partition that must wait while later ones run. It only decides, and {@link
  * KeptJobs} acts.
  *
- * <p>Held data may not be copied, so a kept job stays in its topic. The jobs of one key form a
- * <em>lane</em>, and once one is kept, so are all behind it. To run them, the consumer goes back
- * and reads that stretch again, and its <em>owner</em> is given only those jobs.
+ * <p>A kept job stays in its topic. The jobs of one key form a <em>lane</em>, and once one is kept,
+ * so are all behind it. To run them, the consumer goes back and reads that stretch again, and its
+ * <em>owner</em> is given only those jobs.
  *
  * <p>Every record before {@link #done} is finished, in a lane, {@link #lent}, or among those that
  * {@link #inherited} has yet to name. Whatever is in doubt is repeated, along with the rest of its
@@ -64,6 +65,7 @@ final class Backlog {
   private record Loan(QueuedJob job, long seen) {}
 
   private final Map<Long, Lane> lanes = new HashMap<>();
+  private Consumer<QueuedJob> whenKept = job -> {};
 
   /** Those that no commit covers yet, in the order in which they were given. */
   private final List<Loan> lent = new ArrayList<>();
@@ -156,6 +158,10 @@ final class Backlog {
     inherited = null;
     seen = Math.min(seen, offset);
     done = Math.min(done, seen);
+  }
+
+  void whenKept(Consumer<QueuedJob> step) {
+    whenKept = step;
   }
 
   void setBlind(boolean isSo) {
@@ -519,6 +525,7 @@ final class Backlog {
   private Lane park(QueuedJob job) {
     forgetIfEmpty();
     note(job);
+    whenKept.accept(job);
     Lane lane = lanes.computeIfAbsent(job.lane(), key -> new Lane());
     lane.from = Math.min(lane.from, job.offset());
     lane.last = Math.max(lane.last, job.offset());

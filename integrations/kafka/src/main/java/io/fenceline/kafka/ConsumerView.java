@@ -20,12 +20,10 @@ import org.jspecify.annotations.Nullable;
  */
 record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements InvocationHandler {
   @SuppressWarnings("unchecked")
-  static <K, V> Consumer<K, V> of(Consumer<K, V> consumer, KeptJobs<K, V> kept) {
+  static <K, V> Consumer<K, V> of(InvocationHandler handler) {
     return (Consumer<K, V>)
         Proxy.newProxyInstance(
-            Consumer.class.getClassLoader(),
-            new Class<?>[] {Consumer.class},
-            new ConsumerView(consumer, kept));
+            Consumer.class.getClassLoader(), new Class<?>[] {Consumer.class}, handler);
   }
 
   /** The owner's own listener may commit as partitions leave, and seek as they come. */
@@ -87,7 +85,7 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
         // If it fails, it may or may not have taken effect.
         var partition = (TopicPartition) arguments[0];
         kept.ownerSeeks(partition, Backlog.UNKNOWN);
-        forward(method, arguments);
+        forward(consumer, method, arguments);
         kept.ownerSeeks(
             partition,
             arguments[1] instanceof OffsetAndMetadata to ? to.offset() : (Long) arguments[1]);
@@ -100,7 +98,7 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
       }
       case "assign", "unsubscribe" -> {
         Set<TopicPartition> before = Set.copyOf(consumer.assignment());
-        forward(method, arguments);
+        forward(consumer, method, arguments);
         Set<TopicPartition> after = consumer.assignment();
         kept.giveUp(before.stream().filter(each -> !after.contains(each)).toList());
         // A service's start may be waiting for this call.
@@ -110,17 +108,18 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
       }
       case "close" -> {
         try {
-          return forward(method, arguments);
+          return forward(consumer, method, arguments);
         } finally {
           kept.close();
         }
       }
       default -> {}
     }
-    return forward(method, arguments);
+    return forward(consumer, method, arguments);
   }
 
-  private @Nullable Object forward(Method method, Object[] arguments) throws Throwable {
+  static @Nullable Object forward(Consumer<?, ?> consumer, Method method, Object[] arguments)
+      throws Throwable {
     try {
       return method.invoke(consumer, arguments);
     } catch (InvocationTargetException failure) {

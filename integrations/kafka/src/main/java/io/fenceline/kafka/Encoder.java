@@ -259,7 +259,7 @@ final class Encoder<K, V> implements AutoCloseable {
   }
 
   /** As Kafka's client does, but without the message, which may quote the record. */
-  private static void passOver(Object interceptor, RuntimeException failure) {
+  static void passOver(Object interceptor, RuntimeException failure) {
     LOG.log(
         System.Logger.Level.WARNING,
         "{0} threw {1}, and was passed over",

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -63,6 +64,10 @@ public final class EncryptedRecords {
   /** Whether these are the headers of a consumed record that is encrypted in its topic. */
   public static boolean wasEncrypted(Headers headers) {
     return headers.lastHeader(Tickets.HEADER) instanceof Authentic;
+  }
+
+  static boolean isAuthentic(@Nullable Header tickets) {
+    return tickets instanceof Authentic;
   }
 
   /** Whether they are those of one that was not opened, so that its null value is no deletion. */
@@ -145,6 +150,14 @@ public final class EncryptedRecords {
 
   Permit.Scope needingKeysOf(List<byte[]> stored) throws Refused {
     return values.needingKeysOf(stored);
+  }
+
+  /** Whether a record, as a topic holds it, is a deletion marker, or encrypted and not revoked. */
+  boolean mayBeCopied(ConsumerRecord<byte[], byte[]> record) {
+    byte[] stored = storedIn(record.value(), record.headers());
+    return stored == null
+        ? Jobs.isDeletion(record)
+        : !values.isRevoked(stored, contextOf(record.key()));
   }
 
   /** The encrypted value in a record as a topic holds it, or null if it has none. */

@@ -115,12 +115,12 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     this.skipped = skipped;
 
     settings.put(INTERCEPTOR_CLASSES_CONFIG, Screening.interceptorsIn(settings));
-    Consumer<K, V> plain =
-        new KafkaConsumer<>(
-            settings,
+    var opening =
+        new KeptJobs.Deserializers<K, V>(
             new Decrypting<>(guard, settings, keys, true, Set.of()).complete(settings),
             new Decrypting<>(guard, settings, values, false, Set.of()).complete(settings));
-    kept = new KeptJobs<>(guard, plain, settings, record -> false);
+    var plain = new KafkaConsumer<>(settings, opening.keys(), opening.values());
+    kept = new KeptJobs<>(guard, plain, settings, opening, record -> false);
     consumer = kept.consumer();
     consumer.subscribe(topics, new Reassignment());
   }

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +53,23 @@ public final class KeptJobs<K, V> {
 
   private static final AtomicLong LANES = new AtomicLong();
 
+  /**
+   * Those that a consumer was made with, which open encrypted records.
+   *
+   * @param <K> the key's type
+   * @param <V> the value's type
+   */
+  public record Deserializers<K, V>(Deserializer<K> keys, Deserializer<V> values) {}
+
   private final Guard guard;
   private final Consumer<K, V> consumer;
   private final Places places;
+  private final Copier copier;
+  private final @Nullable RemovedJobs<K, V> removed;
+
+  /** Only partitions in which an encrypted job has been kept have any. */
+  private final Map<TopicPartition, SpareCopies> spares = new HashMap<>();
+
   private final Predicate<ConsumerRecord<?, ?>> needsNoTicket;
   private final Map<TopicPartition, SetAside> asides = new HashMap<>();
   private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
@@ -77,15 +92,19 @@ public final class KeptJobs<K, V> {
    * Stands before a consumer that has no partition yet, and commits nothing by itself.
    *
    * @param settings the consumer's
+   * @param deserializers null if it opens no encrypted job, and so has none that could be copied
    * @param needsNoTicket whether the owner runs a record even if it has none
    */
   public KeptJobs(
       Guard guard,
       Consumer<K, V> consumer,
       Map<String, Object> settings,
+      @Nullable Deserializers<K, V> deserializers,
       Predicate<ConsumerRecord<?, ?>> needsNoTicket) {
     this.guard = guard;
-    this.consumer = consumer;
+    removed = deserializers == null ? null : new RemovedJobs<>(consumer, settings, deserializers);
+    this.consumer = removed == null ? consumer : ConsumerView.of(removed);
+    copier = new Copier(guard, settings);
     this.needsNoTicket = needsNoTicket;
     places = new Places(settings);
   }
@@ -97,7 +116,7 @@ public final class KeptJobs<K, V> {
 
   /** What the owner must use in place of its consumer. */
   public Consumer<K, V> consumer() {
-    return ConsumerView.of(consumer, this);
+    return ConsumerView.of(new ConsumerView(consumer, this));
   }
 
   /** Whether a job of the last poll has been kept, or waits behind one that has. */
@@ -301,6 +320,7 @@ public final class KeptJobs<K, V> {
     if (summary != null) {
       backlogOf(partition).inherit(summary);
       backlogOf(partition).foundAt(start);
+      copier.add(copiesOf(partition), -1);
     }
   }
 
@@ -308,6 +328,10 @@ public final class KeptJobs<K, V> {
     for (TopicPartition partition : partitions) {
       Backlog backlog = backlogs.remove(partition);
       knownPlaces.remove(partition);
+      spares.remove(partition);
+      if (removed != null) {
+        removed.forget(partition);
+      }
       if (asides.remove(partition) != null || (backlog != null && backlog.isInUse())) {
         leftUnfinished.add(partition);
       }
@@ -318,6 +342,7 @@ public final class KeptJobs<K, V> {
   void close() {
     giveUp(List.copyOf(backlogs.keySet()));
     places.close();
+    copier.close();
   }
 
   /** A paused partition is left alone, since its owner may still hold records of it. */
@@ -378,7 +403,11 @@ public final class KeptJobs<K, V> {
   private long retainedFrom(TopicPartition partition, long offset) {
     long earliest =
         consumer.beginningOffsets(Set.of(partition), PATIENCE).getOrDefault(partition, 0L);
-    if (earliest > offset) {
+    if (earliest > offset
+        && removed != null
+        && removed.fill(copiesOf(partition), offset, earliest)) {
+      return offset;
+    } else if (earliest > offset) {
       LOG.log(
           Level.ERROR,
           "retention has removed offsets %d to %d of %s, and any kept jobs among them are lost"
@@ -407,7 +436,26 @@ public final class KeptJobs<K, V> {
 
   private Backlog backlogOf(TopicPartition partition) {
     return backlogs.computeIfAbsent(
-        partition, first -> new Backlog(System.nanoTime(), leftUnfinished.remove(first)));
+        partition,
+        first -> {
+          var backlog = new Backlog(System.nanoTime(), leftUnfinished.remove(first));
+          backlog.whenKept(job -> copy(first, job));
+          return backlog;
+        });
+  }
+
+  private void copy(TopicPartition partition, QueuedJob job) {
+    SpareCopies copies =
+        EncryptedRecords.isAuthentic(job.tickets())
+            ? spares.computeIfAbsent(partition, this::copiesOf)
+            : spares.get(partition);
+    if (copies != null) {
+      copier.add(copies, job.offset());
+    }
+  }
+
+  private SpareCopies copiesOf(TopicPartition partition) {
+    return SpareCopies.of(partition, placeOf(partition));
   }
 
   private UUID placeOf(TopicPartition partition) {

@@ -86,6 +86,14 @@ final class SetAside {
     return aside;
   }
 
+  /** The offset before which a commit says that every job is finished or set aside. */
+  static long finishedBefore(OffsetAndMetadata committed) {
+    Matcher fields = METADATA.matcher(committed.metadata());
+    return fields.matches() && fields.group(1).endsWith("@" + committed.offset())
+        ? Long.parseLong(fields.group(3))
+        : committed.offset();
+  }
+
   /** The cluster of a job that the guard can judge, or 0. */
   static int clusterOf(Guard guard, ConsumerRecord<?, ?> record) {
     List<Ticket> tickets = ticketsOf(record);

@@ -9,10 +9,12 @@ import static org.apache.kafka.clients.consumer.ConsumerConfig.INTERCEPTOR_CLASS
 import io.fenceline.encryption.KeyCensus;
 import io.fenceline.guard.Guard;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
@@ -30,8 +32,8 @@ public final class TopicCensus {
   private TopicCensus() {}
 
   /**
-   * Reads all that the topic holds, in no group. If a key has been retired, it first waits about
-   * 4.4 s for the last send under it.
+   * Reads all that the topic holds, and the spare copies of its kept jobs, in no group. If a key
+   * has been retired, it first waits about 4.4 s for the last send under it.
    *
    * @param config a consumer's settings
    * @throws IllegalArgumentException if there is no such topic
@@ -60,10 +62,13 @@ public final class TopicCensus {
       var partitions =
           reader.partitionsFor(topic).stream()
               .map(each -> new TopicPartition(topic, each.partition()))
-              .toList();
+              .collect(Collectors.toCollection(ArrayList::new));
       if (partitions.isEmpty()) {
         throw new IllegalArgumentException("there is no topic " + topic);
       }
+      reader.listTopics().keySet().stream()
+          .filter(name -> name.startsWith(SpareCopies.prefixFor(topic)))
+          .forEach(name -> partitions.add(new TopicPartition(name, 0)));
       reader.assign(partitions);
       Map<TopicPartition, Long> ends = LogEnds.of(settings, partitions);
       while (ends.entrySet().stream()

@@ -58,6 +58,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -963,18 +964,82 @@ class GuardedQueueIT {
 
   @Test
   void retentionThatRemovesAHeldJobCostsNoOther() throws Exception {
-    outlastRetention();
+    outlastRetention(false);
     assertThat(events).containsSubsequence("a", "b", "second");
+    assertThat(spareCopies()).as("copies of readable jobs").isZero();
+  }
+
+  @Test
+  void aHeldJobOutlastsItsTopicsRetention() throws Exception {
+    outlastRetention(true);
+    assertThat(events).as("the jobs after the lift").containsExactly("a", "b", "first", "second");
+    assertThat(spareCopies()).as("the copies that are left").isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void soDoManyWhileTheirConsumerRunsAndARevokedOneIsStillDropped(String protocol)
+      throws Exception {
+    Ticket held = cluster.grant("held", topic);
+    List<String> values = IntStream.range(0, 100).mapToObj(i -> "v" + i).toList();
+    producer.send(job(cluster.grant("ended", topic), "e", "ended"));
+    producer.sendAll(values.stream().map(value -> job(held, "k", value)).toList());
+    producer.delete(topic, "k");
+    long end = producer.send(job(cluster.grant("free", topic), "a")).offset();
+    long hold = hold("held");
+    var unused = hold("ended");
+    var settings =
+        Map.of("group.protocol", protocol, "max.poll.records", 30, "max.poll.interval.ms", 300_000);
+    try (var consumer = consumer(guard, settings)) {
+      pollUntil(consumer, guard, false, () -> events.contains("a") && spareCopies() >= end);
+      admin
+          .deleteRecords(
+              Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(end + 1)))
+          .all()
+          .get();
+      cluster.revoke("ended", topic);
+      pollUntil(consumer, guard, false, () -> events.contains("0 REVOKED"));
+      events.clear();
+      cluster.client().lift(hold, "cleared").get();
+      pollUntil(consumer, guard, false, () -> committed() > end);
+    }
+    assertThat(events.stream().distinct())
+        .containsExactlyElementsOf(Stream.concat(values.stream(), Stream.of("deleted k")).toList());
+  }
+
+  private long spareCopies() throws Exception {
+    long count = 0;
+    for (String name : admin.listTopics().names().get()) {
+      if (name.startsWith(SpareCopies.prefixFor(topic))) {
+        var partition = new TopicPartition(name, 0);
+        count +=
+            admin
+                .listOffsets(Map.of(partition, OffsetSpec.latest()))
+                .partitionResult(partition)
+                .get()
+                .offset();
+        count -=
+            admin
+                .listOffsets(Map.of(partition, OffsetSpec.earliest()))
+                .partitionResult(partition)
+                .get()
+                .offset();
+      }
+    }
+    return count;
   }
 
   @Test
   @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
-  void aHeldJobOutlastsItsTopicsRetention() throws Exception {
-    outlastRetention();
+  void soDoesOneThatIsNotEncrypted() throws Exception {
+    outlastRetention(false);
     assertThat(events).as("the jobs after the lift").contains("first");
   }
 
-  private void outlastRetention() throws Exception {
+  private void outlastRetention(boolean encrypted) throws Exception {
+    if (!encrypted) {
+      plain.send(new ProducerRecord<>(topic, "older", null)).get();
+    }
     Ticket held = cluster.grant("held", topic);
     Ticket free = cluster.grant("free", topic);
     producer.sendAll(List.of(job(held, "first"), job(held, "second"), job(free, "a")));
@@ -984,7 +1049,8 @@ class GuardedQueueIT {
     }
     producer.send(job(free, "b"));
     admin
-        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+        .deleteRecords(
+            Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(encrypted ? 1 : 2)))
         .all()
         .get();
     try (var consumer = consumer(guard, Map.of("auto.offset.reset", "latest"))) {

@@ -7,6 +7,7 @@ import static org.apache.kafka.clients.consumer.ConsumerConfig.INTERCEPTOR_CLASS
 import io.fenceline.guard.Guard;
 import io.fenceline.kafka.ClosedRecords;
 import io.fenceline.kafka.Decrypting;
+import io.fenceline.kafka.KeptJobs;
 import io.fenceline.kafka.Screening;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
       Decryption by = making.by();
       Decrypting<?> outer =
           new Decrypting<>(by.guard(), making.settings(), inner, isKey, by.unguardedTopics());
-      making.made().add(outer);
+      making.made().add(isKey ? 0 : making.made().size(), outer);
       return outer;
     }
   }
@@ -100,12 +101,25 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
       throw cannotDecrypt();
     }
     making.made().forEach(each -> each.complete(making.settings()));
-    return waits ? Proxies.as(Consumer.class, consumer, waitingAtClosed(consumer)) : consumer;
+    var closed = new ClosedRecords(/* waitsAtDamage= */ true);
+    var opening = new KeptJobs.Deserializers<>(making.made().get(0), making.made().get(1));
+    return waits
+        ? Proxies.as(Consumer.class, consumer, new WaitingAtClosed(consumer, closed, opening))
+        : consumer;
   }
 
-  private static MethodInterceptor waitingAtClosed(Consumer<?, ?> consumer) {
-    var closed = new ClosedRecords(/* waitsAtDamage= */ true);
-    return call -> {
+  /** Those of a container's consumer, or null if it opens no encrypted record. */
+  @SuppressWarnings("unchecked")
+  static <K, V> KeptJobs.@Nullable Deserializers<K, V> deserializersOf(Consumer<K, V> consumer) {
+    WaitingAtClosed advice = Proxies.adviceOf(consumer, WaitingAtClosed.class);
+    return advice == null ? null : (KeptJobs.Deserializers<K, V>) advice.deserializers();
+  }
+
+  private record WaitingAtClosed(
+      Consumer<?, ?> consumer, ClosedRecords closed, KeptJobs.Deserializers<?, ?> deserializers)
+      implements MethodInterceptor {
+    @Override
+    public @Nullable Object invoke(MethodInvocation call) throws Throwable {
       Object first = call.getArguments().length == 0 ? null : call.getArguments()[0];
       String method = call.getMethod().getName();
       if (method.equals("poll") && first instanceof Duration timeout) {
@@ -116,7 +130,7 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
         closed.leavePaused(partitions);
       }
       return call.proceed();
-    };
+    }
   }
 
   /** A container gives the factory its own settings last, and those take precedence. */

@@ -80,11 +80,7 @@ final class HeldOffsets implements MethodInterceptor {
           var settings = Decryption.settingsOf(consumersOf(container), call.getArguments());
           KeptJobs<?, ?> kept =
               Listeners.canKeepJobs(container)
-                  ? new KeptJobs<>(
-                      guard,
-                      plain,
-                      settings,
-                      job -> Recovery.unguardedSource(job, unguardedTopics) != null)
+                  ? keptJobs(guard, plain, settings, unguardedTopics)
                   : null;
           Consumer<?, ?> consumer = kept == null ? plain : kept.consumer();
           var contact = new GroupContact(consumer, name -> settingOf(container, name));
@@ -94,6 +90,19 @@ final class HeldOffsets implements MethodInterceptor {
     new DirectFieldAccessor(container)
         .setPropertyValue(
             CONSUMERS, Proxies.as(ConsumerFactory.class, consumersOf(container), wrap));
+  }
+
+  private static <K, V> KeptJobs<K, V> keptJobs(
+      Guard guard,
+      Consumer<K, V> plain,
+      Map<String, Object> settings,
+      Set<String> unguardedTopics) {
+    return new KeptJobs<>(
+        guard,
+        plain,
+        settings,
+        Decryption.deserializersOf(plain),
+        job -> Recovery.unguardedSource(job, unguardedTopics) != null);
   }
 
   /** That of the consumer which polls on this thread. A test may call a listener without one. */

@@ -3,6 +3,8 @@ package io.fenceline.spring;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.Advisor;
 import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.ProxyFactory;
 
@@ -25,7 +27,17 @@ final class Proxies {
   }
 
   static boolean has(Object object, Class<? extends MethodInterceptor> advice) {
+    return adviceOf(object, advice) != null;
+  }
+
+  static <T extends MethodInterceptor> @Nullable T adviceOf(Object object, Class<T> type) {
     return object instanceof Advised proxy
-        && Arrays.stream(proxy.getAdvisors()).anyMatch(each -> advice.isInstance(each.getAdvice()));
+        ? Arrays.stream(proxy.getAdvisors())
+            .map(Advisor::getAdvice)
+            .filter(type::isInstance)
+            .map(type::cast)
+            .findFirst()
+            .orElse(null)
+        : null;
   }
 }

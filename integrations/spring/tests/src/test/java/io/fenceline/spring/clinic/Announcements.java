@@ -20,6 +20,7 @@ class Announcements {
     this.kafka = kafka;
   }
 
+  @KafkaListener(id = "${topic}-rescues", topics = "${topic}-rescues", autoStartup = "false")
   @KafkaListener(id = "${topic}-ahead", topics = "${topic}-ahead", autoStartup = "false")
   @KafkaListener(id = "${topic}-marks", topics = "${topic}-marks", autoStartup = "false")
   @KafkaListener(id = "${topic}-follows", topics = "${topic}-follows", autoStartup = "false")

@@ -24,12 +24,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -199,6 +201,20 @@ final class Broker implements AutoCloseable {
     // The broker applies changes in order.
     create(topic + "-altered");
     producer.send(new ProducerRecord<>(topic + "-altered", "")).get();
+  }
+
+  /** As retention does. */
+  void removeBefore(String topic, long offset) throws Exception {
+    admin
+        .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+        .all()
+        .get();
+  }
+
+  boolean hasSpareCopyFrom(String topic) throws Exception {
+    String prefix = "fenceline-kept-" + UUID.nameUUIDFromBytes(topic.getBytes(UTF_8));
+    return admin.listTopics().names().get().stream()
+        .anyMatch(name -> name.startsWith(prefix) && !readRaw(name).isEmpty());
   }
 
   int members(String group) throws Exception {

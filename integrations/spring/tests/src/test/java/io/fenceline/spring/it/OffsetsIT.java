@@ -2,6 +2,7 @@ package io.fenceline.spring.it;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.Ticket;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.harness.KnownBug;
@@ -239,6 +240,27 @@ class OffsetsIT extends ClinicWithBroker {
           .doesNotContain(-1)
           .isSorted();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHeldJobOutlastsItsTopicsRetention(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "rescues");
+    Patient held = site.patient();
+    broker.sendEncrypted(
+        topic, "save", held.ticket(), KeyRing.following(site.directory.resolve(KeyRingFile.NAME)));
+    queue(topic, site.patient(), "passed");
+    long hold = site.hold(held);
+    listen(boot, topic);
+    app.awaitSaid("passed " + topic + 1);
+    app.child.await("the job's copy", () -> broker.hasSpareCopyFrom(topic));
+    broker.removeBefore(topic, 2);
+    site.lift(hold);
+    awaitCommitted(boot, topic, 2);
+
+    assertThat(site.chartCarries(topic + 0, held.ticket())).as("the held job's row").isTrue();
+    assertThat(app.said("passed " + topic + 1)).isOne();
   }
 
   private static String announce(Boot boot, String name, Patient patient, String... jobs)

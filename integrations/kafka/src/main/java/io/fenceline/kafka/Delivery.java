@@ -67,6 +67,7 @@ final class Delivery implements AutoCloseable {
   private final EncryptedRecords encryption;
   private final Map<Integer, BrokerClock> clocks = new ConcurrentHashMap<>();
   private final long timeoutNanos;
+  private final long batchBytes;
   private PinnedProducer current;
   private boolean closed;
 
@@ -75,8 +76,9 @@ final class Delivery implements AutoCloseable {
     this.encoder = encoder;
     settings = new HashMap<>(config);
     settings.keySet().removeAll(Encoder.SETTINGS);
-    long timeoutMillis = millis(DELIVERY_TIMEOUT_MS_CONFIG);
+    long timeoutMillis = setting(DELIVERY_TIMEOUT_MS_CONFIG);
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    batchBytes = setting(ProducerConfig.BATCH_SIZE_CONFIG);
     encryption = new EncryptedRecords(guard, settings);
     current = new PinnedProducer(settings);
     admin = Admins.beside(settings);
@@ -85,7 +87,7 @@ final class Delivery implements AutoCloseable {
   }
 
   /** A setting, or its default. */
-  long millis(String name) {
+  long setting(String name) {
     Object value =
         settings.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
     return Long.parseLong(String.valueOf(value).strip());
@@ -110,6 +112,16 @@ final class Delivery implements AutoCloseable {
         throw failure instanceof ExecutionException same ? same : new ExecutionException(failure);
       }
       Thread.sleep(pauseMillis);
+    }
+  }
+
+  /** Kafka's client splits a refused batch only down to its own size, and then tries for ever. */
+  boolean takesFullBatches(String topic) throws InterruptedException {
+    PinnedProducer producer = producer();
+    try {
+      return rules.require(topic, producer, producer.version()) >= batchBytes;
+    } catch (ExecutionException unanswered) {
+      return false;
     }
   }
 

@@ -89,7 +89,7 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
     delivery = new Delivery(guard, settings, encoder);
     linger =
         Duration.ofMillis(
-            Math.min(delivery.millis(ProducerConfig.LINGER_MS_CONFIG), MAX_LINGER_MILLIS));
+            Math.min(delivery.setting(ProducerConfig.LINGER_MS_CONFIG), MAX_LINGER_MILLIS));
   }
 
   /** Sends a job, and waits until it is stored. {@link #sendAll} is far quicker for many. */

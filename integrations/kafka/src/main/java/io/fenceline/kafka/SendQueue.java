@@ -131,7 +131,13 @@ final class SendQueue {
   private void sendAll() {
     for (List<QueuedSend> batch = next(); !batch.isEmpty(); batch = next()) {
       try {
-        store(new ArrayList<>(batch));
+        if (batch.size() > 1 && !delivery.takesFullBatches(batch.get(0).record.topic())) {
+          for (QueuedSend send : batch) {
+            store(List.of(send));
+          }
+        } else {
+          store(batch);
+        }
       } catch (Refused refused) {
         failAll(refused);
       } catch (ExecutionException failed) {
@@ -173,8 +179,9 @@ final class SendQueue {
     }
   }
 
-  private void store(List<QueuedSend> batch)
+  private void store(List<QueuedSend> sends)
       throws Refused, ExecutionException, InterruptedException {
+    List<QueuedSend> batch = new ArrayList<>(sends);
     for (batch.removeIf(QueuedSend::isEnding);
         !batch.isEmpty();
         batch.removeIf(QueuedSend::isEnding)) {

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,7 @@ final class TopicRules {
   private static final long NEW_TOPIC_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A topic may be altered or made again, so an answer serves only for a moment. */
-  private record Checked(PinnedProducer producer, long version, long atNanos) {}
+  private record Checked(PinnedProducer producer, long version, long atNanos, long maxBatchBytes) {}
 
   private final Admin admin;
   private final Map<String, Checked> checked = new ConcurrentHashMap<>();
@@ -47,8 +48,9 @@ final class TopicRules {
    * Throws an {@link IllegalStateException} unless the topic has the {@link #SETTINGS}.
    *
    * @param version of the producer's metadata. An answer from before it may be an older topic's.
+   * @return the size of the largest batch that it takes
    */
-  void require(String topic, PinnedProducer producer, long version)
+  long require(String topic, PinnedProducer producer, long version)
       throws ExecutionException, InterruptedException {
     long nowNanos = System.nanoTime();
     Checked last = checked.get(topic);
@@ -56,10 +58,14 @@ final class TopicRules {
         && last.producer().equals(producer)
         && last.version() == version
         && nowNanos - last.atNanos() < BrokerClock.REUSE_NANOS) {
-      return;
+      return last.maxBatchBytes();
     }
-    describe(topic).forEach(config -> compare(topic, config));
-    checked.put(topic, new Checked(producer, version, nowNanos));
+    Config config = describe(topic).iterator().next();
+    compare(topic, config);
+    ConfigEntry limit = config.get(TopicConfig.MAX_MESSAGE_BYTES_CONFIG);
+    long maxBatchBytes = limit == null ? Long.MAX_VALUE : Long.parseLong(limit.value());
+    checked.put(topic, new Checked(producer, version, nowNanos, maxBatchBytes));
+    return maxBatchBytes;
   }
 
   /** Asks again. It is false if there is no answer in the time that a send has. */

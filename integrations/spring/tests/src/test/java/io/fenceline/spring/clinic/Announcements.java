@@ -38,7 +38,7 @@ class Announcements {
       switch (step) {
         case "send" ->
             sent = kafka.send(job.topic() + "-out", job.key(), "%05d".formatted(job.offset()));
-        case "large" -> sent = kafka.send(job.topic() + "-out", job.key(), "x".repeat(5_000));
+        case "large" -> sent = kafka.send(job.topic() + "-out", job.key(), "x".repeat(30_000));
         case "join" -> CompletableFuture.allOf(sent).join();
         case "save" -> charts.save(new Chart(name, ""));
         case "wait" -> Clinic.awaitTest(name);

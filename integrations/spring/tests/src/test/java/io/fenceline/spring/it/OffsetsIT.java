@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** No offset passes an unfinished job, and no job runs for a partition that an outage has moved. */
@@ -203,7 +204,7 @@ class OffsetsIT extends ClinicWithBroker {
     broker.createGuarded(topic(boot, "shrinks-dlt"));
     String topic = announce(boot, "shrinks", site.patient(), "large", "wait send", "large", "send");
     site.app(boot).awaitSaid("at " + topic + 1);
-    broker.alter(topic + "-out", "max.message.bytes", "2000");
+    broker.alter(topic + "-out", "max.message.bytes", "20000");
     site.open(topic + 1);
     awaitCommitted(boot, topic, 4);
 
@@ -211,11 +212,13 @@ class OffsetsIT extends ClinicWithBroker {
     assertThat(sentFor(topic)).containsOnly(1, 3).endsWith(3);
   }
 
-  @Test
-  void holdsAndRevokesAmongQueuedSendsCostNoOtherSend() throws Exception {
-    Boot boot = Boot.BOOT4;
+  @ParameterizedTest
+  @CsvSource({"BOOT3, 400", "BOOT4, 1000000"})
+  void holdsAndRevokesAmongQueuedSendsCostNoOtherSend(Boot boot, String largestBatch)
+      throws Exception {
     String topic = newTopic(boot, "streams");
     broker.createGuarded(topic + "-out");
+    broker.alter(topic + "-out", "max.message.bytes", largestBatch);
     List<Patient> patients = Stream.generate(site::patient).limit(8).toList();
     int jobs = 3_000;
     for (int job = 0; job < jobs; job++) {

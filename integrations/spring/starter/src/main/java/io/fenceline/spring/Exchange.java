@@ -7,12 +7,10 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.sink.SocketSink;
-import io.fenceline.guard.sink.TcpSocket;
 import io.fenceline.spring.Principal.Kind;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,8 +61,7 @@ final class Exchange implements Work.Response {
   private boolean mayBuffer;
   private boolean lacksReader;
   private final Map<Work, Cover> covers = new HashMap<>();
-  private @Nullable TcpSocket socket;
-  private @Nullable SocketSink sink;
+  private @Nullable ConnectionSink connection;
   private @Nullable Refused refusal;
 
   /** A refusal for want of a lease, which the application or a library may have caught. */
@@ -229,7 +226,7 @@ final class Exchange implements Work.Response {
           extend(writer);
         }
       }
-      if (sink != null && !response.isCommitted()) {
+      if (connection != null && !response.isCommitted()) {
         forbidStoring();
       }
     } catch (Refused refused) {
@@ -286,23 +283,11 @@ final class Exchange implements Work.Response {
     }
   }
 
-  /**
-   * Valves may have put a proxy's headers in place of the addresses, so this asks the connector.
-   */
   private SocketSink sink() throws IOException {
-    if (sink == null) {
-      var raw = request.getCoyoteRequest();
-      raw.action(ActionCode.REQ_LOCAL_ADDR_ATTRIBUTE, raw);
-      raw.action(ActionCode.REQ_LOCALPORT_ATTRIBUTE, raw);
-      raw.action(ActionCode.REQ_PEER_ADDR_ATTRIBUTE, raw);
-      raw.action(ActionCode.REQ_REMOTEPORT_ATTRIBUTE, raw);
-      socket =
-          TcpSocket.find(
-              new InetSocketAddress(raw.localAddr().toString(), raw.getLocalPort()),
-              new InetSocketAddress(raw.peerAddr().toString(), raw.getRemotePort()));
-      sink = new SocketSink(socket);
+    if (connection == null) {
+      connection = ConnectionSink.take(request);
     }
-    return sink;
+    return connection.sink;
   }
 
   private void forbidStoring() {
@@ -339,7 +324,7 @@ final class Exchange implements Work.Response {
     try {
       // Headers and a status can tell of guarded data too.
       cover();
-      return sink != null;
+      return connection != null;
     } catch (IOException | IllegalStateException uncovered) {
       if (answered) {
         return false;
@@ -370,8 +355,8 @@ final class Exchange implements Work.Response {
   private synchronized void cutOff() {
     response.getCoyoteResponse().action(ActionCode.CLOSE_NOW, null);
     try {
-      if (socket != null) {
-        socket.reset();
+      if (connection != null) {
+        connection.socket.reset();
       }
     } catch (IOException e) {
       LOG.warn("cannot reset a connection, whose bytes stay covered", e);
@@ -384,17 +369,15 @@ final class Exchange implements Work.Response {
     }
     finished = true;
     covers.values().forEach(cover -> cover.writings.forEach(Permit.Scope::close));
-    try {
-      if (sink == null) {
-        budget.give(charged);
-      } else {
-        if (charged > 0) {
-          budget.giveOnceDrained(sink, charged);
-        }
-        sink.close();
-      }
-    } catch (IOException e) {
-      LOG.warn("cannot release a connection", e);
+    if (connection == null) {
+      budget.give(charged);
+    } else if (charged > 0) {
+      budget.giveOnceDrained(connection.sink, charged);
+      connection.close();
+    } else if (refusal == null && ConnectionSink.staysOpenAfter(response)) {
+      connection.keep();
+    } else {
+      connection.close();
     }
   }
 }

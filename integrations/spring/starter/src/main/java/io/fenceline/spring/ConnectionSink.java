@@ -6,6 +6,7 @@ import io.fenceline.guard.spi.Daemons;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -97,7 +98,7 @@ final class ConnectionSink {
   private static void sweep() {
     IS_SWEEP_DUE.set(false);
     sweepSoon();
-    for (ConnectionSink idle : IDLE.values()) {
+    for (ConnectionSink idle : List.copyOf(IDLE.values())) {
       if (System.nanoTime() - idle.idleSinceNanos >= IDLE_NANOS && IDLE.remove(idle.id, idle)) {
         idle.close();
       }

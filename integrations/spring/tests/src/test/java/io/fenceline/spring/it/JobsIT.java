@@ -770,6 +770,10 @@ class JobsIT extends ClinicWithBroker {
     old.awaitSaid("tried " + patient.id());
 
     assertThat(site.postgres.number(newer)).as("the next owner's rows").isOne();
+    old.child.awaitOutput(
+        "going back to "
+            + topic
+            + "-0@0, whose task was refused: lease expired: the database knows");
   }
 
   @ParameterizedTest

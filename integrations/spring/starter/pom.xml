@@ -25,6 +25,11 @@
       <artifactId>fenceline-kafka</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-valkey</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <!-- Spring prefers it to the JDK's client, whose sockets an effect cannot hold. -->
     <dependency>
       <groupId>org.apache.httpcomponents.client5</groupId>

@@ -138,6 +138,12 @@ public final class GuardedValkey {
     var unused = Script.DELETE.run(server, List.of(bytes(prefix + key)), List.of());
   }
 
+  /** Deletes each value that was stored before the call. */
+  public void clear() {
+    var unused =
+        sweep(page -> page.isEmpty() ? 0 : number(run(Script.DELETE_UNCHANGED, List.of(), page)));
+  }
+
   /** Deletes the revoked values, and returns how many. Give it to a {@code Purger}. */
   public long purge() {
     return sweep(page -> {

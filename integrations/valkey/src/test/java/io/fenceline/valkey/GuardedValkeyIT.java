@@ -19,6 +19,7 @@ import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestValkey;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.codec.ByteArrayCodec;
 import java.nio.file.Files;
@@ -42,12 +43,6 @@ import redis.clients.jedis.Jedis;
 
 /** It runs on Debian's Redis, or on the server that {@code VALKEY_SERVER} names. */
 class GuardedValkeyIT {
-  /**
-   * The package redis-tools starts no service, and this program of it is the server under that
-   * name.
-   */
-  private static final String DEBIANS = "/usr/bin/redis-check-rdb";
-
   @TempDir static Path directory;
   private static TestCluster cluster;
   private static Guard guard;
@@ -62,24 +57,7 @@ class GuardedValkeyIT {
   @BeforeAll
   static void start() throws Exception {
     int port = FreePorts.one();
-    Path program =
-        Files.createSymbolicLink(
-            directory.resolve("redis-server"),
-            Path.of(System.getenv().getOrDefault("VALKEY_SERVER", DEBIANS)));
-    server =
-        Child.start(
-            directory.resolve("server.log"),
-            List.of(
-                program.toString(),
-                "--bind",
-                "127.0.0.1",
-                "--port",
-                "" + port,
-                "--dir",
-                directory.toString(),
-                "--rdbcompression",
-                "no"));
-    server.awaitOutput("Ready to accept connections");
+    server = TestValkey.start(directory, port);
     cluster = new TestCluster(directory, 1);
     guard = cluster.addHost("host").guard("store");
     Gate.declare("address:127.0.0.1:" + port, "file:" + directory);
@@ -184,8 +162,7 @@ class GuardedValkeyIT {
             });
     put(new GuardedValkey(guard, slow, overtaken, prefix), ":key", value("live", "third"));
     assertThat(read(counter, ":key")).isEqualTo("third");
-    assertThat(counter.census().text())
-        .doesNotContain("\n" + KeyRingFile.parse(rotated).get(0));
+    assertThat(counter.census().text()).doesNotContain("\n" + KeyRingFile.parse(rotated).get(0));
   }
 
   /** The writers share one connection, on which Lettuce pipelines their commands. */

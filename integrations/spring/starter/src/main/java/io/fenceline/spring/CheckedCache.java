@@ -5,6 +5,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.spring.Sources.Origin;
+import io.fenceline.valkey.GuardedValkey;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,7 +34,7 @@ final class CheckedCache implements Cache {
    * @param tickets all that it may depend on. Too many only evict it early.
    * @param origin what a hit passes on. Too many would tie a stored row to another patient's grant.
    */
-  private record Entry(
+  record Entry(
       @Nullable Object value, List<Ticket> tickets, Origin origin, BooleanSupplier hasChanged) {}
 
   CheckedCache(Cache cache, Reads reads, KeyLocks locks) {
@@ -83,8 +84,8 @@ final class CheckedCache implements Cache {
   private @Nullable ValueWrapper find(Object key) {
     ValueWrapper found = cache.get(key);
     if (found == null || !(found.get() instanceof Entry entry)) {
-      // A cache outside this process is given only values that have no tickets.
-      return isLocal() ? null : found;
+      // Any other cache is given only values that have no tickets.
+      return takesEntries() ? null : found;
     }
     if (entry.hasChanged().getAsBoolean()) {
       cache.evictIfPresent(key);
@@ -156,14 +157,14 @@ final class CheckedCache implements Cache {
     }
     Entry entry = entryOf(key, value);
     if (!entry.tickets().isEmpty()) {
-      requireLocal();
+      requireTakesEntries();
       try {
         reads.check(entry.tickets());
       } catch (Refused refused) {
         throw refused.unchecked();
       }
     }
-    cache.put(key, isLocal() ? entry : value);
+    cache.put(key, takesEntries() ? entry : value);
   }
 
   private Entry entryOf(Object key, @Nullable Object value) {
@@ -246,13 +247,17 @@ final class CheckedCache implements Cache {
         || type.startsWith("com.github.benmanes.caffeine.cache.");
   }
 
-  private void requireLocal() {
-    if (!isLocal()) {
+  private boolean takesEntries() {
+    return isLocal() || cache.getNativeCache() instanceof GuardedValkey;
+  }
+
+  private void requireTakesEntries() {
+    if (!takesEntries()) {
       throw Objections.raise(
           new IllegalStateException(
               "the cache '%s' is a %s, which may copy guarded data out of this process after a revoke:"
                       .formatted(getName(), cache.getNativeCache().getClass().getName())
-                  + " use Caffeine, or list it in fenceline.cache.unguarded if it holds no patient's data"));
+                  + " use Caffeine or a ValkeyCache, or list it in fenceline.cache.unguarded if it holds no patient's data"));
     }
   }
 }

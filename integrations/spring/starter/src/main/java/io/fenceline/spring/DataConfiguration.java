@@ -2,9 +2,12 @@ package io.fenceline.spring;
 
 import static io.fenceline.spring.FencelineAutoConfiguration.later;
 
+import io.fenceline.base.KeyRingFile;
 import io.fenceline.data.Purger;
+import io.fenceline.encryption.KeyRing;
 import io.fenceline.guard.Guard;
 import jakarta.persistence.EntityManagerFactory;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.flywaydb.core.api.callback.Callback;
@@ -77,6 +80,16 @@ final class DataConfiguration {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(name = "org.hibernate.SessionFactory")
   static final class WithHibernate {
+    @Bean
+    @Lazy(false)
+    EncryptedColumns fencelineEncryptedColumns(
+        Guard guard, Reads reads, FencelineProperties properties, ListableBeanFactory beans) {
+      String named = properties.keyring();
+      Path ring =
+          named != null ? Path.of(named) : Path.of(properties.directory(), KeyRingFile.NAME);
+      return new EncryptedColumns(guard, reads, KeyRing.following(ring), beans);
+    }
+
     @Bean
     @Lazy(false)
     SmartInitializingSingleton fencelineEntityChecks(Reads reads, ListableBeanFactory beans) {

@@ -118,11 +118,7 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
         if (refused.ticket() != null && entity.tickets().contains(refused.ticket())) {
           factory.getCache().evictEntityData(entity.getClass(), id);
         }
-        Work work = Work.orNull();
-        if (work != null) {
-          work.refused(refused);
-        }
-        throw refused.unchecked();
+        throw Work.refusal(refused);
       }
     }
   }

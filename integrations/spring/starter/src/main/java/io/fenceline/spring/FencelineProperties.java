@@ -17,6 +17,7 @@ import org.springframework.boot.context.properties.bind.DefaultValue;
  * @param name the component's name in receipts; by default {@code spring.application.name}
  * @param kind its kind in receipts; by default {@code spring.application.name}
  * @param owner the team that answers for it
+ * @param keyring the key ring of encrypted columns; by default the one in the host directory
  * @param abortLead how long before the lease ends an effect is aborted
  * @param startWait how long start-up waits for the first lease before it goes on without one
  */
@@ -26,6 +27,7 @@ public record FencelineProperties(
     @Nullable String name,
     @Nullable String kind,
     @Nullable String owner,
+    @Nullable String keyring,
     @DefaultValue("1s") Duration abortLead,
     @DefaultValue("10s") Duration startWait,
     @DefaultValue Web web,

@@ -7,9 +7,9 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Says that a field of an exception tells nothing of a patient, such as an error code. A listener's
- * error handler then gets its value even if the failed call has read another grant's data. No
- * revoke reaches what the handler stores of it.
+ * Says that a field tells nothing of a patient, so that no revoke need reach it. An entity may then
+ * store it beside an {@link EncryptedText}. In an exception, such as for an error code, a
+ * listener's error handler gets its value even if the failed call has read another grant's data.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -46,11 +46,7 @@ record Receives(
       if (closed == null || !(closed.getCause() instanceof Refused refused)) {
         throw failure;
       }
-      Work work = Work.orNull();
-      if (work != null) {
-        work.refused(refused);
-      }
-      throw refused.unchecked();
+      throw Work.refusal(refused);
     }
   }
 

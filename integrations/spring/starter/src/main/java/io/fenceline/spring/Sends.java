@@ -122,8 +122,7 @@ final class Sends<K, V> implements MethodInterceptor {
         sends.requireInTurn();
       }
     } catch (Refused refused) {
-      Work.current().refused(refused);
-      throw refused.unchecked();
+      throw Work.refusal(refused);
     }
   }
 

@@ -78,8 +78,7 @@ final class Transactions implements BeanPostProcessor, PriorityOrdered {
               try {
                 current.requireSent();
               } catch (Refused refused) {
-                current.refused(refused);
-                throw refused.unchecked();
+                throw Work.refusal(refused);
               }
             }
 

@@ -4,6 +4,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Counts;
 import io.fenceline.guard.spi.Integration;
@@ -465,6 +466,23 @@ public final class Work {
   /** Notes a row that it stores, whose data is then no longer the reader's alone. */
   void stored(List<Ticket> row) {
     report(work -> work.sources.addStored(row));
+  }
+
+  /** As {@link #stored}, for data whose tickets no connection sees, and its commit needs. */
+  void writes(List<Ticket> data) {
+    report(work -> {
+      work.sources.addStored(data);
+      work.depend(data);
+    });
+  }
+
+  /** Has this thread's work note the refusal, and returns what to throw. */
+  static UncheckedRefused refusal(Refused why) {
+    Work work = CURRENT.get();
+    if (work != null) {
+      work.refused(why);
+    }
+    return why.unchecked();
   }
 
   /** Notes a cache's miss, after which the entry is filled with what is read for it. */

@@ -9,7 +9,7 @@ import jakarta.persistence.Table;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.springframework.boot.SpringApplication;
-import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
+import org.springframework.boot.autoconfigure.SpringBootApplication;
 import org.springframework.context.annotation.Import;
 import org.springframework.data.jpa.repository.JpaRepository;
 import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
@@ -20,7 +20,7 @@ import org.springframework.web.bind.annotation.PathVariable;
 import org.springframework.web.bind.annotation.RestController;
 
 /** A service that runs with the starter or without, to time the difference. */
-@EnableAutoConfiguration
+@SpringBootApplication(proxyBeanMethods = false)
 @EnableJpaRepositories(considerNestedRepositories = true)
 @Import(Security.class)
 @RestController

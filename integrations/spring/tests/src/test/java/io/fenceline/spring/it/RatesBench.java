@@ -39,6 +39,19 @@ final class RatesBench {
     cases.put("save-and-send", service -> service.work(JOBS, JOBS, "send"));
     cases.put("save-and-join", service -> service.work(JOBS / 10, JOBS, "join"));
     cases.put("save-one-key", service -> service.work(JOBS / 4, 1, "send"));
+    cases.put(
+        "encrypted-row",
+        service -> service.ask(REQUESTS, "GET", service.encrypted("/one#"), "xxxxxxxx"));
+    cases.put(
+        "encrypted-rows",
+        service -> service.ask(REQUESTS, "GET", service.encrypted("/twenty#"), "xxxxxxxx"));
+    cases.put(
+        "ward-search",
+        service -> service.ask(REQUESTS / 2, "GET", "/stays/#/doses?drug=sul", "\"total\":20"));
+    cases.put(
+        "ward-record",
+        service -> service.ask(REQUESTS / 2, "GET", "/doses/#-7", "Insulin for one#"));
+    cases.put("ward-edit", service -> service.ask(REQUESTS / 2, "POST", "/doses/#-@", "saved #-"));
     return cases;
   }
 

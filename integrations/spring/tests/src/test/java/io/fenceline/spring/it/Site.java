@@ -91,7 +91,7 @@ final class Site implements AutoCloseable {
     return FencelineClient.await(cluster.client().grantBatch(wanted.toList(), true)).tickets();
   }
 
-  private void startApps(Class<?> main, Function<Boot, List<String>> arguments) throws Exception {
+  void startApps(Class<?> main, Function<Boot, List<String>> arguments) throws Exception {
     for (Boot boot : Boot.values()) {
       apps.put(boot, new App(this, boot, main, arguments.apply(boot)));
     }

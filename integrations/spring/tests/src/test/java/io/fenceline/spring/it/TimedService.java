@@ -22,8 +22,10 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -45,9 +47,12 @@ final class TimedService implements AutoCloseable {
   /** Each patient has three in a row: two for her data, and one for its reader. */
   private final List<String> tickets;
 
+  private final boolean guarded;
+  private final Set<String> copied = new HashSet<>();
   private int turns;
 
   TimedService(Path parent, boolean guarded, List<String> more) throws Exception {
+    this.guarded = guarded;
     String name = guarded ? "starter" : "plain";
     Path directory = Files.createDirectory(parent.resolve(name));
     site = new Site(directory, guarded);
@@ -60,9 +65,21 @@ final class TimedService implements AutoCloseable {
         """
         INSERT INTO note SELECT kind || p || '-' || i, kind || p, repeat('x', 100), ARRAY[('{%s}'::text[])[3 * p + i %% 2 + 1]]
         FROM (VALUES ('one', 1), ('twenty', 20)) AS kinds (kind, size), generate_series(0, %s) AS p, generate_series(0, size - 1) AS i;
+        CREATE TABLE letter (id text PRIMARY KEY, patient text, body bytea);
+        CREATE INDEX ON letter (patient);
+        CREATE TABLE stay (id int PRIMARY KEY, reason text, tickets text[] NOT NULL);
+        CREATE TABLE dose (id text PRIMARY KEY, version int, stay_id int REFERENCES stay, drug text, amount int, tickets text[] NOT NULL);
+        CREATE INDEX ON dose (stay_id);
+        INSERT INTO stay SELECT substr(patient, 4)::int, patient, tickets FROM note WHERE patient LIKE 'one%%';
+        INSERT INTO dose SELECT id || '-' || i, 0, id, (ARRAY['Aspirin', 'Insulin'])[i %% 2 + 1], 1, tickets FROM stay, generate_series(0, 39) AS i;
+        GRANT SELECT, INSERT, UPDATE, DELETE ON letter, stay, dose TO notes;
         ANALYZE
         """
             .formatted(String.join(",", tickets), PATIENTS - 1));
+    if (guarded) {
+      site.postgres.protect("notes", "stay", "dose");
+      site.postgres.declareNoPatientData("letter");
+    }
     broker = new Broker(directory);
     broker.create("jobs");
     broker.createGuarded("changes");
@@ -84,33 +101,56 @@ final class TimedService implements AutoCloseable {
     child.awaitOutput("Started Lab");
   }
 
-  /**
-   * Makes so many requests. In the path and in the text that each answer must have, # is a patient.
-   */
+  /** Makes so many requests. In the path and the expected text, # is a patient and @ a client. */
   int ask(int requests, String method, String path, String expected) throws Exception {
-    Callable<Void> client =
-        () -> {
-          for (int i = 0; i < requests / CLIENTS; i++) {
-            int patient = somePatient();
-            String body =
-                request(method, path.replace("#", "" + patient), tickets.get(3 * patient + 2));
-            if (!body.contains(expected.replace("#", "" + patient))) {
-              throw new AssertionError(body);
-            }
+    forEach(
+        requests,
+        (client, turn) -> {
+          int patient = somePatient();
+          String body = request(method, path.replace("@", "" + client), patient);
+          if (!body.contains(expected.replace("#", "" + patient))) {
+            throw new AssertionError(body);
           }
-          return null;
-        };
-    for (Future<Void> done : clients.invokeAll(Collections.nCopies(CLIENTS, client))) {
-      done.get();
-    }
+        });
     return requests;
   }
 
-  private String request(String method, String path, String reader) throws IOException {
+  /** The path of the same rows with an encrypted column, which only the starter's service has. */
+  String encrypted(String path) throws Exception {
+    if (guarded && copied.add(path)) {
+      forEach(PATIENTS, (client, patient) -> request("POST", "/letters" + path, patient));
+    }
+    return guarded ? "/letters" + path : path;
+  }
+
+  private interface Step {
+    void take(int client, int turn) throws IOException;
+  }
+
+  private void forEach(int count, Step step) throws Exception {
+    List<Future<?>> all = new ArrayList<>();
+    for (int client : IntStream.range(0, CLIENTS).toArray()) {
+      all.add(
+          clients.submit(() -> {
+            for (int turn = client; turn < count; turn += CLIENTS) {
+              step.take(client, turn);
+            }
+            return null;
+          }));
+    }
+    for (Future<?> done : all) {
+      done.get();
+    }
+  }
+
+  private String request(String method, String path, int patient) throws IOException {
     var call =
-        (HttpURLConnection) URI.create("http://127.0.0.1:" + port + path).toURL().openConnection();
+        (HttpURLConnection)
+            URI.create("http://127.0.0.1:" + port + path.replace("#", "" + patient))
+                .toURL()
+                .openConnection();
     call.setRequestMethod(method);
-    call.setRequestProperty(Tickets.HEADER, reader);
+    call.setRequestProperty(Tickets.HEADER, tickets.get(3 * patient + 2));
     try (var body = call.getInputStream()) {
       return new String(body.readAllBytes(), UTF_8);
     }

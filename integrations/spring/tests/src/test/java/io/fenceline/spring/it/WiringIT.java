@@ -57,6 +57,8 @@ class WiringIT {
               .containsPattern("loader: Fenceline cannot .* has a CacheLoader")
               .containsPattern("mybatis: Fenceline cannot .* MyBatis caches the results of")
               .containsPattern("lob: Fenceline cannot .* Remove @Lob")
+              .containsPattern("forgotten: Fenceline cannot .*subject is stored readable")
+              .containsPattern("numbered: Fenceline cannot .* not an IDENTITY")
               .containsPattern("by-hand: Fenceline cannot .* Declare the pool itself")
               .containsPattern("collection: Fenceline cannot .*tags is kept in a table without")
               .containsPattern("secondary: Fenceline cannot .*Split has a secondary table")

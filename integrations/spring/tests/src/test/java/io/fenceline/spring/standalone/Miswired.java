@@ -5,10 +5,14 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.jdbc.GuardedDataSource;
+import io.fenceline.spring.EncryptedAs;
+import io.fenceline.spring.EncryptedText;
 import io.fenceline.spring.GuardedEntity;
 import jakarta.persistence.Column;
 import jakarta.persistence.ElementCollection;
 import jakarta.persistence.Entity;
+import jakarta.persistence.GeneratedValue;
+import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 import jakarta.persistence.Inheritance;
 import jakarta.persistence.InheritanceType;
@@ -146,6 +150,25 @@ public final class Miswired {
     @Lob String text;
   }
 
+  @Entity
+  static class Forgotten {
+    @Id String id;
+    String subject;
+
+    @EncryptedAs("body")
+    EncryptedText body;
+  }
+
+  @Entity
+  static class Numbered {
+    @Id
+    @GeneratedValue(strategy = GenerationType.IDENTITY)
+    Long id;
+
+    @EncryptedAs("body")
+    EncryptedText body;
+  }
+
   static class GuardedByHand {
     @Bean
     DataSource dataSource(Guard guard, @Value("${spring.datasource.url}") String url) {
@@ -223,6 +246,8 @@ public final class Miswired {
     start("loader", Loading.class, arguments, "--spring.cache.type=caffeine");
     start("mybatis", Mapped.class, arguments);
     start("lob", Listener.class, arguments, "--entities=" + Letter.class.getName());
+    start("forgotten", Listener.class, arguments, "--entities=" + Forgotten.class.getName());
+    start("numbered", Listener.class, arguments, "--entities=" + Numbered.class.getName());
     start("batch", Batch.class, arguments);
     start("cache-bean", CacheBean.class, arguments);
     start(

@@ -64,6 +64,11 @@ final class SendQueue {
 
   private boolean isHurried;
 
+  /** How many sends have been added, and how many of them are no longer waiting or leaving. */
+  private long added;
+
+  private long settled;
+
   /**
    * The first is running, or is about to. A callback may wait for a send, so it has its own thread.
    */
@@ -99,6 +104,7 @@ final class SendQueue {
       isSending = true;
     }
     waiting.add(send);
+    added++;
     waitingBytes += send.record.size();
     if (isFull()) {
       hurry();
@@ -116,15 +122,11 @@ final class SendQueue {
     }
   }
 
-  /** Waits until all that it has now have ended. */
-  void flush() throws InterruptedException {
-    List<QueuedSend> all;
-    synchronized (this) {
-      all = new ArrayList<>(waiting);
-      all.addAll(leaving);
-    }
-    for (QueuedSend send : all) {
-      send.await();
+  /** Waits until none that it has now can be stored later, as one that was given up still can. */
+  synchronized void flush() throws InterruptedException {
+    hurry();
+    for (long wanted = added; settled < wanted; ) {
+      wait();
     }
   }
 
@@ -149,6 +151,8 @@ final class SendQueue {
   }
 
   private synchronized List<QueuedSend> next() {
+    settled = added - waiting.size();
+    notifyAll();
     linger();
     List<QueuedSend> batch = new ArrayList<>(waiting.size());
     Set<Ticket> tickets = new HashSet<>();

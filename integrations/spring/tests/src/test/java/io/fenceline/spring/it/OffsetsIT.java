@@ -646,8 +646,10 @@ class OffsetsIT extends ClinicWithBroker {
               "the job's turn",
               () -> app.printed("paused at " + topic) + broker.committed(topic, 0) > 0);
           assertThat(broker.committed(topic, 0)).as("the offset during the outage").isZero();
+          assertThat(app.printed("cannot run " + topic)).isZero();
         });
-    awaitCommitted(Boot.BOOT4, topic, 1);
+    app.child.await("the job to be set aside", () -> broker.metadata(topic).contains("set-aside"));
+    assertThat(broker.committed(topic, 0)).as("the offset with a lease").isZero();
   }
 
   @Test

@@ -43,6 +43,11 @@ public final class UnitOfWork extends NestedPermit {
     add(tickets);
   }
 
+  /** Whether each of these has been added to this very unit. */
+  public synchronized boolean hasAll(Collection<Ticket> tickets) {
+    return added.containsAll(tickets);
+  }
+
   @Override
   protected synchronized List<Ticket> ownTickets() {
     if (listed == null) {

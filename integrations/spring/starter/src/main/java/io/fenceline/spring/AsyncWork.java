@@ -52,6 +52,7 @@ final class AsyncWork
       }
       exchange
           .work()
+          .holdings()
           .mayHaveSeen(Tickets.withCurrent(setter == null ? List.of() : setter.tickets()));
     }
   }

@@ -49,7 +49,7 @@ final class CachedCall {
       // A miss that this call has not filled says nothing of a later put.
       Work work = Work.orNull();
       if (work != null) {
-        call.missed.forEach(work::readSinceMiss);
+        call.missed.forEach(work.holdings()::readSinceMiss);
       }
     }
   }

@@ -65,7 +65,7 @@ final class CheckedCache implements Cache {
     ValueWrapper found = find(key);
     Work work = Work.orNull();
     if (found == null && work != null) {
-      work.missed(placeOf(key));
+      work.holdings().missed(placeOf(key));
       CachedCall.missed(placeOf(key));
     }
     return found;
@@ -173,11 +173,13 @@ final class CheckedCache implements Cache {
     List<Ticket> tickets = Tickets.withCurrent(List.of());
     Origin read = null;
     if (work != null && !work.isStandaloneTransaction()) {
-      read = work.readSinceMiss(placeOf(key));
+      read = work.holdings().readSinceMiss(placeOf(key));
       // One that was not missed is put there by the work's own choice, and may hold what its reader
       // sent.
       tickets =
-          read != null ? work.ticketsOfData() : Work.union(work.tickets(), work.ticketsOfData());
+          read != null
+              ? work.holdings().ticketsOfData()
+              : Work.union(work.tickets(), work.holdings().ticketsOfData());
     }
     Set<Set<Ticket>> exact = new LinkedHashSet<>();
     Set<Ticket> guessed = new HashSet<>(tickets);

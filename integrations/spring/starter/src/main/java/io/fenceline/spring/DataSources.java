@@ -177,7 +177,7 @@ final class DataSources
   @Override
   public List<Ticket> tickets() {
     Work work = Work.orNull();
-    return work == null ? List.of() : work.ticketsOfTransaction();
+    return work == null ? List.of() : work.holdings().ticketsOfTransaction();
   }
 
   @Override

@@ -80,7 +80,8 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
   private static void noteOtherParts(Session session, Object entity) {
     Work work = Work.orNull();
     if (work != null && work.havePartsLeftEntities()) {
-      work.mayHaveRead(Contexts.reachedInOtherParts((SessionImplementor) session, entity));
+      work.holdings()
+          .mayHaveRead(Contexts.reachedInOtherParts((SessionImplementor) session, entity));
     }
   }
 

@@ -109,7 +109,7 @@ record EntityEncryption(
           new EncryptedText(
               values.encrypt(plain, cell.column().contextOf(cell.id())).forCurrentWork());
       stored.isIn(cell);
-      work.writes(plain.tickets());
+      work.holdings().writes(plain.tickets());
       return stored;
     } catch (Refused refused) {
       throw Work.refusal(refused);

@@ -133,13 +133,13 @@ final class Exchange implements Work.Response {
   @Override
   public synchronized void partEnds(Work part) {
     if (mayBuffer && !covers.containsKey(part)) {
-      hold(part.ticketsFrom(0));
+      hold(part.holdings().ticketsFrom(0));
     }
   }
 
   @Override
   public void hold(List<Ticket> tickets) {
-    leftOver.mayHaveSeen(tickets);
+    leftOver.holdings().mayHaveSeen(tickets);
   }
 
   /** A filter's wrapper may keep what the application writes, and ignore its flushes. */
@@ -151,7 +151,7 @@ final class Exchange implements Work.Response {
   synchronized void givenBy(Work other) {
     if (!other.outermost().equals(work)
         && work.principal().kind() == Kind.UNKNOWN_READER
-        && !other.hasNamedReader()) {
+        && !other.holdings().hasNamedReader()) {
       lacksReader = lacksReader || !other.tickets().isEmpty();
     }
   }
@@ -180,6 +180,7 @@ final class Exchange implements Work.Response {
    */
   void finish() {
     try {
+
       if (mayEnd()) {
         if (response.isCommitted() && response.isErrorReportRequired()) {
           throw new IOException("the handler failed after the body had begun");
@@ -193,6 +194,7 @@ final class Exchange implements Work.Response {
     } finally {
       release();
     }
+    work.holdings().assertInvariants();
   }
 
   /** Holds the socket to all tickets that the response has come to depend on. */
@@ -211,7 +213,7 @@ final class Exchange implements Work.Response {
       Work writer = Work.orNull();
       Permit permit = Permit.current();
       if (writer == null && permit != null) {
-        work.mayHaveSeen(permit.tickets());
+        work.holdings().mayHaveSeen(permit.tickets());
       }
       if (writer != null) {
         givenBy(writer);
@@ -244,7 +246,7 @@ final class Exchange implements Work.Response {
 
   private void extend(Work writer) throws Refused, IOException {
     Cover cover = covers.get(writer);
-    List<Ticket> more = writer.ticketsFrom(cover == null ? 0 : cover.seen);
+    List<Ticket> more = writer.holdings().ticketsFrom(cover == null ? 0 : cover.seen);
     if (more.isEmpty()) {
       return;
     }

@@ -167,7 +167,7 @@ public abstract class GuardedEntity {
     }
     Work work = Work.orNull();
     if (work != null) {
-      work.stored(carried);
+      work.holdings().stored(carried);
     }
   }
 
@@ -192,7 +192,7 @@ public abstract class GuardedEntity {
     carried = tickets;
     Work work = Work.orNull();
     if (work != null) {
-      work.mayHaveSeen(tickets);
+      work.holdings().mayHaveSeen(tickets);
     }
   }
 }

@@ -130,7 +130,8 @@ final class Inheritance {
       known = union(known, source);
     }
     Set<Ticket> all = Set.copyOf(union(known, own));
-    if (work != null && (work.hasGuessBeyond(all) || !all.containsAll(leftByParts(work)))) {
+    if (work != null
+        && (work.holdings().hasGuessBeyond(all) || !all.containsAll(leftByParts(work)))) {
       return null;
     }
     return union(known, withoutReaders(Tickets.withCurrent(List.of())));
@@ -139,7 +140,7 @@ final class Inheritance {
   /** A query fires no event for an entity that an earlier part has left in the context. */
   private static List<Ticket> leftByParts(Work work) {
     return work.havePartsLeftEntities()
-        ? Contexts.reachedFrom(tickets -> work.findSource(tickets::equals) != null)
+        ? Contexts.reachedFrom(tickets -> work.holdings().findSource(tickets::equals) != null)
         : List.of();
   }
 
@@ -156,7 +157,7 @@ final class Inheritance {
   private @Nullable Set<Ticket> findSource(List<Ticket> own, Predicate<Set<Ticket>> wanted) {
     return work == null
         ? null
-        : work.findSource(each -> !own.containsAll(each) && wanted.test(each));
+        : work.holdings().findSource(each -> !own.containsAll(each) && wanted.test(each));
   }
 
   private List<Ticket> withoutReaders(List<Ticket> tickets) {

@@ -397,7 +397,7 @@ final class ListenerAdvice implements MethodInterceptor {
   /** What a handler stores for any of the call's records has only that record's tickets. */
   private RuntimeException forErrorHandler(
       RuntimeException failure, Work work, List<ConsumerRecord<?, ?>> records) {
-    List<Ticket> quoted = work.ticketsWithParts();
+    List<Ticket> quoted = work.holdings().ticketsWithParts();
     if (records.stream().allMatch(record -> ticketsOf(record).containsAll(quoted))) {
       return failure;
     }

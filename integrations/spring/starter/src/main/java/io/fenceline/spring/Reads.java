@@ -68,7 +68,7 @@ final class Reads {
     }
     for (Work each : new Work[] {work, holder}) {
       if (each != null && !guessed.isEmpty()) {
-        each.mayHaveRead(guessed);
+        each.holdings().mayHaveRead(guessed);
       }
     }
   }

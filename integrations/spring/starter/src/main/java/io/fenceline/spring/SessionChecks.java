@@ -96,7 +96,7 @@ final class SessionChecks extends HttpServletRequestWrapper {
       if (mutable.contains(name) && session.getAttribute(TICKETS_OF + name) instanceof String old) {
         tickets.addAll(List.of(old.split(",")));
       }
-      work.ticketsOfData().forEach(ticket -> tickets.add(ticket.toString()));
+      work.holdings().ticketsOfData().forEach(ticket -> tickets.add(ticket.toString()));
       session.setAttribute(TICKETS_OF + name, tickets.isEmpty() ? null : String.join(",", tickets));
     }
   }
@@ -124,6 +124,6 @@ final class SessionChecks extends HttpServletRequestWrapper {
     } catch (Refused refused) {
       throw refused.unchecked();
     }
-    work.mayHaveRead(tickets);
+    work.holdings().mayHaveRead(tickets);
   }
 }

@@ -4,6 +4,7 @@ import io.fenceline.base.Ticket;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,8 +37,8 @@ final class Sources {
   private final Set<Ticket> stored = new HashSet<>();
   private long misses;
 
-  synchronized void addRead(List<Ticket> row) {
-    rows.put(Set.copyOf(row), misses);
+  synchronized void addRead(Set<Ticket> source, List<Ticket> row) {
+    rows.put(source, misses);
     addOther(row);
   }
 
@@ -70,8 +71,22 @@ final class Sources {
     return seen.contains(ticket);
   }
 
+  synchronized boolean hasAll(Set<Ticket> tickets) {
+    return seen.containsAll(tickets);
+  }
+
+  /** A new set with those of all that it has read. */
+  synchronized Set<Ticket> ofReads() {
+    Set<Ticket> all = new LinkedHashSet<>();
+    rows.keySet().forEach(all::addAll);
+    guesses.keySet().forEach(all::addAll);
+    return all;
+  }
+
   synchronized List<Ticket> ticketsFrom(int index) {
-    return List.copyOf(inOrder.subList(index, inOrder.size()));
+    return index == inOrder.size()
+        ? List.of()
+        : List.copyOf(inOrder.subList(index, inOrder.size()));
   }
 
   synchronized void addStored(List<Ticket> row) {
@@ -94,9 +109,10 @@ final class Sources {
   }
 
   /** Those of all that it has read or stored. */
-  synchronized List<Ticket> ofData() {
-    Stream<Set<Ticket>> read = Stream.concat(rows.keySet().stream(), guesses.keySet().stream());
-    return Stream.concat(read.flatMap(Set::stream), stored.stream()).toList();
+  synchronized Set<Ticket> ofData() {
+    Set<Ticket> all = ofReads();
+    all.addAll(stored);
+    return all;
   }
 
   synchronized @Nullable Set<Ticket> find(Predicate<Set<Ticket>> wanted, boolean withEffects) {

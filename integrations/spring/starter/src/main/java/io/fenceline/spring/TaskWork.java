@@ -101,7 +101,7 @@ final class TaskWork implements BeanPostProcessor {
     // The guard has dealt with the code inside a future, which a refusal must complete.
     Runnable held = Work.isInEffect() && !isFuture ? HandOff.runnable(task) : task;
     Runnable atEnd = submitter == null ? TaskOwner.UNAWAITED : submitter.taskGiven();
-    var limit = submitter == null ? null : submitter.readableNow();
+    var limit = submitter == null ? null : submitter.holdings().readableNow();
     Runnable once =
         () -> {
           try (Permit.Scope work =

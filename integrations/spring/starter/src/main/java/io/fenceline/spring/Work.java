@@ -7,19 +7,15 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Counts;
-import io.fenceline.guard.spi.Integration;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RunnableFuture;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
 
@@ -51,41 +47,45 @@ public final class Work {
   /** Whether the outer work may be given what this one reads. */
   private final boolean reportsBack;
 
-  /** Shows the tickets to the guard's sinks. A transaction's connection keeps track by itself. */
+  /** Null for a transaction. Only {@link #holdings} gives it tickets. */
   private final @Nullable UnitOfWork unit;
 
-  private final Sources sources = new Sources();
-  private final Set<Ticket> ofParts = ConcurrentHashMap.newKeySet(1);
+  private final Holdings holdings;
   private final OpenTasks tasks = new OpenTasks();
+
+  /** The monitor guards these two. No step is added once it has ended. */
   private final List<Runnable> atEnd = new ArrayList<>();
-  private volatile Principal principal;
+
+  private boolean ended;
+
+  /** These two are set before it is first entered, but any task may turn out to be a timer. */
+  private volatile Role role = Role.OTHER;
+
+  /** Whether it is, or comes from, a later run on a JDK scheduler, for which no job answers. */
+  private volatile boolean recurs;
+
+  // Refusals, which an application may catch. Once set, none of these is null again.
+
+  /** The last in it, or in work that reports to it, whoever's ticket it named. */
   private volatile @Nullable Refused lastRefusal;
+
+  /** One that named no ticket, or else the first that named one of its own. */
   private volatile @Nullable Refused spoiledBy;
-  private volatile @Nullable Throwable objection;
 
   /** The guard's last refusal, for a hold or for want of a lease, of its own thread. */
   private volatile @Nullable Refused unconfirmed;
 
-  /** The same for all that is inside it, if it is the outermost. */
+  // Only the outermost work has the rest.
+
+  /** The last {@link #unconfirmed} of any work inside it. */
   private volatile @Nullable Refused anyUnconfirmed;
 
-  private volatile Role role = Role.OTHER;
-  private volatile @Nullable Response response;
-  private volatile boolean namedReader;
-  private boolean ended;
-  private volatile boolean partsLeftEntities;
+  /** If a listener's call has one, it is spoiled too. */
+  private volatile @Nullable Throwable objection;
+
   private volatile @Nullable Consumer<Refused> onSpoiled;
-
-  /** All that it may read, if its results can reach an effect that has no work around it. */
-  private volatile @Nullable Set<Ticket> readable;
-
-  private final @Nullable Object originAtStart = Integration.unownedTask();
-
-  /** The last task of such an effect that came to run inside it, as a future's stage can. */
-  private volatile @Nullable Permit guest;
-
-  /** Whether it is, or comes from, a later run on a JDK scheduler, for which no job answers. */
-  private volatile boolean recurs;
+  private volatile @Nullable Response response;
+  private volatile boolean partsLeftEntities;
 
   private enum Role {
     /** Begun by the application. */
@@ -111,7 +111,7 @@ public final class Work {
     @Override
     public TaskOwner atHandOff() {
       Work giver = CURRENT.get();
-      return giver == null ? this : new Owner(work, giver.readableNow(), recurs);
+      return giver == null ? this : new Owner(work, giver.holdings.readableNow(), recurs);
     }
 
     @Override
@@ -167,8 +167,8 @@ public final class Work {
       Work here = CURRENT.get();
       Work task =
           ofTask(work.guard, here != null && here.isWithin(work) ? here : work, null, true, recurs);
-      task.depend(tickets);
-      task.principal = task.principal.namedByEffect();
+      task.holdings.depend(tickets);
+      task.nameByEffect();
       return task.limitedTo(limit).enterUntilEnd();
     }
   }
@@ -190,13 +190,12 @@ public final class Work {
     this.outer = outer;
     this.reportsBack = reportsBack;
     unit = hasUnit ? new UnitOfWork(guard) : null;
-    principal = outer == null ? alone : outer.principal;
+    holdings = new Holdings(outer == null ? null : outer.holdings, reportsBack, unit, alone);
     recurs = outer != null && outer.recurs;
-    readable = reportsBack && outer != null ? outer.readable : null;
+
     if (unit != null) {
       unit.setOwner(new Owner(this, null, recurs));
     }
-    dependOnPrincipal();
   }
 
   /**
@@ -211,8 +210,8 @@ public final class Work {
     }
     Work work =
         new Work(guard, CURRENT.get(), false, true, Principal.carried(Kind.JOB, Permit.current()));
-    if (work.principal.kind() == Kind.UNKNOWN_THREAD || isInEffect()) {
-      work.principal = work.principal.namedByEffect();
+    if (work.principal().kind() == Kind.UNKNOWN_THREAD || isInEffect()) {
+      work.nameByEffect();
     }
     work.role = Role.PART;
     Permit.Scope scope = work.enterUntilEnd();
@@ -247,12 +246,7 @@ public final class Work {
     if (!reader.isEmpty()) {
       check(reader);
     }
-    principal = principal.withReader(reader);
-    namedReader = true;
-    dependOnPrincipal();
-    if (reportsBack && outer != null) {
-      outer.readFor(reader);
-    }
+    holdings.addReader(reader);
   }
 
   /**
@@ -264,13 +258,16 @@ public final class Work {
    * transactions, parts and tasks of Spring's executors that begin inside this work from now on.
    */
   public void readerAddsNothing() {
-    principal = principal.withNothingFromReaders();
+    holdings.actFor(principal().withNothingFromReaders());
   }
 
   /** Every ticket that it has come to depend on, as data derived from all of it must carry. */
   public List<Ticket> tickets() {
-    List<Ticket> own = sources.ticketsFrom(0);
-    return outer == null ? own : union(outer.tickets(), own);
+    return holdings.tickets();
+  }
+
+  Holdings holdings() {
+    return holdings;
   }
 
   static @Nullable Work orNull() {
@@ -342,20 +339,18 @@ public final class Work {
     Work work = new Work(guard, giver, reportsBack, true, Principal.carried(Kind.JOB, permit));
     work.recurs = recurs;
     if (submitter != null) {
-      work.principal = submitter.principal;
-      work.readable = reportsBack ? submitter.readable : null;
-      work.dependOnPrincipal();
+      work.holdings.takeAfter(submitter.holdings);
     }
     if (reportsBack && giver != null && giver.unit != null && work.unit != null) {
       work.unit.setOwner(new Owner(giver, null, recurs));
     }
     work.role = reportsBack ? Role.OTHER : Role.RECURRING;
     if (permit != null) {
-      work.depend(permit.tickets());
+      work.holdings.depend(permit.tickets());
       if (!(permit instanceof UnitOfWork)) {
-        work.principal = work.principal.namedByEffect();
+        work.nameByEffect();
         if (reportsBack && (submitter == null || submitter.isStandaloneTransaction())) {
-          work.readable = Set.copyOf(permit.tickets());
+          work.holdings.limitTo(permit.tickets());
         }
       }
     }
@@ -397,7 +392,7 @@ public final class Work {
 
   /** Checks the reader's grants before it is given a row, and notes the row's. */
   void read(List<Ticket> row) throws Refused {
-    Principal now = principal;
+    Principal now = principal();
     if (now.kind() == Kind.UNKNOWN_THREAD && !isInEffect()) {
       throw unknownThread();
     }
@@ -407,73 +402,15 @@ public final class Work {
     if (now.kind() == Kind.READER && !now.readers().isEmpty()) {
       check(now.readers());
     }
-    requireReadable(row);
-    report(work -> {
-      work.sources.addRead(row);
-      work.show(row);
-    });
-  }
-
-  /** Notes a value that may hold data of any of these tickets, so no row can inherit from it. */
-  void mayHaveRead(List<Ticket> tickets) {
-    requireReadable(tickets);
-    report(work -> {
-      work.sources.addGuess(tickets);
-      work.show(tickets);
-    });
+    holdings.addRead(row);
   }
 
   /** Narrows what it may read to what its submitter could at the hand-off. */
   Work limitedTo(@Nullable Set<Ticket> limit) {
     if (limit != null) {
-      readable = narrowed(readable, limit);
+      holdings.limitTo(limit);
     }
     return this;
-  }
-
-  private void requireReadable(List<Ticket> tickets) {
-    Set<Ticket> allowed = readableNow();
-    if (allowed != null && !allowed.containsAll(tickets)) {
-      throw unknownThread();
-    }
-  }
-
-  /** Its own limit, narrowed by those of the guests that are open around it. Null for none. */
-  @Nullable Set<Ticket> readableNow() {
-    Set<Ticket> allowed = readable;
-    for (Work work = this; work != null; work = work.reportsBack ? work.outer : null) {
-      Permit task = work.openGuest();
-      if (task != null) {
-        allowed = narrowed(allowed, task.tickets());
-      }
-    }
-    return allowed;
-  }
-
-  private static Set<Ticket> narrowed(@Nullable Set<Ticket> allowed, Collection<Ticket> limit) {
-    Set<Ticket> both = new HashSet<>(limit);
-    if (allowed != null) {
-      both.retainAll(allowed);
-    }
-    return both;
-  }
-
-  /** Notes data that may have been seen, so that a response is held to its tickets. */
-  void mayHaveSeen(List<Ticket> tickets) {
-    report(work -> work.sources.addOther(tickets));
-  }
-
-  /** Notes a row that it stores, whose data is then no longer the reader's alone. */
-  void stored(List<Ticket> row) {
-    report(work -> work.sources.addStored(row));
-  }
-
-  /** As {@link #stored}, for data whose tickets no connection sees, and its commit needs. */
-  void writes(List<Ticket> data) {
-    report(work -> {
-      work.sources.addStored(data);
-      work.depend(data);
-    });
   }
 
   /** Has this thread's work note the refusal, and returns what to throw. */
@@ -485,24 +422,13 @@ public final class Work {
     return why.unchecked();
   }
 
-  /** Notes a cache's miss, after which the entry is filled with what is read for it. */
-  void missed(Object entry) {
-    sources.addMissed(entry);
-  }
-
-  /** What has been read since the entry was missed, or null if it was not. */
-  Sources.@Nullable Origin readSinceMiss(Object entry) {
-    Sources.Origin read = sources.takeMissed(entry);
-    return read != null || outer == null ? read : outer.readSinceMiss(entry);
-  }
-
   /** Notes a refusal, since the application or a library may catch it. */
   void refused(Refused why) {
     report(work -> work.lastRefusal = why);
     Ticket ticket = why.ticket();
     boolean inPart = false;
     for (Work work = this; work != null; work = work.outer) {
-      if (work.recurs == recurs && (ticket == null || work.sources.has(ticket))) {
+      if (work.recurs == recurs && (ticket == null || work.holdings.hasOwn(ticket))) {
         work.spoil(why);
       }
       inPart |= work.role == Role.PART;
@@ -656,11 +582,6 @@ public final class Work {
     return outermost().partsLeftEntities;
   }
 
-  /** For a listener's call, the tickets of all that its exception may quote. */
-  List<Ticket> ticketsWithParts() {
-    return union(tickets(), ofParts);
-  }
-
   boolean wasRefused() {
     return lastRefusal != null;
   }
@@ -675,11 +596,6 @@ public final class Work {
 
   boolean isForListenerAgain() {
     return outermost().role == Role.LISTENER_AGAIN;
-  }
-
-  /** Whether {@link #readFor} was called in it, or in work that it is part of. */
-  boolean hasNamedReader() {
-    return namedReader || (outer != null && outer.hasNamedReader());
   }
 
   void becomeTimer() {
@@ -714,41 +630,7 @@ public final class Work {
   }
 
   Principal principal() {
-    return principal;
-  }
-
-  /** The tickets of one such row or effect, from which data that it stores may come, or null. */
-  @Nullable Set<Ticket> findSource(Predicate<Set<Ticket>> wanted) {
-    // Inside guard.run the effects that came before it are over, and its own tickets are known.
-    Set<Ticket> found = sources.find(wanted, !isInEffect());
-    return found != null || outer == null ? found : outer.findSource(wanted);
-  }
-
-  /** Whether it holds a value that may have come under other tickets than these. */
-  boolean hasGuessBeyond(Set<Ticket> known) {
-    return sources.hasGuessBeyond(known) || (outer != null && outer.hasGuessBeyond(known));
-  }
-
-  /** What a copy that other readers may be given depends on: all but this reader's own grants. */
-  List<Ticket> ticketsOfData() {
-    Set<Ticket> all = new LinkedHashSet<>(tickets());
-    if (principal.kind() == Kind.READER) {
-      principal.readers().forEach(all::remove);
-    }
-    for (Work work = this; work != null; work = work.outer) {
-      all.addAll(work.sources.ofData());
-    }
-    return List.copyOf(all);
-  }
-
-  /** The tickets of the effects that began inside it, if it is a transaction. */
-  List<Ticket> ticketsOfTransaction() {
-    return unit == null ? sources.ticketsFrom(0) : List.of();
-  }
-
-  /** Its own tickets in the order that it got them, from the nth on. */
-  List<Ticket> ticketsFrom(int index) {
-    return sources.ticketsFrom(index);
+    return holdings.principal();
   }
 
   /** Whether it is a transaction that is part of no other work, and so ends before its caller. */
@@ -801,7 +683,7 @@ public final class Work {
 
   private void endPart() {
     if (isForListener()) {
-      outermost().ofParts.addAll(sources.ticketsFrom(0));
+      outermost().holdings.addEndedPart(holdings);
       // A part is still the job's work, and may have caught its refusal.
       Refused why = spoiledBy();
       if (why != null && !recurs) {
@@ -824,12 +706,6 @@ public final class Work {
     }
   }
 
-  private void show(List<Ticket> tickets) {
-    if (unit != null) {
-      unit.add(tickets);
-    }
-  }
-
   /** A listener's task may have caught a refusal that only its unit knows of. */
   private void reportCaughtRefusal() {
     if (unit != null && spoiledBy == null && reportsBack() && isForListener()) {
@@ -847,41 +723,17 @@ public final class Work {
       steps = List.copyOf(atEnd);
     }
     steps.forEach(Runnable::run);
+    holdings.assertInvariants();
   }
 
-  private void dependOnPrincipal() {
-    depend(principal.tickets());
-    if (unit != null) {
-      unit.addReaders(principal.readers());
-    }
-  }
-
-  private void depend(List<Ticket> tickets) {
-    sources.addOther(tickets);
-    show(tickets);
+  private void nameByEffect() {
+    holdings.actFor(principal().namedByEffect());
   }
 
   private void noteEffect(Permit effect) {
     if (!(effect instanceof UnitOfWork) && equals(CURRENT.get())) {
-      noteGuest(effect);
-      List<Ticket> tickets = effect.tickets();
-      report(work -> work.sources.addEffect(tickets));
+      holdings.addEffect(effect, role != Role.RECURRING);
     }
-  }
-
-  private void noteGuest(Permit effect) {
-    Object origin = Integration.unownedTask();
-    if (origin != null
-        && !origin.equals(originAtStart)
-        && role != Role.RECURRING
-        && openGuest() == null) {
-      guest = effect;
-    }
-  }
-
-  private @Nullable Permit openGuest() {
-    Permit task = guest;
-    return task == null || task.remaining().isZero() ? null : task;
   }
 
   private void report(Consumer<Work> note) {

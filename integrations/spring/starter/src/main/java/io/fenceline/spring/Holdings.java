@@ -1,0 +1,276 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.spi.Integration;
+import io.fenceline.spring.Principal.Kind;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tickets of one {@link Work}. Its commits, sends and sinks are checked under those of its
+ * unit, its response under those of its sources, and its rows inherit from its sources and its
+ * principal. A ticket that one of them missed would let data out, so nothing else changes any of
+ * them.
+ *
+ * <ul>
+ *   <li>No ticket is ever taken away.
+ *   <li>Those of the principal, and of all that has been read, are among the sources' and the
+ *       unit's.
+ *   <li>If it {@link #reportsBack}, the outer work has read all that it has.
+ *   <li>Nothing is read beyond {@link #readableNow}.
+ * </ul>
+ */
+final class Holdings {
+  private final @Nullable Holdings outer;
+
+  /** Whether the outer work may be given what this one reads. */
+  private final boolean reportsBack;
+
+  /** Shows the tickets to the guard's sinks. A transaction has none: its connection keeps track. */
+  private final @Nullable UnitOfWork unit;
+
+  private final Sources sources = new Sources();
+
+  /** For a listener's call, those of its parts that have ended. */
+  private final Set<Ticket> ofParts = ConcurrentHashMap.newKeySet(1);
+
+  private volatile Principal principal;
+  private volatile boolean namedReader;
+
+  /** All that it may read, if its results can reach an effect that has no work around it. */
+  private volatile @Nullable Set<Ticket> readable;
+
+  /** The last task of such an effect that came to run inside it, as a future's stage can. */
+  private volatile @Nullable Permit guest;
+
+  private final @Nullable Object originAtStart = Integration.unownedTask();
+
+  /** The principal counts only if there is no outer work. */
+  Holdings(
+      @Nullable Holdings outer, boolean reportsBack, @Nullable UnitOfWork unit, Principal alone) {
+    this.outer = outer;
+    this.reportsBack = reportsBack;
+    this.unit = unit;
+    principal = outer == null ? alone : outer.principal;
+    readable = reportsBack && outer != null ? outer.readable : null;
+    actFor(principal);
+  }
+
+  Principal principal() {
+    return principal;
+  }
+
+  /** The earlier principal's tickets stay. */
+  void actFor(Principal next) {
+    depend(next.tickets());
+    if (unit != null && !next.readers().isEmpty()) {
+      unit.addReaders(next.readers());
+    }
+    principal = next;
+  }
+
+  /** For a task, whose submitter may be further in than the work that it reports to. */
+  void takeAfter(Holdings submitter) {
+    readable = reportsBack ? submitter.readable : null;
+    actFor(submitter.principal);
+  }
+
+  void addReader(List<Ticket> reader) {
+    report(each -> {
+      each.actFor(each.principal.withReader(reader));
+      each.namedReader = true;
+    });
+  }
+
+  /** Whether a reader was named in it, or in work that it is part of. */
+  boolean hasNamedReader() {
+    return namedReader || (outer != null && outer.hasNamedReader());
+  }
+
+  /** For tickets that this work alone needs, and that no data came under. */
+  void depend(List<Ticket> tickets) {
+    show(tickets);
+    sources.addOther(tickets);
+  }
+
+  void addRead(List<Ticket> row) {
+    requireReadable(row);
+    Set<Ticket> source = Set.copyOf(row);
+    report(each -> {
+      each.show(row);
+      each.sources.addRead(source, row);
+    });
+  }
+
+  /** Notes a value that may hold data of any of these tickets, so no row can inherit from it. */
+  void mayHaveRead(List<Ticket> tickets) {
+    requireReadable(tickets);
+    report(each -> {
+      each.show(tickets);
+      each.sources.addGuess(tickets);
+    });
+  }
+
+  /** Notes data that may have been seen, so that a response is held to its tickets. */
+  void mayHaveSeen(List<Ticket> tickets) {
+    report(each -> each.sources.addOther(tickets));
+  }
+
+  /** Notes a row that it stores, whose data is then no longer the reader's alone. */
+  void stored(List<Ticket> row) {
+    report(each -> each.sources.addStored(row));
+  }
+
+  /** As {@link #stored}, for data whose tickets no connection sees, and its commit needs. */
+  void writes(List<Ticket> data) {
+    report(each -> each.depend(data));
+    stored(data);
+  }
+
+  /** Notes an effect that has begun inside it. A run of a recurring task has no guests. */
+  void addEffect(Permit effect, boolean mayBeGuest) {
+    Object origin = Integration.unownedTask();
+    if (mayBeGuest && origin != null && !origin.equals(originAtStart) && openGuest() == null) {
+      guest = effect;
+    }
+    List<Ticket> tickets = effect.tickets();
+    report(each -> each.sources.addEffect(tickets));
+  }
+
+  void addEndedPart(Holdings part) {
+    ofParts.addAll(part.ticketsFrom(0));
+  }
+
+  /** Notes a cache's miss, after which the entry is filled with what is read for it. */
+  void missed(Object entry) {
+    sources.addMissed(entry);
+  }
+
+  /** What has been read since the entry was missed, or null if it was not. */
+  Sources.@Nullable Origin readSinceMiss(Object entry) {
+    Sources.Origin read = sources.takeMissed(entry);
+    return read != null || outer == null ? read : outer.readSinceMiss(entry);
+  }
+
+  /** Narrows what it may read. */
+  void limitTo(Collection<Ticket> limit) {
+    readable = narrowed(readable, limit);
+  }
+
+  /** Its own limit, narrowed by those of the guests that are open around it. Null for none. */
+  @Nullable Set<Ticket> readableNow() {
+    Set<Ticket> allowed = readable;
+    for (Holdings each = this; each != null; each = each.reportsBack ? each.outer : null) {
+      Permit task = each.openGuest();
+      if (task != null) {
+        allowed = narrowed(allowed, task.tickets());
+      }
+    }
+    return allowed;
+  }
+
+  /** Its own, and those of the work that it is part of. */
+  List<Ticket> tickets() {
+    return outer == null ? ticketsFrom(0) : Work.union(outer.tickets(), ticketsFrom(0));
+  }
+
+  /** Its own tickets in the order that it got them, from the nth on. */
+  List<Ticket> ticketsFrom(int index) {
+    return sources.ticketsFrom(index);
+  }
+
+  boolean hasOwn(Ticket ticket) {
+    return sources.has(ticket);
+  }
+
+  /** For a listener's call, the tickets of all that its exception may quote. */
+  List<Ticket> ticketsWithParts() {
+    return Work.union(tickets(), ofParts);
+  }
+
+  /** What a copy that other readers may be given depends on: all but this reader's own grants. */
+  List<Ticket> ticketsOfData() {
+    Set<Ticket> all = new LinkedHashSet<>(tickets());
+    if (principal.kind() == Kind.READER) {
+      principal.readers().forEach(all::remove);
+    }
+    for (Holdings each = this; each != null; each = each.outer) {
+      all.addAll(each.sources.ofData());
+    }
+    return List.copyOf(all);
+  }
+
+  /** The tickets of the effects that began inside it, if it is a transaction. */
+  List<Ticket> ticketsOfTransaction() {
+    return unit == null ? ticketsFrom(0) : List.of();
+  }
+
+  /** The tickets of one such row or effect, from which data that it stores may come, or null. */
+  @Nullable Set<Ticket> findSource(Predicate<Set<Ticket>> wanted) {
+    // Inside guard.run the effects that came before it are over, and its own tickets are known.
+    Set<Ticket> found = sources.find(wanted, !Work.isInEffect());
+    return found != null || outer == null ? found : outer.findSource(wanted);
+  }
+
+  /** Whether it holds a value that may have come under other tickets than these. */
+  boolean hasGuessBeyond(Set<Ticket> known) {
+    return sources.hasGuessBeyond(known) || (outer != null && outer.hasGuessBeyond(known));
+  }
+
+  /**
+   * Call it as the work ends. Other threads may still be adding, which {@link #report} allows for.
+   */
+  void assertInvariants() {
+    Set<Ticket> needed = sources.ofReads();
+    if (reportsBack && outer != null && !outer.sources.hasAll(needed)) {
+      throw new AssertionError("a work has read data whose tickets the work around it lacks");
+    }
+    needed.addAll(principal.tickets());
+    if (!sources.hasAll(needed) || (unit != null && !unit.hasAll(needed))) {
+      throw new AssertionError("a work's outputs are not checked under all that it has read");
+    }
+  }
+
+  private void requireReadable(List<Ticket> tickets) {
+    Set<Ticket> allowed = readableNow();
+    if (allowed != null && !allowed.containsAll(tickets)) {
+      throw Work.unknownThread();
+    }
+  }
+
+  private static Set<Ticket> narrowed(@Nullable Set<Ticket> allowed, Collection<Ticket> limit) {
+    Set<Ticket> both = new HashSet<>(limit);
+    if (allowed != null) {
+      both.retainAll(allowed);
+    }
+    return both;
+  }
+
+  private @Nullable Permit openGuest() {
+    Permit task = guest;
+    return task == null || task.remaining().isZero() ? null : task;
+  }
+
+  private void show(List<Ticket> tickets) {
+    if (unit != null) {
+      unit.add(tickets);
+    }
+  }
+
+  /** From the outside in, so that the invariants hold at every moment. */
+  private void report(Consumer<Holdings> note) {
+    if (reportsBack && outer != null) {
+      outer.report(note);
+    }
+    note.accept(this);
+  }
+}

@@ -7,11 +7,12 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
+import java.io.Serial;
+import java.io.Serializable;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import org.hibernate.annotations.Immutable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,15 +26,16 @@ import org.jspecify.annotations.Nullable;
  * public void setBody(String text) { body = EncryptedText.of(text); }
  * }
  */
-@Immutable
-public final class EncryptedText {
+public final class EncryptedText implements Serializable {
+  @Serial private static final long serialVersionUID = 1;
+
   /** Only until its entity is saved, which replaces it with one that is {@link #stored}. */
-  private final @Nullable Ticketed<byte[]> plain;
+  private final transient @Nullable Ticketed<byte[]> plain;
 
   private final byte @Nullable [] stored;
 
   /** Hibernate makes a value before its entity, so this is set afterwards. */
-  private volatile EncryptedColumn.@Nullable Cell cell;
+  private transient volatile EncryptedColumn.@Nullable Cell cell;
 
   private EncryptedText(Ticketed<byte[]> plain) {
     this.plain = plain;
@@ -128,9 +130,15 @@ public final class EncryptedText {
   byte[] stored() {
     if (stored == null) {
       throw new IllegalStateException(
-          "a new EncryptedText is encrypted as its entity is saved, so no query can take it");
+          "a new EncryptedText is encrypted as its entity is saved, so no query or stream can take it before");
     }
     return stored;
+  }
+
+  /** A new value would lose its text, so that fails. */
+  @Serial
+  private Object writeReplace() {
+    return new EncryptedText(stored());
   }
 
   private EncryptedColumn.Cell requireCell() {

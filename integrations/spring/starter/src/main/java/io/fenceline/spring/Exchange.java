@@ -165,6 +165,15 @@ final class Exchange implements Work.Response {
     unflushed = true;
   }
 
+  /** Spring answers a getter that throws as its body is written with a bare 500. */
+  void beforeError(int status) throws IOException {
+    Refused why = work.lastRefusal();
+    if (why != null && status == Response.SC_INTERNAL_SERVER_ERROR) {
+      refuse(why);
+    }
+    cover();
+  }
+
   void flush(Flush flush) throws IOException {
     cover();
     if (request.isAsyncStarted() && !response.isCommitted()) {

@@ -42,13 +42,13 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
   @Override
   public void sendError(int status) throws IOException {
-    exchange.cover();
+    exchange.beforeError(status);
     super.sendError(status);
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
-    exchange.cover();
+    exchange.beforeError(status);
     super.sendError(status, message);
   }
 

@@ -241,7 +241,7 @@ final class Recovery implements MethodInterceptor {
   /** Whether the job is revoked, and its recoverer will never be able to store it. */
   private boolean isRefusedAsRevoked(Work work) {
     Refused own =
-        work.wasRefused() ? new Attempts(guard).ownRevoke(work.principal().input()) : null;
+        work.lastRefusal() != null ? new Attempts(guard).ownRevoke(work.principal().input()) : null;
     if (own != null) {
       LogFactory.getLog(Recovery.class).info("a failed job is skipped: " + own.getMessage());
     }

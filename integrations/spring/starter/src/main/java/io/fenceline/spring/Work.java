@@ -582,8 +582,8 @@ public final class Work {
     return outermost().partsLeftEntities;
   }
 
-  boolean wasRefused() {
-    return lastRefusal != null;
+  @Nullable Refused lastRefusal() {
+    return lastRefusal;
   }
 
   void answerWith(Response answer) {

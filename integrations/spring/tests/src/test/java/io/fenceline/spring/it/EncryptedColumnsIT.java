@@ -45,6 +45,7 @@ class EncryptedColumnsIT {
         boot ->
             List.of(
                 "--valkey=" + port,
+                "--spring.cache.type=generic",
                 "--fenceline.gate.declare=address:127.0.0.1:" + port,
                 "--fenceline.keyring=" + ring()));
   }

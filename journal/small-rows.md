@@ -53,4 +53,4 @@ other changes too, such as frequent snapshots, so this does not isolate the rows
 | Revokes in batches | 195; 182; **299** | 121; 200; **265** |
 | Single revokes | 33; 79; **102** | 55; 94; **90** |
 
-So revokes are about a tenth slower, and single ones have fallen below the target of 100,000. Each whole run took 11 to 26% more processor time. The cause has not been traced.
+So revokes are about a tenth slower, and single ones have fallen below the target of 100,000. Each whole run took 11 to 26% more processor time. [A cache of blocks](cached-blocks.md) has since won that back.

@@ -1,11 +1,11 @@
 package io.fenceline.log;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.fenceline.history.History;
 import io.fenceline.log.core.Committed;
@@ -21,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -35,6 +36,7 @@ import java.util.function.BinaryOperator;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -77,7 +79,12 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   private final Cache<Long, Witness> witnesses =
       CacheBuilder.newBuilder().concurrencyLevel(1).maximumSize(16).build();
 
+  /** Hundreds of probes a second ask for them. */
+  private final Supplier<List<String>> diskWarnings =
+      Suppliers.memoizeWithExpiration(this::findDiskWarnings, Duration.ofMillis(100));
+
   private volatile BooleanSupplier behind = () -> false;
+  private volatile boolean proposesSoon;
   private @Nullable Core core;
   private CompletableFuture<?> applying = CompletableFuture.completedFuture(null);
 
@@ -192,6 +199,11 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
   }
 
   @Override
+  public boolean proposesSoon() {
+    return proposesSoon;
+  }
+
+  @Override
   public void abandoned(Object proposal) {
     thread.execute(() -> core().abandoned(proposal));
   }
@@ -294,9 +306,14 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
 
   @Override
   public List<String> warnings() {
+    return behind.getAsBoolean()
+        ? Stream.concat(Stream.of(StatusReport.NOT_READY), diskWarnings.get().stream()).toList()
+        : diskWarnings.get();
+  }
+
+  private List<String> findDiskWarnings() {
     History history = state.history();
-    return Streams.concat(
-            behind.getAsBoolean() ? Stream.of(StatusReport.NOT_READY) : Stream.empty(),
+    return Stream.concat(
             history
                 .mending()
                 .describeLoss()
@@ -360,6 +377,7 @@ final class CoreHost implements Replica, AgentServer.Listener, AutoCloseable {
       return Long.MAX_VALUE;
     }
     core().step();
+    proposesSoon = core().proposesSoon();
     afterStep.accept(core());
     return core().nanosUntilDue();
   }

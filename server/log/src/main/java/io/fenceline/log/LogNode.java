@@ -157,7 +157,7 @@ public final class LogNode implements Service, AutoCloseable {
             clock,
             hostClocks,
             this::now,
-            () -> hostClocks.forEndDates(log::now),
+            () -> hostClocks.forEndDates(log::roughlyNow),
             new SecureRandom(),
             options.terms(),
             meters,

@@ -52,8 +52,13 @@ final class PeerProbes {
    */
   private static final int PERIOD_MILLIS = 5;
 
+  /** For a leader on which {@link #now} has not been called recently. */
+  private static final int IDLE_LEADER_PERIOD_MILLIS = 12;
+
   /** For a follower on which {@link #now} has not been called recently. */
   private static final int IDLE_PERIOD_MILLIS = 25;
+
+  private static final int JUDGING_MILLIS = 20;
 
   /** Longer than a failed attempt to connect and the pause after it. */
   private static final int UNDIALLED_MILLIS = 700;
@@ -91,6 +96,7 @@ final class PeerProbes {
   private volatile boolean undialled;
   private volatile long readNanos;
   private int turn;
+  private long judgedNanos = System.nanoTime();
 
   PeerProbes(
       LocalNode self,
@@ -136,19 +142,27 @@ final class PeerProbes {
   }
 
   long periodMillis() {
-    boolean wanted = jraft.isLeading() || System.nanoTime() - readNanos < RECENT_NANOS;
-    return wanted ? PERIOD_MILLIS : IDLE_PERIOD_MILLIS;
+    int idleMillis = jraft.isLeading() ? IDLE_LEADER_PERIOD_MILLIS : IDLE_PERIOD_MILLIS;
+    return System.nanoTime() - readNanos < RECENT_NANOS ? PERIOD_MILLIS : idleMillis;
   }
 
   /** One thread calls this every period. */
   void askNext() {
     Set<Member> members = jraft.recentMembership().all();
-    heard.keySet().retainAll(members);
     List<Member> others = connected(members);
     if (!others.isEmpty()) {
       turn = (turn + 1) % others.size();
       ask(others.get(turn));
     }
+    long nowNanos = System.nanoTime();
+    if (NANOSECONDS.toMillis(nowNanos - judgedNanos) >= JUDGING_MILLIS) {
+      judgedNanos = nowNanos;
+      judgeAnswers(members, others);
+    }
+  }
+
+  private void judgeAnswers(Set<Member> members, List<Member> others) {
+    heard.keySet().retainAll(members);
     List<LastReply> recent = heard.values().stream().filter(this::isRecent).toList();
     List<ClockRate> rates = recent.stream().map(h -> ClockRate.of(h.rate().faultyRatio())).toList();
     ownRate = ClockRate.judge(rates, members.size());

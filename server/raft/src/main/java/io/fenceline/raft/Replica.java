@@ -48,6 +48,14 @@ public interface Replica extends StateChecks {
     return false;
   }
 
+  /**
+   * Whether it will propose again within milliseconds, and followers can wait to hear of a commit
+   * with that entry. Any thread may call.
+   */
+  default boolean proposesSoon() {
+    return false;
+  }
+
   /** The proposal will not be handed back with an entry. The entry may commit all the same. */
   void abandoned(Object proposal);
 

@@ -111,7 +111,7 @@ final class ReplicaDriver extends StateMachineAdapter {
       term = entries.getTerm();
       entries.next();
     }
-    if (self.equals(leader)) {
+    if (self.equals(leader) && (urgent || !replica.proposesSoon())) {
       commits.announce(term, batch.getLast().index(), urgent);
     }
     unsavedBytes.addAndGet(bytes + batch.size());

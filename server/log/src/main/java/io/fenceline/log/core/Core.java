@@ -90,6 +90,9 @@ public final class Core {
   private long knownTerm;
   private long lastChoresNanos;
 
+  /** Until then, a caller is likely to be waiting for a receipt at a follower. */
+  private long followersWaitUntilNanos;
+
   public Core(Setting setting, Ledger ledger) {
     this.setting = setting;
     this.log = setting.log();
@@ -103,6 +106,7 @@ public final class Core {
     calls = new Calls(setting.random().nextLong());
     stages = new StageTimers(clock, setting.meters());
     lastChoresNanos = nowNanos;
+    followersWaitUntilNanos = nowNanos;
   }
 
   public void apply(Committed entry) {
@@ -119,6 +123,14 @@ public final class Core {
   /** Whether receipts wait for the followers to apply this proposal. Any thread may call. */
   public static boolean isUrgent(Object proposal) {
     return ((Leader.Proposal) proposal).fedByFollowers();
+  }
+
+  /** Whether the next beat will tell the followers soon enough of what commits now. */
+  public boolean proposesSoon() {
+    long nowNanos = clock.bootNanos();
+    return leader != null
+        && leader.holdsRequests(nowNanos)
+        && nowNanos - followersWaitUntilNanos >= 0;
   }
 
   public void abandoned(Object proposal) {
@@ -189,6 +201,9 @@ public final class Core {
     fleet.received(node, message);
     if (message.hasReply()) {
       calls.complete(message.getReply().getId(), message.getReply());
+    }
+    if (Requests.isFed(message.getCall().getRequest())) {
+      followersWaitUntilNanos = clock.bootNanos() + TimeUnit.SECONDS.toNanos(1);
     }
     if (message.hasCall()) {
       long id = message.getCall().getId();

@@ -135,6 +135,10 @@ final class Leader {
     applyNanos = nanos;
   }
 
+  boolean holdsRequests(long nowNanos) {
+    return pacer.nanosUntilDue(nowNanos) != Long.MAX_VALUE;
+  }
+
   Sealer sealer() {
     return sealing.sealer();
   }

@@ -13,6 +13,11 @@ One silent host holds every receipt for 4.4 s, and a fleet of 2,000 loses hosts 
 
 The log treats the host as silent for just those revokes that change a listed cell (`Doubts`).
 
+The final recall made a host's jobs wait for the next agent, and `LeavingTest` was loosened to allow that. While no agent
+runs, either that host's jobs wait or every receipt does, so no rule serves both a departure and an upgrade. But an agent
+can see that a standby is waiting. It then stops as it is: jobs go on, and receipts wait for the standby's start, as they
+did before. The test has its old limit again, with a standby.
+
 ## Work that cannot be placed
 A host that caught up named its open work in every receipt, if it had over 4,096 cells or the leader had forgotten the
 revokes. Sending unsealed revokes in order would not have helped after a restart or a whole table. Now a report carries up to

@@ -79,3 +79,15 @@ The tests passed on Redis 7.0 and on Valkey. No rate was measured.
 ## What is left
 Receipts do not name unprotected topics. There is no Spring cache on Valkey, no S3 export and no JPA type. Python and the
 sidecar cannot open values.
+
+## A column and a cache for Spring
+`EncryptedText` is encrypted in Hibernate's event before the insert, and not in the setter, since a generated id is not
+known earlier. Its context has a name from an annotation. The table's or the class's name would need none, but a rename
+would then make every value look damaged. An update encrypts unchanged values again, since Hibernate writes every column,
+and would otherwise bring back a purged value or a retired key.
+
+A JPA converter failed, because Hibernate 6.6 calls a contributor twice and refuses the second registration. A getter that
+was refused while Jackson wrote the body gave a bare 500, so the response now answers with the refusal.
+
+The cache stores what a local entry has, including which tickets a hit passes on. It refuses a `GuardedEntity`, whose tickets
+are not serialized.

@@ -74,6 +74,6 @@ A second reader and a tester, both models, gave these, and they were settled by 
   likely cause.
 
 ## What is left
-[Retention and compaction](bugs/retention-removes-kept-job.md) know nothing of holds, and Spring keeps no
-[job without a usable ticket](bugs/listener-discards-ticketless-job.md). A new
+Encrypted jobs now have [spare copies](spare-copies.md), but [retention](bugs/retention-removes-kept-job.md) can remove a
+plain one. A new
 owner reads from the first kept job before it takes new ones; naming the held tickets in the metadata would spare that.

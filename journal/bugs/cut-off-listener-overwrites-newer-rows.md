@@ -1,4 +1,4 @@
-# Fixed for outages and timeouts: a listener that was cut off from its broker overwrote newer rows
+# Fixed: a listener that was cut off from its broker overwrote newer rows
 
 ## Who found it
 
@@ -35,7 +35,7 @@ it nor a task can commit, which the connection asks after the last statement. So
 run for a waiting listener, are covered too. Confirming on a timer was not built: only the consumer's thread can ask, so
 the tasks behind every long call would be refused without end. Heartbeats come from another thread, and cost nothing more.
 
-## Why a part is open
+## What only the database can order
 
 An administrator can remove a member, or a second one can take its `group.instance.id`, with no timeout. It learns that
 from its next heartbeat. A commit that has passed its check can also land just after a move, and an unguarded topic's
@@ -43,8 +43,15 @@ jobs are not checked, since their offsets may be committed already.
 
 Asking the group before each task would cost two round trips and a poll's step for each, and still leave the time from
 the answer to the commit. Only the database can close that: a row for each partition with its owner's generation, which
-every job's transaction locks and compares. That was not built. It needs a table, a statement in each commit, and a rule
-for a group that is deleted or mirrored, whose generations start again.
+every job's transaction locks and compares. That is `fenceline_guard.owners`.
+
+Generations alone were not enough. They start again in a group that was deleted, which would bar its consumers for good,
+and they stand still when a static member is replaced. Random tokens alone would refuse the first job of every new owner.
+So a row has both. A later generation takes it at once. Any other consumer is refused, asks its group, and may then
+replace just the token that it met. `owners.pml` finds an overwrite if any part of that rule is left out.
+
+The row is locked `FOR SHARE`. An advisory lock would write nothing, but under `REPEATABLE READ` the comparison would then
+see an old row.
 
 ## Test
 
@@ -52,7 +59,8 @@ for a group that is deleted or mirrored, whose generations start again.
 has the broker drop a member whose heartbeats are rare. `OffsetsIT.aQueuedTaskIsLeftToWhoeverTookItsPartitionInAnOutage`,
 `aListenerThatAnOutageDidNotPauseTakesNoJobOfALostPartition` and `aPausedListenerOfAGroupWithNoOffsetGivesUpALostPartition` each ran the old job
 without the second. `aQueuedTaskRunsAfterAnOutageThatMovedNothing` checks the other side.
-`JobsIT.andSoIsOneWhoseConsumerHasNotYetHeardOfTheMove` is the expected failure for a removal.
+`JobsIT.aConsumerThatHasNotYetHeardOfTheMoveOverwritesNoRow` has two services, with a removal and with a static twin. It
+replaced an expected failure which asked that the old task should not even start, as no design can promise.
 `OffsetsIT.aListenerThatHearsNothingFromItsGroupStoresNothingUntilItDoes` and `norDoesOneThatHasLeftItsGroupForTakingTooLong`
 each stored the old row without `GroupContact`.
 

@@ -2,7 +2,7 @@
 
 ## Who found it
 
-The author of [kept jobs](../kept-jobs.md), a model. It is open.
+The author of [kept jobs](../kept-jobs.md), a model. It is open for jobs that have no [spare copy](../spare-copies.md).
 
 ## How it shows
 
@@ -14,7 +14,7 @@ A kept job's only copy is in its topic. A broker removes segments by age and siz
 
 ## Designs
 
-These were weighed on paper, and none was built.
+The last was built, and the others were weighed on paper.
 
 | Design | Obstacles |
 | --- | --- |
@@ -24,19 +24,11 @@ These were weighed on paper, and none was built.
 | Copy the record to the consumer's disk | The partition's next owner is on another host. |
 | Copy the record, encrypted, to a compacted topic of the group's | See below. |
 
-Only a copy survives compaction and `deleteRecords`, so the last is the one to build. It needs five things.
-
-1. A hold promises that its data is not copied, so no permit covers this write, and it can land after a later revoke's
-   receipt. The promise and the receipts must first allow ciphertext to move, as it does between replicas.
-2. A plain topic's job must be encrypted first, by a consumer that may have no ring, although `encrypt` refuses a held
-   ticket. `Backlog` keeps no bytes, so a second consumer must fetch them.
-3. The copy must be stored before the offset passes the job, and be deleted after its run or revoke. A new owner must
-   read the copies before its partition, to keep each key's order. `kept.pml` needs those steps.
-4. Consumers need the rights to create and write, and a move to a mirror must take the copies along.
-5. The new topic is a store that `keyring destroy` must count.
-
-Copying only jobs that have used half of their retention would leave short holds as they are.
+[Spare copies](../spare-copies.md) rescue encrypted jobs. They cannot rescue a plain one. Its copy would be readable held
+data, and encrypting it first would mean reading held data, which `encrypt` refuses. Nor is a copy made while no consumer
+runs, or by one that lacks the rights.
 
 ## Test
 
-`GuardedQueueIT.aHeldJobOutlastsItsTopicsRetention` is the expected failure.
+`aHeldJobOutlastsItsTopicsRetention` passes in `GuardedQueueIT` and `OffsetsIT`.
+`GuardedQueueIT.soDoesOneThatIsNotEncrypted` is the expected failure.

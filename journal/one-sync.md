@@ -28,6 +28,7 @@ append in 256 is as slow as before, and so is any of over 64 KiB.
   acknowledged entries. A counter in the database would make every table span all keys. Instead the file is emptied before
   the log's end is ever cut, which is rare. Every record in it is then true, and those beyond the database's last are replayed.
 - **Going back.** Release 0.4.0 would overlook the tail. So the format is 2 while there is one, and an orderly stop makes it 1 again.
+- The first version made the file in one write. Linux then cached it as one unit, and counted 2 MB as dirty for each append. It is now made a page at a time.
 - If both copies of the very last write rot, it still passes for torn. Before, that took the write and its note.
 
 ## The other hand-offs in a commit

@@ -33,7 +33,8 @@ public final class DurableFiles {
     publish(partial, file);
   }
 
-  private static void publish(Path partial, Path file) throws IOException {
+  /** Puts a file that has been written in full in the place of another. */
+  public static void publish(Path partial, Path file) throws IOException {
     sync(partial);
     Files.move(partial, file, ATOMIC_MOVE);
     sync(file.resolveSibling("."));

@@ -23,6 +23,7 @@ class ListReplica implements Replica {
   final AtomicInteger loads = new AtomicInteger();
   volatile long leadingTerm;
   volatile boolean stalled;
+  volatile boolean proposesSoon;
   volatile Executor thread = Runnable::run;
   volatile String doubted = "";
   volatile List<String> warnings = List.of();
@@ -50,6 +51,11 @@ class ListReplica implements Replica {
       length++;
     }
     return UTF_8.decode(data.slice(0, length)).toString();
+  }
+
+  @Override
+  public boolean proposesSoon() {
+    return proposesSoon;
   }
 
   @Override

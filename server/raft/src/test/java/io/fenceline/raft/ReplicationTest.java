@@ -51,6 +51,15 @@ class ReplicationTest {
   }
 
   @Test
+  void followersApplyACommitThoughTheEntryThatWasToTellThemNeverComes() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      cluster.nodes.forEach(node -> node.replica.proposesSoon = true);
+
+      cluster.assertAgree(cluster.nodes, cluster.commit(3));
+    }
+  }
+
+  @Test
   void abandonsProposalsForAnotherTermOrOnAFollower() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
       Node leader = cluster.leader();

@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.fenceline.protocol.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,8 +39,15 @@ final class Tail implements Closeable {
   /** Makes an empty one, in the place of any that is there. */
   Tail(Path file) throws IOException {
     byte[] first = record(List.of());
-    DurableFiles.replace(
-        file, ByteBuffer.allocate(2 * HALF_BYTES).put(first).put(HALF_BYTES, first).array());
+    byte[] empty = new byte[PAGE_BYTES];
+    Path partial = file.resolveSibling(file.getFileName() + ".partial");
+    // Linux may cache a large write as one unit, and then go through all of it at each sync.
+    try (OutputStream out = Files.newOutputStream(partial)) {
+      for (int at = 0; at < 2 * HALF_BYTES; at += PAGE_BYTES) {
+        out.write(at % HALF_BYTES == 0 ? first : empty);
+      }
+    }
+    DurableFiles.publish(partial, file);
     channel = FileChannel.open(file, WRITE);
   }
 

@@ -29,9 +29,10 @@ Each live grant takes a call and a log entry, where 50 patients shared one. A cl
 Withdrawing 5,000 Consents took 3.4, 3.6 and 4.7 s, against 2.5, 2.2 and 2.3 s before. One node ran in the same JVM, with only the C1 compiler, on three cores of a busy machine.
 A denial of a whole app or patient gets one more receipt for each live grant, and raises that grant's epoch by two.
 
-## Still open
-A hold cannot name its ticket. A stalled load can thus hold a newer grant, which it sees and lifts at once. If it dies just then, the hold stays until that patient's
-next load, and a withdrawal's hold becomes a revoke after a day (`stalled-hold-meets-newer-grant`). The fix is `only` on a hold, which changes the log's entries, and was not built.
+## The same race for holds
+A stalled load could also hold a newer grant. It saw that and lifted the hold at once, but if it died just then, a withdrawal's hold became a revoke after a day.
+A hold can now name its grant's epoch, and the log refuses it in any other. A ticket would not have done, since a held grant shows none. Only a withdrawal's hold names one:
+the other doubts never become revokes, and some are meant to outlast a ticket.
 
 ## Test
 `WithdrawnAccessIT.aLoadThatStallsEndsNoGrantThatIsGivenAfterItWasRunAgain` has four kinds of withdrawal, each followed by a Consent or a portal's grant.

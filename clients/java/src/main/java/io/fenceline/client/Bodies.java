@@ -35,13 +35,16 @@ final class Bodies {
     return object(search, Bodies::search);
   }
 
-  static byte[] hold(Target target, String caseReference, String reason) {
+  static byte[] hold(Target target, String caseReference, String reason, @Nullable Integer epoch) {
     return object(
         target,
         (out, unused) -> {
           target(out, target);
           out.writeStringField("case", caseReference);
           out.writeStringField("reason", reason);
+          if (epoch != null) {
+            out.writeNumberField("epoch", epoch);
+          }
         });
   }
 

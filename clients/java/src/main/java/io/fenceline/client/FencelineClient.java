@@ -222,14 +222,24 @@ public final class FencelineClient implements AutoCloseable {
   /** As {@link #hold}, but it yields the hold's id as soon as the log has accepted it. */
   public CompletableFuture<Long> beginHold(
       Target target, String caseReference, String reason, String idempotencyKey) {
-    byte[] body = Bodies.hold(target, caseReference, reason);
+    byte[] body = Bodies.hold(target, caseReference, reason, null);
+    return accepted(Exchange.post("/v1/holds", body).withKey(idempotencyKey));
+  }
+
+  /**
+   * As {@link #beginHold}, for one grant as the caller last saw it. It fails with {@link
+   * Problem.Kind#NOT_DONE} if that has been revoked since, so a late call holds no newer grant.
+   */
+  public CompletableFuture<Long> beginHoldIn(
+      Target grant, int epoch, String caseReference, String reason, String idempotencyKey) {
+    byte[] body = Bodies.hold(grant, caseReference, reason, epoch);
     return accepted(Exchange.post("/v1/holds", body).withKey(idempotencyKey));
   }
 
   /** Revokes a whole app, and refuses it new grants until the receipt's id is {@link #lift}ed. */
   public CompletableFuture<Receipt> revokeAndBar(
       String app, String caseReference, String reason, String idempotencyKey) {
-    byte[] body = Bodies.hold(Targets.app(app), caseReference, reason);
+    byte[] body = Bodies.hold(Targets.app(app), caseReference, reason, null);
     return completed(Exchange.post("/v1/bars", body).withKey(idempotencyKey));
   }
 

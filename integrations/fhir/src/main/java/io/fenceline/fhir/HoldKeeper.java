@@ -208,15 +208,17 @@ final class HoldKeeper {
   Map<Pause, Stage> place(List<Pause> pauses) {
     Map<Pause, Stage> reached = new HashMap<>();
     for (List<Pause> batch : Batches.ofTargets(pauses)) {
-      var calls =
-          batch.stream()
-              .map(one ->
-                  client.beginHold(one.grant(), one.caseReference(), one.reason(), one.key()))
-              .toList()
-              .iterator();
+      var calls = batch.stream().map(this::begin).toList().iterator();
       batch.forEach(pause -> reached.put(pause, outcomeOf(pause, calls.next())));
     }
     return reached;
+  }
+
+  /** A withdrawal's hold becomes a revoke by itself, so it must never meet a newer grant. */
+  private CompletableFuture<Long> begin(Pause one) {
+    return one.kind() == Kind.WITHDRAWN
+        ? client.beginHoldIn(one.grant(), one.epoch(), one.caseReference(), one.reason(), one.key())
+        : client.beginHold(one.grant(), one.caseReference(), one.reason(), one.key());
   }
 
   private Stage outcomeOf(Pause pause, CompletableFuture<Long> call) {

@@ -585,7 +585,6 @@ class WithdrawnAccessIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(name = "stalled-hold-meets-newer-grant", failsWith = "the newer consent's grant")
   void aLoadThatStallsAndDiesHoldsNoNewerGrant() {
     load(consent("a", V1));
     JsonNode withdrawal = consent("a", written(2), INACTIVE);

@@ -474,6 +474,10 @@ paths:
                 scope: { $ref: "#/components/schemas/Scope" }
                 case: { $ref: "#/components/schemas/Text" }
                 reason: { $ref: "#/components/schemas/Text" }
+                epoch:
+                  type: integer
+                  minimum: 0
+                  description: For one grant. The answer is `not-done` if the grant is in another epoch.
       responses:
         "200": { $ref: "#/components/responses/HoldReceipt" }
         "202": { $ref: "#/components/responses/HoldReceipt" }

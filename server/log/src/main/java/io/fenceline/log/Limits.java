@@ -168,6 +168,9 @@ public final class Limits {
   private static void check(HoldRequest hold) {
     Texts.check("the requester", hold.getRequester());
     targets(hold.getTargetsList(), true);
+    if (hold.hasEpoch() && hold.getTargetsList().stream().anyMatch(t -> t.getScope().isEmpty())) {
+      throw new IllegalArgumentException("a hold with an epoch must name a patient, app and scope");
+    }
     Texts.checkName("the case", hold.getCaseReference());
     Texts.check("the reason", hold.getReason());
     checkIfGiven("the idempotency key", hold.getIdempotencyKey());

@@ -59,7 +59,8 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
     return call.body()
         .compose(body -> {
           RequestFields fields =
-              RequestReader.fields(body, List.of("patient", "app", "scope", "case", "reason"));
+              RequestReader.fields(
+                  body, List.of("patient", "app", "scope", "case", "reason", "epoch"));
           Request.Builder request = Request.newBuilder();
           request
               .getHoldBuilder()
@@ -69,6 +70,9 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
               .setCaseReference(caseOf(fields))
               .setReason(fields.requiredText("reason"))
               .setRank(rank(call));
+          if (fields.text("epoch").isPresent()) {
+            request.getHoldBuilder().setEpoch((int) fields.number("epoch", 0, Integer.MAX_VALUE));
+          }
           ConnectorHolds.admit(request.getHoldBuilder());
           return open(call, request);
         });

@@ -54,6 +54,7 @@ record HoldRequests(
     requireHoldsOn();
     List<Target> targets = request.getTargetsList();
     Patients patients = new Patients(rows, targets, ahead, Patient::read);
+    requireEpoch(request, patients);
     requireRoom(targets, patients);
 
     Revoked.Builder event = revokes.next(request.getRequester(), request.getRequested(), accepted);
@@ -128,6 +129,17 @@ record HoldRequests(
       throw new Rejected(
           Rejection.Kind.KIND_OVERLOADED,
           "holds begin in a few seconds, once the leases of older agents and guards have run out");
+    }
+  }
+
+  private void requireEpoch(HoldRequest request, Patients patients) throws Rejected {
+    for (int i = 0; request.hasEpoch() && i < request.getTargetsCount(); i++) {
+      int epoch = revokes.revokes().epochOf(request.getTargets(i), patients.of(i));
+      if (epoch != request.getEpoch()) {
+        throw new Rejected(
+            Rejection.Kind.KIND_ENDS_ANOTHER,
+            "nothing was held, since the grant is in epoch " + epoch);
+      }
     }
   }
 

@@ -128,6 +128,10 @@ record Revokes(
     return true;
   }
 
+  int epochOf(Target grant, Patient patient) {
+    return epochs.of(patient, grant, epochs.find(patient, grant));
+  }
+
   private boolean names(Target target, Patient patient, String ticket) {
     return !target.getScope().isEmpty()
         && epochs.find(patient, target).stream()

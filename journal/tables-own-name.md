@@ -73,6 +73,35 @@ PostgreSQL 15 the whole dump did then leave the view out. But so did `pg_dump -t
 A view's column can own the sequence. `pg_get_serial_sequence('t', 'id')` then gave the right answer, and the dump still
 had no rows. The same call on `t_stored`, which the manual advises, gave null, so that only moves the silent fault.
 
+## A fifth trial: a policy that the planner leaves out
+The [short paths](short-paths.md) met the condition that the third trial set, since their policy folds to `true` before
+any index is chosen. So the table kept its name again, with that policy, and with the view in a schema that came first on
+the search path. This ran on 200,000 rows of different grants on PostgreSQL 15, from psycopg. Each condition is an
+indexed `lower(email) =`, and each time is that of a second run.
+
+| | own name, with a short path |
+| --- | --- |
+| rows in the owner's `pg_dump -t t` | 200,000 |
+| a short query of `public.t` | 0.7 ms, where the second trial took 1,018 |
+| a sum over `t` | 0.7 ms, 1 ticket |
+| a sum over `public.t` | **691 ms, about 200,000 tickets** |
+| an update of one row of `public.t` | **716 ms, about 200,000 tickets** |
+| a component's `CREATE TABLE x` | **fails,** as it goes to the views' schema |
+| an unchecked query of a view that the owner made later on `t` | **gives any row** |
+| `pg_dump -t t_stored` | fails |
+
+So half of the obstacle is gone. A statement that needs reports still meets the policy first. PostgreSQL gives every
+policy that is left in a plan a lower security level than any condition, even one that names no column, so no wording of
+the policy helps. Those statements would need their qualified names rewritten, within functions too. The owner's later
+view is safe today, and would need the second trial's hook. Last, the rows can have only one name. The manual of 0.4.0
+gives `t_stored` to indexes, triggers, `TRUNCATE` and publications, and renaming a published table stops its subscribers.
+
+## A trace of `ENABLE ROW LEVEL SECURITY`
+On `t_stored` that command only makes a new version of the table's row in `pg_class`, as a repeated `GRANT` does too.
+So an event trigger was built, which dropped the table's pass when it saw the command. It worked. But only a superuser
+can create one, and it is in every whole dump, so the owner's restore then failed with "permission denied to create event
+trigger". A restore is worth more than this command, whose table has no policy to enforce. The bug stays open.
+
 ## The choice
 The table stays renamed, since each trial left a silent fault and broke working programs. The view
 has a comment that says where its rows are, which a dump with the schema includes. The bug stays open.

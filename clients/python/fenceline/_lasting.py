@@ -2,6 +2,7 @@
 
 Such a call acts whenever the server gets to it, which may be after the receipt, and no rollback
 undoes it. A program can send a statement through any cursor, so psycopg's own classes ask first.
+They also keep a result back until no crash or failover can take away a row that it may show.
 """
 
 import functools
@@ -16,6 +17,7 @@ from psycopg.rows import tuple_row
 from ._statement import raise_if_unchecked
 
 _SEARCH = "SELECT fenceline_guard.lasting_call_in_text(%s)"
+_AWAIT_DURABLE = "SELECT fenceline_guard.await_durable(false)"
 _execute = psycopg.Cursor.execute
 _searched: WeakSet[psycopg.Connection[Any]] = WeakSet()
 
@@ -55,10 +57,15 @@ def require_none(connection: psycopg.Connection[Any], query: Any) -> None:
 def _asking_first(send: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(send)
     def asking(cursor: psycopg.Cursor[Any], *given: Any, **named: Any) -> Any:
-        if cursor.connection in _searched:
-            query = given[0] if given else named.get("query", named.get("statement", ""))
-            require_none(cursor.connection, query)
-        return send(cursor, *given, **named)
+        connection = cursor.connection
+        if connection not in _searched:
+            return send(cursor, *given, **named)
+        query = given[0] if given else named.get("query", named.get("statement", ""))
+        require_none(connection, query)
+        result = send(cursor, *given, **named)
+        if connection.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS:
+            _execute(psycopg.Cursor(connection), _AWAIT_DURABLE, prepare=False)
+        return result
 
     return asking
 

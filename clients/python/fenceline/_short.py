@@ -17,7 +17,7 @@ from psycopg.rows import tuple_row
 from ._api import Api, Refused
 from ._statement import TICKET, Parameters, Row, make_rows
 
-# A survey takes about as long as this many runs lose without a verdict.
+# An inspection takes about as long as this many runs lose without a verdict.
 _PATIENCE = 5
 _MOST_TEXTS = 2_000
 _MOST_TICKETS = 10_000
@@ -109,7 +109,7 @@ class ShortRun:
             return False
         sent = bytes(self._query.params[verdict.tickets_parameter - 1] or b"").decode("latin-1")
         tickets = TICKET.findall(sent)
-        if not tickets or sent not in (tickets[0], "{" + ",".join(tickets) + "}"):
+        if not tickets or sent != "{" + ",".join(tickets) + "}":
             return False
         try:
             if find_revoked(self._api, tickets):
@@ -130,7 +130,7 @@ class ShortRun:
     def note_reported(self, origins: list[str]) -> None:
         """Comes after a run with reports, and gets a verdict once that is due."""
         verdicts = self._verdicts
-        if self._verdict is not None or "survey" not in self._protocol:
+        if self._verdict is not None or "inspect" not in self._protocol:
             return
         if len(verdicts.runs) > _MOST_TEXTS:
             verdicts.runs.clear()
@@ -139,11 +139,11 @@ class ShortRun:
         if verdicts.runs[hash(self._key)] >= _PATIENCE:
             verdicts.runs[hash(self._key)] = -200 * _PATIENCE
             try:
-                self._survey(origins)
+                self._inspect(origins)
             except (psycopg.Error, Refused, ValueError) as failure:
                 _raise_if_final(failure)
 
-    def _survey(self, origins: list[str]) -> None:
+    def _inspect(self, origins: list[str]) -> None:
         info = self._connection.info
         text = self._key[0].decode(info.encoding).encode().hex()
         types = "{" + ",".join(map(str, self._key[1])) + "}"
@@ -152,9 +152,9 @@ class ShortRun:
             is_direct = self._execute("SELECT pg_backend_pid()").fetchall() == [(info.backend_pid,)]
             if not is_direct or self._connection.prepare_threshold is None:
                 return
-            found = self._execute(self._protocol["survey"].replace("?", "%s"), [text, types])
+            found = self._execute(self._protocol["inspect"].replace("?", "%s"), [text, types])
         for plan, lock, vouch, *facts in found.fetchall():
-            request = {"survey": [plan, "", "", *facts], "origins": origins}
+            request = {"inspection": [plan, "", "", *facts], "origins": origins}
             answer = self._api.call("POST", "/v1/postgres/verdicts", request)
             # Other types have the text parsed anew, and so they must the vouching query.
             self._verdicts.known[self._key] = _Verdict(

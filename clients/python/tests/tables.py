@@ -117,6 +117,16 @@ class Tables(unittest.TestCase):
             self.database.write(INSERT, [-7, "new", 1, DEAD])
         self.assert_writes_alike(INSERT, [5, "new", 1, OTHER])
 
+    def test_a_transactions_own_query_waits_for_a_commit_that_is_not_durable(self) -> None:
+        admin.execute("CREATE TABLE public.sent (id int); GRANT ALL ON public.sent TO worker")
+        self.addCleanup(admin.execute, "DROP TABLE public.sent")
+        admin.execute("SELECT fenceline_guard.declare_no_patient_data('public.sent')")
+        with admin.transaction():
+            admin.execute("SET LOCAL fenceline.gap = 7; SELECT fenceline_guard.make_durable('on')")
+            with self.assertRaises(psycopg.errors.LockNotAvailable):
+                with self.database.transaction(LIVE):
+                    self.connection.execute("SET LOCAL lock_timeout = 50; TABLE sent")
+
     def test_paging_gives_every_live_row(self) -> None:
         page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"
         rows: list[Any] = []

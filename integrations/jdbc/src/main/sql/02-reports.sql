@@ -18,10 +18,9 @@ BEGIN
     || set_config('fenceline.keys', '', true) || set_config('fenceline.ordered', '', true)
     || set_config('fenceline.parents', '{}', true) || set_config('fenceline.known', known, true)
     || set_config('fenceline.sent', CASE WHEN 'numbered' = ANY (options::text[]) THEN '0' ELSE '' END, true)
-    || set_config('fenceline.hidden', hidden, true) IS NOT NULL;
+    || set_config('fenceline.vouched', '', true) || set_config('fenceline.hidden', hidden, true) IS NOT NULL;
 END $$;
 
--- The server parses a trigger's condition anew for each statement, so a call is the cheapest one.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_checked() RETURNS boolean
 LANGUAGE plpgsql STABLE AS $$
 BEGIN

@@ -39,9 +39,7 @@ DECLARE
   may_return boolean;
   done boolean;
 BEGIN
-  IF TG_OP = 'INSERT' AND fenceline_guard.has_mark() AND pg_trigger_depth() = 1 THEN
-    RETURN NULL;
-  ELSIF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
+  IF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
     -- The table may have been given one since the client looked.
     IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = TG_RELID AND tgconstrrelid <> 0 AND tgtype & 4 <> 0) THEN
       RAISE 'this table has a foreign key, so the write must be checked' USING ERRCODE = 'FL003';
@@ -89,7 +87,7 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- The mode "replace" checks nothing, so it may meet only a row whose tickets its commit will check.
+-- The mode "replace" and a short update check nothing, so they may meet only rows whose tickets the commit will check.
 CREATE OR REPLACE FUNCTION fenceline_guard.require_same(stored text[], given text[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
 BEGIN

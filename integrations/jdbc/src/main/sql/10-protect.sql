@@ -109,16 +109,18 @@ LANGUAGE sql STABLE AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.add_triggers(part regclass, exempt text) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
-  checked text := 'fenceline_guard.is_checked()';
+  -- These conditions call none of our functions, since a short write would spend most of its time in them.
+  checked text := $c$current_setting('fenceline.mode', true) = ANY ('{early,late,quiet}')$c$;
+  unvouched text := $c$starts_with(current_query(), nullif(current_setting('fenceline.vouched', true), '')) IS NOT TRUE$c$;
   handler text;
   owner regrole;
   key_changed text;
 BEGIN
   EXECUTE format($t$CREATE OR REPLACE TRIGGER "~fenceline_open" BEFORE INSERT OR UPDATE OR DELETE ON %1$s
-      FOR EACH STATEMENT %3$s EXECUTE FUNCTION fenceline_guard.open_write();
+      FOR EACH STATEMENT WHEN (%3$s) EXECUTE FUNCTION fenceline_guard.open_write();
     CREATE OR REPLACE TRIGGER "~fenceline_sets" BEFORE UPDATE OF tickets ON %1$s
       FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$,
-    part, checked, 'WHEN (NOT ' || nullif(exempt, 'false') || ')');
+    part, checked, concat(unvouched, ' AND NOT ' || nullif(exempt, 'false')));
   -- A partition takes its row triggers from its parent.
   SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
   FROM pg_class WHERE oid = part AND NOT relispartition;

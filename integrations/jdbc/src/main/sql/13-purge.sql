@@ -20,7 +20,7 @@ BEGIN
   END LOOP;
 END $$;
 
--- Whether a protected table has yet to get the triggers of version 4, which are still the same.
+-- Whether a protected table is of a version before 4.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_outdated(part regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (part, 'fenceline')) AND NOT EXISTS (

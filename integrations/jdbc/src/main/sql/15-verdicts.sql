@@ -7,12 +7,7 @@
 -- it again whenever one of the relations, the role or the search path has changed, as it does the
 -- statement itself. So a footing is looked up once for each change, and never outlives one.
 
--- Whether the client checks this very statement by itself, and has been vouched for in this transaction.
-CREATE OR REPLACE FUNCTION fenceline_guard.has_mark() RETURNS boolean
-LANGUAGE sql STABLE AS $$
-  SELECT (starts_with(current_query(), '/*fenceline ') AND current_setting('fenceline.vouched', true) = 'on') IS TRUE
-    AND coalesce(current_setting('fenceline.mode', true), '') = '' $$;
-
+-- Whether the client checks this very statement by itself. Vouching sets the comment that its text starts with.
 -- The planner runs this, and so leaves the filters out of such a statement's plan. No other text has that plan.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_vouched() RETURNS boolean
 LANGUAGE plpgsql IMMUTABLE AS $$
@@ -20,7 +15,7 @@ DECLARE
   stack text;
 BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
-  RETURN fenceline_guard.has_mark() AND stack NOT LIKE E'%\n%SQL%';
+  RETURN starts_with(current_query(), nullif(current_setting('fenceline.vouched', true), '')) IS TRUE AND stack NOT LIKE E'%\n%SQL%';
 END $$;
 
 -- Whether a function runs no SQL, and has no effect. With "may draw", it may make up a key or read the clock.
@@ -138,18 +133,18 @@ CREATE OR REPLACE FUNCTION fenceline_guard.generic_plan(statement text, types oi
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET enable_partition_pruning = off SET jit = off AS $$
 BEGIN
   -- No rollback takes back the one that a failure has left.
-  IF EXISTS (SELECT FROM pg_prepared_statements WHERE name = 'fenceline_survey') THEN
-    DEALLOCATE fenceline_survey;
+  IF EXISTS (SELECT FROM pg_prepared_statements WHERE name = 'fenceline_inspected') THEN
+    DEALLOCATE fenceline_inspected;
   END IF;
-  EXECUTE format('PREPARE fenceline_survey %s AS %s',
+  EXECUTE format('PREPARE fenceline_inspected %s AS %s',
     (SELECT '(' || string_agg(format_type(coalesce(nullif(type, 0), 'unknown'::regtype), -1), ', ') || ')' FROM unnest(types) AS type), statement);
-  EXECUTE concat('EXPLAIN (VERBOSE, COSTS OFF, FORMAT XML) EXECUTE fenceline_survey', (SELECT '(' || string_agg('NULL', ', ') || ')' FROM unnest(types))) INTO plan;
-  DEALLOCATE fenceline_survey;
+  EXECUTE concat('EXPLAIN (VERBOSE, COSTS OFF, FORMAT XML) EXECUTE fenceline_inspected', (SELECT '(' || string_agg('NULL', ', ') || ')' FROM unnest(types))) INTO plan;
+  DEALLOCATE fenceline_inspected;
 END $$;
 
 -- All that a client needs for a verdict on this text, or no row if it has no footing. Footing.java says what
 -- each column means. Roll back to a savepoint afterwards. The text comes in hexadecimal, as for lasting_call_in_text.
-CREATE OR REPLACE FUNCTION fenceline_guard.survey(hex text, types oid[])
+CREATE OR REPLACE FUNCTION fenceline_guard.inspect(hex text, types oid[])
 RETURNS TABLE (plan text, lock text, vouch text, origins text, tickets_place int, draws boolean, is_linked boolean, may_offset boolean)
 LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
@@ -176,7 +171,7 @@ BEGIN
   lock := 'LOCK ' || written[1]::regclass || ' IN ROW EXCLUSIVE MODE';
   -- The conditions after the first are for what can change without a new plan. The WITH query only takes the locks.
   vouch := format($q$WITH used AS (SELECT %s) SELECT set_config('fenceline.vouched', CASE WHEN fenceline_guard.vouch(%L, %L, %L, %L, %L, ARRAY[%s]::regclass[])%s%s$q$
-      || $q$ THEN 'on' ELSE fenceline_guard.refuse_verdict() END, true) AS %I$q$,
+      || $q$ THEN '/*fenceline ' ELSE fenceline_guard.refuse_verdict() END, true) AS %I$q$,
     (SELECT 'FROM ' || string_agg(format('%s AS t%s', id::regclass, id), ', ') FROM unnest(named) AS id),
     basis.digest, words, symbols, named, written, (SELECT string_agg(quote_literal(id) || '::regclass', ', ') FROM unnest(basis.parts) AS id),
     (SELECT string_agg(format(' AND pg_table_is_visible(%s)', id), '') FROM unnest(named) AS id WHERE pg_table_is_visible(id)),

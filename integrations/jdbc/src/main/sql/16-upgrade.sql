@@ -12,7 +12,7 @@ DO $$
 DECLARE
   parts regclass[] := ARRAY(SELECT stored FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored
     WHERE pg_has_role(relowner, 'USAGE') AND fenceline_guard.is_protected(stored) AND fenceline_guard.is_outdated(stored));
-  -- Before version 5, no statement could do without the filters.
+  -- Before version 5, no statement could do without the filters and the triggers.
   filtered regclass[] := ARRAY(SELECT polrelid FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
     WHERE polname = 'fenceline' AND pg_has_role(relowner, 'USAGE') AND fenceline_guard.is_protected(polrelid) AND NOT EXISTS (
       SELECT FROM pg_depend WHERE (classid, objid, refclassid, refobjid) = (p.tableoid, p.oid, 'pg_proc'::regclass, 'fenceline_guard.is_vouched'::regproc)));
@@ -25,7 +25,7 @@ BEGIN
       regexp_replace(pg_get_viewdef(shown), '\n  WHERE ', ' WHERE fenceline_guard.is_vouched() OR ')), ';')
     FROM fenceline_guard.tables JOIN pg_class v ON v.oid = shown WHERE stored = ANY (filtered) AND pg_has_role(relowner, 'USAGE')), '');
   PERFORM fenceline_guard.add_triggers(stored, CASE WHEN shown IS NULL THEN format('fenceline_guard.is_admitted(%L::regclass)', stored) ELSE 'false' END)
-  FROM fenceline_guard.tables WHERE stored = ANY (parts);
+  FROM fenceline_guard.tables WHERE stored = ANY (parts || filtered);
   FOR refusal IN SELECT part || ': ' || why FROM unnest(parts) AS part, fenceline_guard.ignored(part) AS why WHERE why IS NOT NULL LOOP
     RAISE WARNING 'components are now refused the table %', refusal;
   END LOOP;

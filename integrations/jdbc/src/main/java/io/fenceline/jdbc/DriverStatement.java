@@ -98,8 +98,20 @@ final class DriverStatement {
     return statement instanceof PreparedStatement ? get(PARAMETERS, statement) : null;
   }
 
+  private @Nullable CachedQuery cached() {
+    return statement instanceof PreparedStatement ? get(QUERY, statement) : null;
+  }
+
+  /**
+   * Whether the driver would by now ask for binary values, some of which read differently as text.
+   */
+  boolean takesBinary() {
+    CachedQuery cached = cached();
+    return cached != null && cached.getExecuteCount() >= statement.getPrepareThreshold();
+  }
+
   @Nullable Query prepared() {
-    CachedQuery cached = statement instanceof PreparedStatement ? get(QUERY, statement) : null;
+    CachedQuery cached = cached();
     return cached == null ? null : cached.query;
   }
 
@@ -134,14 +146,18 @@ final class DriverStatement {
   void setResult(Trip.Result given) throws SQLException {
     ResultWrapper result = new ResultWrapper(given.count(), 0);
     if (!given.fields().isEmpty()) {
-      var fields = given.fields().toArray(new org.postgresql.core.Field[0]);
       var rows =
-          new ResultWrapper(statement.createResultSet(given.query(), fields, given.rows(), null));
+          new ResultWrapper(
+              statement.createResultSet(null, given.copyOfFields(), given.rows(), null));
       if (statement.wantsGeneratedKeysAlways) {
         set(KEYS, statement, rows);
       } else {
         result = rows;
       }
+    }
+    CachedQuery cached = cached();
+    if (cached != null) {
+      cached.increaseExecuteCount();
     }
     set(RESULT, statement, result);
     set(FIRST_UNCLOSED, statement, result);

@@ -34,37 +34,37 @@ record Footing(
     boolean mayOffset,
     boolean skips) {
   /** Takes a text in hexadecimal, and its parameters' types. It gives one row of text, or none. */
-  static final String SURVEY =
-      "SELECT plan, coalesce(lock, ''), vouch, origins, tickets_place::text, draws::text, is_linked::text, may_offset::text FROM fenceline_guard.survey(?, ?::oid[])";
+  static final String INSPECT =
+      "SELECT plan, coalesce(lock, ''), vouch, origins, tickets_place::text, draws::text, is_linked::text, may_offset::text FROM fenceline_guard.inspect(?, ?::oid[])";
 
   /**
    * Reads that row.
    *
    * @param origins for each of the result's columns, its table's id, a colon and its number there
    */
-  static @Nullable Footing of(List<String> survey, List<String> origins) {
-    if (survey.size() != 8) {
-      throw new IllegalArgumentException("a survey has eight columns");
+  static @Nullable Footing of(List<String> inspection, List<String> origins) {
+    if (inspection.size() != 8) {
+      throw new IllegalArgumentException("an inspection has eight columns");
     }
-    Plan plan = Plan.parse(survey.get(0));
+    Plan plan = Plan.parse(inspection.get(0));
     if (plan == null || (plan.writes() && !plan.isOneWrite())) {
       return null;
     }
-    List<String> ofTickets = List.of(survey.get(3).split(",", -1));
+    List<String> ofTickets = List.of(inspection.get(3).split(",", -1));
     return new Footing(
         plan,
-        survey.get(1),
-        survey.get(2),
-        !survey.get(3).isEmpty(),
+        inspection.get(1),
+        inspection.get(2),
+        !inspection.get(3).isEmpty(),
         IntStream.rangeClosed(1, origins.size())
             .filter(column -> ofTickets.contains(origins.get(column - 1)))
             .boxed()
             .toList(),
         origins.size(),
-        Integer.parseInt(survey.get(4)),
-        Boolean.parseBoolean(survey.get(5)),
-        Boolean.parseBoolean(survey.get(6)),
-        Boolean.parseBoolean(survey.get(7)),
+        Integer.parseInt(inspection.get(4)),
+        Boolean.parseBoolean(inspection.get(5)),
+        Boolean.parseBoolean(inspection.get(6)),
+        Boolean.parseBoolean(inspection.get(7)),
         plan.allowsSkipping());
   }
 
@@ -81,9 +81,16 @@ record Footing(
     return isPureQuery() && width == 2 && ticketColumns.equals(List.of(2)) && plan.groupsOneUse();
   }
 
-  /** The parameter, from 1, that has the tickets of an insert which meets no other row, or 0. */
-  int ticketsParameter() {
-    return isLinked ? 0 : plan.insertedParameter(ticketsPlace);
+  /** That of an insert which meets no other row unless it fails. Otherwise null. */
+  @Nullable TicketsParameter ticketsParameter() {
+    return isLinked ? null : plan.insertedParameter(ticketsPlace);
+  }
+
+  /**
+   * Whether it is an update on which no protected row has any bearing but those that it changes.
+   */
+  boolean updatesOnlyWhatItReads() {
+    return ticketsPlace > 0 && width == 0 && !isLinked && plan.updatesOneUse();
   }
 
   private boolean isPureQuery() {

@@ -57,9 +57,19 @@ final class GuardedCommit {
    * A reading of the server's clock, from which a commit's time is counted.
    *
    * @param durability the transaction's own {@code synchronous_commit}
-   * @param isPrepared whether it is the answer to {@link #OPEN_WINDOW}
+   * @param first what the commit's message must do before its check of the time
    */
-  record Window(String durability, long openedMillis, boolean isPrepared) {
+  record Window(String durability, long openedMillis, String first) {
+    /** From the {@link #WINDOW_COLUMNS} of a vouched write. */
+    static Window ofWrite(String durability, long openedMillis) {
+      return new Window(durability, openedMillis, PREPARE);
+    }
+
+    /** A wait in that query only makes the message late. */
+    Window after(@Nullable String query) {
+      return query == null ? this : new Window(durability, openedMillis, first + query + "; ");
+    }
+
     /** Reads it from a statement whose last result it is. */
     static Window lastResultOf(Statement statement) throws SQLException {
       ResultSet last = statement.getResultSet();
@@ -68,7 +78,7 @@ final class GuardedCommit {
         last = statement.getResultSet();
       }
       last.next();
-      return new Window(last.getString(1), last.getLong(4), true);
+      return new Window(last.getString(1), last.getLong(4), "");
     }
   }
 
@@ -128,15 +138,15 @@ final class GuardedCommit {
   }
 
   /** False if the server found the message late, and the transaction can be reopened. */
-  private boolean commitWithin(Window first, List<Ticket> tickets) throws Refused, SQLException {
-    long openedMillis = first.openedMillis;
+  private boolean commitWithin(Window window, List<Ticket> tickets) throws Refused, SQLException {
+    long openedMillis = window.openedMillis;
     for (long since = System.nanoTime(); !isLeasedByServersClock(clock, openedMillis); ) {
       requirePossible(guard, tickets);
       ReceiverClock.requireWithinTimeout(since);
       LockSupport.parkNanos(ReceiverClock.RETRY.toNanos());
       openedMillis = openWindow().openedMillis;
     }
-    String message = (first.isPrepared ? "" : PREPARE) + message(openedMillis, first.durability);
+    String message = window.first + message(openedMillis, window.durability);
     try (Statement statement = driver.createStatement();
         Permit permit = guard.begin(tickets, CommitWindow.OPTIONS)) {
       try {
@@ -183,12 +193,14 @@ final class GuardedCommit {
     }
   }
 
-  private static SQLException explain(SQLException failure, Permit permit) {
+  private SQLException explain(SQLException failure, Permit permit) {
     String state = String.valueOf(failure.getSQLState());
     if (LATE.contains(state)) {
       return missedWindow();
     }
-    if (state.equals(PSQLState.SERIALIZATION_FAILURE.getState())) {
+    // A transaction that is left failed has not reached its COMMIT.
+    if (state.equals(PSQLState.SERIALIZATION_FAILURE.getState())
+        || driver.getTransactionState() == TransactionState.FAILED) {
       return failure;
     }
     permit.outcomeUnknown();

@@ -212,9 +212,16 @@ final class Plan {
    * Whether it groups rows that are each made from one row of its only use of a protected table.
    */
   boolean groupsOneUse() {
-    return type(top).equals("Aggregate")
-        && text(top, "Filter").isEmpty()
-        && inputs(top).allMatch(Plan::allowsSkipping)
+    return type(top).equals("Aggregate") && text(top, "Filter").isEmpty() && takesOneUse();
+  }
+
+  /** Whether it updates such rows. */
+  boolean updatesOneUse() {
+    return text(top, "Operation").equals("Update") && takesOneUse();
+  }
+
+  private boolean takesOneUse() {
+    return inputs(top).allMatch(Plan::allowsSkipping)
         && nodes.stream().filter(Plan::opensTable).count() == 1
         && nodes.stream().noneMatch(node -> isSubquery(node) && readsProtected(node));
   }
@@ -235,12 +242,14 @@ final class Plan {
         && type(nodes.get(1)).equals("Result");
   }
 
-  /** The parameter that such an insert gives to a column as a text array, or 0. Both are from 1. */
-  int insertedParameter(int column) {
+  /** The parameter that such an insert gives to a column, from 1, as a text array. */
+  @Nullable TicketsParameter insertedParameter(int column) {
     List<String> values = insertsOneRow() ? output(nodes.get(1)) : List.of();
     Matcher given =
         AS_ARRAY.matcher(column > 0 && column <= values.size() ? values.get(column - 1) : "");
-    return given.matches() ? Integer.parseInt(given.group(1)) : 0;
+    return given.matches()
+        ? new TicketsParameter(Integer.parseInt(given.group(1)), given.group().contains("ARRAY"))
+        : null;
   }
 
   private boolean has(String type) {

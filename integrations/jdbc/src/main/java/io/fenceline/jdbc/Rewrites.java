@@ -28,7 +28,34 @@ final class Rewrites {
           "(?is)(\\s*+select\\s++count\\((?:\\*|%1$s(?:\\.%1$s)*+)\\)(?:\\s++(?:as\\s++)?%1$s)?)(\\s++from\\b.*)"
               .formatted(NAME));
 
+  /** No assignment before that of the tickets may hold a quote, a comment or a comma. */
+  private static final Pattern SETS_TICKETS =
+      Pattern.compile(
+          """
+          (?isx) ( \\s*+ update \\s++ %1$s(?:\\.%1$s)?+ (?:\\s++\\w++){0,2}? \\s++ set \\s++
+            (?: (?!"?tickets\\b) %1$s \\s*+ = (?:[\\w\\s?.:+|]++|\\([\\w\\s?]*+\\))++ , \\s*+ )*+ (?:tickets|(?-i:"tickets")) \\s*+ = \\s*+ )
+          (?: \\?(?:::text\\[])?+ | cast\\(\\?\\sas\\s(?:text|varchar)\\sarray\\) ) ( \\s*+ (?:,|where\\b) .* )
+          """
+              .formatted(NAME));
+
+  /** An update that fails unless each of its rows already has the tickets in that parameter. */
+  record KeepingTickets(String text, TicketsParameter tickets) {}
+
   private Rewrites() {}
+
+  /** For an update that plainly sets the tickets to a parameter. */
+  static @Nullable KeepingTickets keepingTickets(String text) {
+    Matcher update = SETS_TICKETS.matcher(text);
+    if (!update.matches()) {
+      return null;
+    }
+    String head = update.group(1);
+    return new KeepingTickets(
+        head
+            + "CASE WHEN fenceline_guard.require_same(tickets, ?::text[]) THEN tickets END "
+            + update.group(2),
+        new TicketsParameter(1 + (int) head.chars().filter(c -> c == '?').count(), false));
+  }
 
   /** For a query of one count. It is valid only if that ends with its condition. */
   static @Nullable String groupedByTickets(String text) {

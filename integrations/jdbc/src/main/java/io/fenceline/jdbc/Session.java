@@ -259,7 +259,15 @@ final class Session implements AutoCloseable {
           null);
     }
     String fence = source.scope.fence();
-    if (fence != null
+    boolean isAllVouched = isAllVouched();
+    GuardedCommit.Window recent =
+        isAllVouched && window == null && transaction.hasTickets()
+            ? transaction.recentWindow()
+            : null;
+    if (recent != null) {
+      window = recent.after(fence);
+    } else if (fence != null
+        && (transaction.wrote || !isAllVouched)
         && driver.getTransactionState() == TransactionState.OPEN
         && source.catalog.listing(driver).isInstalled()) {
       DriverStatement.send(driver, fence).orThrow();
@@ -284,11 +292,10 @@ final class Session implements AutoCloseable {
         && !source.catalog.load(driver).isInstalled()) {
       throw SqlStates.unchecked(CommitWindow.NOT_INSTALLED);
     }
-    if (!isAllVouched()) {
+    if (!isAllVouched) {
       NotifyLock.awaitHolder(this);
     }
-    new GuardedCommit(source.guard, source.clock, driver)
-        .commit(tickets, window == null && isAllVouched() ? transaction.recentWindow() : window);
+    new GuardedCommit(source.guard, source.clock, driver).commit(tickets, window);
   }
 
   /**

@@ -58,11 +58,10 @@ record ShortRead(Trip.Result result, Lineage lineage) {
       return new ShortRead(total(fields.get(0), rows), Lineage.sharing(ofRows));
     }
     List<Tuple> kept = part(rows, cut.from(), cut.to());
+    // The driver reads no more of a row than it has fields for.
+    int width = fields.size() - (verdict.path() == Verdict.Path.ROWS ? 0 : 1);
     return new ShortRead(
-        verdict.path() == Verdict.Path.ROWS
-            ? new Trip.Result(given.query(), fields, kept, kept.size())
-            // The driver reads no more of a row than it has fields for.
-            : new Trip.Result(null, fields.subList(0, fields.size() - 1), kept, kept.size()),
+        new Trip.Result(fields.subList(0, width), kept, kept.size()),
         // A page that a later revoke made short would pass for the last.
         Lineage.listed(
             part(ofRows, cut.from(), cut.to()),
@@ -112,6 +111,6 @@ record ShortRead(Trip.Result result, Lineage lineage) {
         isBinary
             ? ByteBuffer.allocate(Long.BYTES).putLong(total).array()
             : Long.toString(total).getBytes(StandardCharsets.US_ASCII);
-    return new Trip.Result(null, List.of(count), List.of(new Tuple(new byte[][] {value})), 1);
+    return new Trip.Result(List.of(count), List.of(new Tuple(new byte[][] {value})), 1);
   }
 }

@@ -1,6 +1,5 @@
 package io.fenceline.jdbc;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.stream.Collectors.joining;
 
 import io.fenceline.base.Ticket;
@@ -68,14 +67,6 @@ final class TicketsColumn {
       throw new IllegalArgumentException("not a plain array of tickets");
     }
     return List.of(tickets);
-  }
-
-  /** The same for the driver's copy of a parameter, which may also be a single ticket. */
-  static List<Ticket> decodeParameter(@Nullable Object value) {
-    if (value instanceof String text) {
-      return text.startsWith("{") ? decode(text.getBytes(US_ASCII)) : List.of(Ticket.parse(text));
-    }
-    return decode(value instanceof byte[] bytes ? bytes : new byte[0]);
   }
 
   /** A row's tickets, joined by commas. */

@@ -46,10 +46,27 @@ final class Trip extends ResultHandlerBase implements AutoCloseable {
   /**
    * What one statement gave.
    *
-   * @param query null if it gave no rows, or these are no longer its own columns
    * @param count how many rows it gave or changed
    */
-  record Result(@Nullable Query query, List<Field> fields, List<Tuple> rows, long count) {
+  record Result(List<Field> fields, List<Tuple> rows, long count) {
+    /** The fields are the query's own, whose next run may change their format. */
+    Field[] copyOfFields() {
+      Field[] copies = new Field[fields.size()];
+      for (int i = 0; i < copies.length; i++) {
+        Field own = fields.get(i);
+        copies[i] =
+            new Field(
+                own.getColumnLabel(),
+                own.getOID(),
+                own.getLength(),
+                own.getMod(),
+                own.getTableOid(),
+                own.getPositionInTable());
+        copies[i].setFormat(own.getFormat());
+      }
+      return copies;
+    }
+
     /** A column of the first row, from 0, which must be of a type that comes as text. */
     String text(int column) {
       byte[] value = rows.get(0).get(column);
@@ -139,6 +156,7 @@ final class Trip extends ResultHandlerBase implements AutoCloseable {
     var parameters = (ParameterList) Internals.make(LISTS, lists.toArray(NO_LISTS), offsets);
     int flags =
         (connection.getAutoCommit() ? QueryExecutor.QUERY_SUPPRESS_BEGIN : 0)
+            | (owner != null && owner.takesBinary() ? 0 : QueryExecutor.QUERY_NO_BINARY_TRANSFER)
             | (connection.hintReadOnly() ? QueryExecutor.QUERY_READ_ONLY_HINT : 0);
     try {
       DriverStatement.Execute execute =
@@ -157,12 +175,12 @@ final class Trip extends ResultHandlerBase implements AutoCloseable {
   @Override
   public void handleResultRows(
       Query from, Field[] fields, List<Tuple> rows, @Nullable ResultCursor cursor) {
-    results.add(new Result(from, Arrays.asList(fields), rows, rows.size()));
+    results.add(new Result(Arrays.asList(fields), rows, rows.size()));
   }
 
   @Override
   public void handleCommandStatus(String status, long count, long insertedOid) {
-    results.add(new Result(null, List.of(), List.of(), count));
+    results.add(new Result(List.of(), List.of(), count));
   }
 
   @Override

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param marked the texts for the short path, in which the server leaves out its filters. A page
  *     has a second with rows to spare. An insert may have more, for 2, 4, 8 and more rows.
  * @param vouch the footing's query, which for a write also gives the durability and the time
- * @param ticketsParameter the one, from 1, that has the tickets of an insert's row. Otherwise 0.
+ * @param tickets where a short write of a protected table has them
  */
 record Verdict(
     Path path,
@@ -25,7 +25,7 @@ record Verdict(
     String reported,
     List<String> marked,
     String vouch,
-    int ticketsParameter) {
+    @Nullable TicketsParameter tickets) {
   /** It differs in each process, so that a text which is copied from a log never has its plan. */
   static final String MARK = "/*fenceline " + UUID.randomUUID().toString().substring(0, 8) + "*/ ";
 
@@ -39,6 +39,8 @@ record Verdict(
     COUNT,
     /** From a parameter of an insert. */
     INSERT,
+    /** From a parameter of an update, whose rows must have those very tickets already. */
+    UPDATE,
     /** It has none, since it uses no protected table. */
     PLAIN,
     /** From the server's reports, by a {@link StatementCheck}. */
@@ -46,13 +48,13 @@ record Verdict(
   }
 
   /** Finds a text's footing, with the statement's parameters. */
-  interface Surveyor {
-    @Nullable Footing survey(String text) throws SQLException;
+  interface Inspector {
+    @Nullable Footing inspect(String text) throws SQLException;
   }
 
   /** Null if the text has no footing. */
-  static @Nullable Verdict on(String text, Surveyor surveyor) throws SQLException {
-    Footing own = surveyor.survey(text);
+  static @Nullable Verdict on(String text, Inspector inspector) throws SQLException {
+    Footing own = inspector.inspect(text);
     if (own == null || (own.width() == 0 && !own.plan().writes())) {
       return null;
     } else if (own.plan().locksRows()) {
@@ -60,44 +62,55 @@ record Verdict(
     } else if (!own.usesProtected()) {
       return unchanged(Path.PLAIN, text, own);
     } else if (own.plan().writes()) {
-      return unchanged(own.ticketsParameter() > 0 ? Path.INSERT : Path.REPORTED, text, own);
+      return onWrite(text, own);
     }
     Page page = own.plan().isLimited() ? Page.endOf(text) : null;
     Verdict verdict =
-        page == null ? onQuery(text, own, surveyor) : onPage(text, own, page, surveyor);
+        page == null ? onQuery(text, own, inspector) : onPage(text, own, page, inspector);
     return verdict != null ? verdict : unchanged(Path.REPORTED, text, own);
   }
 
-  private static @Nullable Verdict onQuery(String text, Footing own, Surveyor surveyor)
+  private static Verdict onWrite(String text, Footing own) throws SQLException {
+    Rewrites.KeepingTickets update =
+        own.updatesOnlyWhatItReads() ? Rewrites.keepingTickets(text) : null;
+    if (update == null) {
+      return unchanged(own.ticketsParameter() == null ? Path.REPORTED : Path.INSERT, text, own);
+    }
+    List<String> marked = List.of(MARK + update.text());
+    return new Verdict(
+        Path.UPDATE, own, own.plan(), null, reported(text), marked, vouch(own), update.tickets());
+  }
+
+  private static @Nullable Verdict onQuery(String text, Footing own, Inspector inspector)
       throws SQLException {
     if (own.isDecidedByItsRows()) {
       return unchanged(Path.ROWS, text, own);
     }
     String grouped = Rewrites.groupedByTickets(text);
     if (grouped == null) {
-      return withColumnAdded(text, own, null, surveyor);
+      return withColumnAdded(text, own, null, inspector);
     }
-    Footing footing = surveyor.survey(grouped);
+    Footing footing = inspector.inspect(grouped);
     return footing != null && footing.countsByTickets()
         ? rewritten(Path.COUNT, text, own, grouped, footing, null)
         : null;
   }
 
-  private static @Nullable Verdict onPage(String text, Footing own, Page page, Surveyor surveyor)
+  private static @Nullable Verdict onPage(String text, Footing own, Page page, Inspector inspector)
       throws SQLException {
     if (own.ticketColumns().isEmpty()) {
-      return withColumnAdded(text, own, page, surveyor);
+      return withColumnAdded(text, own, page, inspector);
     }
-    Footing whole = surveyor.survey(page.query());
+    Footing whole = inspector.inspect(page.query());
     return whole != null && whole.isDecidedByItsRows() && whole.skips()
         ? rewritten(Path.ROWS, text, own, page.query(), whole, page)
         : null;
   }
 
   private static @Nullable Verdict withColumnAdded(
-      String text, Footing own, @Nullable Page page, Surveyor surveyor) throws SQLException {
+      String text, Footing own, @Nullable Page page, Inspector inspector) throws SQLException {
     String wider = Rewrites.withTickets(page == null ? text : page.query());
-    Footing footing = wider == null ? null : surveyor.survey(wider);
+    Footing footing = wider == null ? null : inspector.inspect(wider);
     return wider != null
             && footing != null
             && footing.isDecidedByItsRows()
@@ -114,7 +127,8 @@ record Verdict(
         page == null
             ? List.of(MARK + sent)
             : List.of(MARK + sent + page.clause(false), MARK + sent + page.clause(true));
-    return new Verdict(path, footing, own.plan(), page, reported(text), marked, footing.vouch(), 0);
+    return new Verdict(
+        path, footing, own.plan(), page, reported(text), marked, vouch(footing), null);
   }
 
   private static Verdict unchanged(Path path, String text, Footing own) throws SQLException {
@@ -127,8 +141,12 @@ record Verdict(
         null,
         reported(text),
         isBatched ? Rewrites.forSeveralRows(MARK + text) : List.of(MARK + text),
-        own.vouch() + (plan.writes() ? GuardedCommit.WINDOW_COLUMNS : ""),
+        vouch(own),
         own.ticketsParameter());
+  }
+
+  private static String vouch(Footing footing) {
+    return footing.vouch() + (footing.plan().writes() ? GuardedCommit.WINDOW_COLUMNS : "");
   }
 
   /** The driver lends each text's query to one statement at a time, and the caller's has it. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * this is about speed alone, since the server vouches for a verdict at each use.
  */
 final class Verdicts {
-  /** A survey takes about as long as this many runs lose without a verdict. */
+  /** An inspection takes about as long as this many runs lose without a verdict. */
   static final int PATIENCE = 5;
 
   private static final int MAX_VERDICTS = 2_000;
@@ -73,12 +73,14 @@ final class Verdicts {
   private final int patience;
   private final Map<String, Known> known = new ConcurrentHashMap<>();
 
-  /** The runs of each text that has no verdict, by its hash. A negative number delays a survey. */
+  /**
+   * The runs of each text that has no verdict, by its hash. A negative number delays an inspection.
+   */
   private final Map<Integer, Integer> runs = new ConcurrentHashMap<>();
 
   private final Map<Verdict.Path, LongAdder> taken = new EnumMap<>(Verdict.Path.class);
 
-  /** A text is surveyed once it has run that often. */
+  /** A text is inspected once it has run that often. */
   Verdicts(int patience) {
     this.patience = patience;
     Stream.of(Verdict.Path.values()).forEach(path -> taken.put(path, new LongAdder()));
@@ -89,7 +91,7 @@ final class Verdicts {
   }
 
   /** Counts that many runs which are about to be made. */
-  boolean isDueForSurvey(String text, int statements) {
+  boolean isDueForInspection(String text, int statements) {
     if (runs.size() > MAX_COUNTED) {
       runs.clear();
     }

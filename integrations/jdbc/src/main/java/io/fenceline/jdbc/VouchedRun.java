@@ -85,9 +85,9 @@ final class VouchedRun {
     Verdicts.Known known = verdicts.find(key);
     if (known == null
         && !session.driver.getAutoCommit()
-        && verdicts.isDueForSurvey(key, Math.max(1, batch.size()))) {
-      var survey = new Survey(session.driver, driver, own == null ? null : parameters[0]);
-      known = verdicts.remember(key, survey.verdictOn(key));
+        && verdicts.isDueForInspection(key, Math.max(1, batch.size()))) {
+      var inspection = new Inspection(session.driver, driver, own == null ? null : parameters[0]);
+      known = verdicts.remember(key, inspection.verdictOn(key));
     }
     return known == null ? null : new VouchedRun(session, driver, call, key, known, parameters);
   }
@@ -128,7 +128,7 @@ final class VouchedRun {
     return canDeliver()
         && switch (verdict.path()) {
           case ROWS, ROWS_WITH_COLUMN_ADDED -> cut(false) != null;
-          case COUNT, INSERT -> true;
+          case COUNT, INSERT, UPDATE -> true;
           // A second run would draw its values again.
           case PLAIN -> fetchSize() == 0;
           case REPORTED -> false;
@@ -144,6 +144,10 @@ final class VouchedRun {
         && statement.getMaxRows() == 0
         && statement.getResultSetType() == ResultSet.TYPE_FORWARD_ONLY
         && statement.getResultSetConcurrency() == ResultSet.CONCUR_READ_ONLY;
+  }
+
+  private String awaitDurable() {
+    return verdict.usesProtected() ? AWAIT_DURABLE : AWAIT_IF_DECLARED;
   }
 
   private int fetchSize() throws SQLException {
@@ -178,7 +182,7 @@ final class VouchedRun {
     Trip.Result given;
     try (var vouched = new VouchedTrip(session, verdict, false)) {
       int place = vouched.addStatement(verdict.marked().get(spares ? 1 : 0), parameters);
-      vouched.trip.add(verdict.usesProtected() ? AWAIT_DURABLE : AWAIT_IF_DECLARED);
+      vouched.trip.add(awaitDurable());
       vouched.addRelease();
       if (!succeeds(vouched, mostRows == 0 ? 0 : mostRows + 1) || !vouched.trip.notices.isEmpty()) {
         return null;
@@ -206,7 +210,7 @@ final class VouchedRun {
 
   /**
    * An insert that stores all its rows has met no other row. If it fails or stores fewer, a revoked
-   * row may be the cause.
+   * row may be the cause. An update fails at a row under any tickets but those that it is given.
    */
   private @Nullable Lineage write(boolean forbidsCommit) throws SQLException, Refused {
     List<Ticket> tickets = verdict.usesProtected() ? permittedTickets() : List.of();
@@ -214,14 +218,14 @@ final class VouchedRun {
       return null;
     }
     Transaction transaction = session.transaction();
-    boolean mustStoreAll = verdict.usesProtected() || call.wanted() == Call.Wanted.COUNTS;
+    boolean mustStoreAll = verdict.path() == Path.INSERT || call.wanted() == Call.Wanted.COUNTS;
     int statements = Math.max(1, parameters.length);
     // Whatever ends this early, rows may be left that the commit must check.
     long count = -1;
     try (var vouched = new VouchedTrip(session, verdict, forbidsCommit)) {
       List<Integer> places = addWrites(vouched);
-      if (!verdict.usesProtected()) {
-        vouched.trip.add(AWAIT_IF_DECLARED);
+      if (verdict.path() != Path.INSERT) {
+        vouched.trip.add(awaitDurable());
       }
       if (statements == 1) {
         vouched.addRelease();
@@ -279,14 +283,12 @@ final class VouchedRun {
     return places;
   }
 
-  /** The new rows' tickets, as the driver will send them. Null unless they could be committed. */
+  /** The written rows' tickets. Null unless they could be committed. */
   private @Nullable List<Ticket> permittedTickets() {
     Set<Ticket> tickets = new LinkedHashSet<>();
     try {
       for (ParameterList row : parameters) {
-        tickets.addAll(
-            TicketsColumn.decodeParameter(
-                Objects.requireNonNull(row.getValues())[verdict.ticketsParameter() - 1]));
+        tickets.addAll(Objects.requireNonNull(verdict.tickets()).in(row));
       }
       List<Ticket> distinct = List.copyOf(tickets);
       GuardedCommit.requirePossible(session.source.guard, distinct);

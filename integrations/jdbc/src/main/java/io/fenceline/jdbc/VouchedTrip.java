@@ -73,7 +73,7 @@ final class VouchedTrip implements AutoCloseable {
     } else if (verdict.writes()) {
       Trip.Result vouched = trip.results.get(vouchAt);
       transaction.noteWindow(
-          new GuardedCommit.Window(vouched.text(1), Long.parseLong(vouched.text(2)), false),
+          GuardedCommit.Window.ofWrite(vouched.text(1), Long.parseLong(vouched.text(2))),
           sentNanos);
     }
     return failure;

@@ -235,6 +235,14 @@ final class Forms {
           query("simple count", "SELECT count(*) FROM <a|b> WHERE id > #id"),
           new Form("plain insert", Kind.WRITE, "INSERT INTO copies VALUES (#n)"),
           new Form("bound update", Kind.WRITE, "UPDATE a SET value = #id WHERE id = #id"),
+          new Form(
+              "update with tickets",
+              Kind.WRITE,
+              "UPDATE <a SET value|b SET code> = #n, tickets = ? WHERE id <= #n|BETWEEN #n AND 9>"),
+          new Form(
+              "update of new rows",
+              Kind.WRITE,
+              "UPDATE b SET code = #n, tickets = ? WHERE id > 20000 + #id"),
           new Form("bound delete", Kind.WRITE, "DELETE FROM b WHERE id = #id"));
 
   /** Changes of schema, for a migration. Each is valid after any others. */

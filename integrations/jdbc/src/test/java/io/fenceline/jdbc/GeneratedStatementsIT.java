@@ -444,7 +444,7 @@ class GeneratedStatementsIT {
       connection.setAutoCommit(true);
       for (String table : List.of("TABLE a", "TABLE b", "TABLE copies")) {
         if (sql.matches(".*\\b" + table.substring(6) + "\\b.*")) {
-          assertThat(outcome(connection, table, 0))
+          assertThat(guardedOutcome(connection, table, 0))
               .as("after " + where)
               .isEqualTo(outcome(oracle, table, 0));
         }

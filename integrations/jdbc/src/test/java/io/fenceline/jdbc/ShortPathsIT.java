@@ -13,8 +13,11 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,6 +33,12 @@ class ShortPathsIT extends Patients {
 
   private final Verdicts verdicts = new Verdicts(0);
   private Connection own;
+  private @Nullable String fence;
+
+  @Override
+  public @Nullable String fence() {
+    return fence;
+  }
 
   @BeforeEach
   void store() throws Exception {
@@ -256,6 +265,21 @@ class ShortPathsIT extends Patients {
   }
 
   @Test
+  void anUpdateIsShortOnlyIfItsRowsKeepTheirTickets() throws Exception {
+    String update = "update t set value=?,tickets=? where id=?";
+    assertThat(ask(update, 9, cy, 1)).containsExactly("count 0");
+    assertThat(askBy(Path.REPORTED, "UPDATE t SET tickets = ? WHERE id = 2", cy))
+        .containsExactly("count 1");
+    assertThat(count("t_stored WHERE value = 777 OR cardinality(tickets) = 2")).isEqualTo(2);
+    assertThat(askBy(Path.UPDATE, update, 8, cy, 3)).containsExactly("count 1");
+    own.setAutoCommit(false);
+    askBy(Path.UPDATE, update, 9, cy, 3);
+    cluster.revoke(patient, "cy");
+    assertThatThrownBy(own::commit).hasMessageContaining("revoked");
+    assertThat(count("t_stored WHERE value = 8")).isOne();
+  }
+
+  @Test
   void anInsertGivesItsGeneratedKey() throws Exception {
     create(
         "CREATE TABLE made (id int GENERATED ALWAYS AS IDENTITY, tickets text[] NOT NULL)", "made");
@@ -279,6 +303,48 @@ class ShortPathsIT extends Patients {
     askBy(Path.PLAIN, "INSERT INTO outbox VALUES (?)", 2);
     own.commit();
     assertThat(count("outbox")).isOne();
+  }
+
+  @Test
+  void aCommitInOneMessageFailsWithItsFence() throws Exception {
+    fence = "SELECT fenceline_guard.require_owner('" + patient + "', 2, gen_random_uuid(), NULL)";
+    askBy(Path.INSERT, INSERT, 4, bob);
+    fence = fence.replace(", 2,", ", 1,");
+    assertThatThrownBy(() -> ask(INSERT, 5, bob)).hasMessageContaining("FL004");
+    assertThat(count("t_stored WHERE id > 3")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"t", "t WHERE (SELECT count(*) > 0 FROM t)", "generate_series(2, 3) AS id"})
+  void resultsThatStayOpenReadAsTheDriversOwnDo(String from) throws Exception {
+    String select = "SELECT id, id::float8, 'AB'::bytea FROM ";
+    try (Connection plain = direct("").getConnection()) {
+      assertThat(readTogether(own, select + from))
+          .isEqualTo(readTogether(plain, select + "generate_series(2, 3) AS id"));
+    }
+  }
+
+  /**
+   * The driver changes to its binary format after five uses, unless the statement is not prepared.
+   */
+  private static List<String> readTogether(Connection on, String sql) throws SQLException {
+    List<ResultSet> results = new ArrayList<>();
+    for (int use = 0; use < 7; use++) {
+      results.add(on.createStatement().executeQuery(sql));
+      try (PreparedStatement warming = on.prepareStatement(sql)) {
+        warming.execute();
+      }
+    }
+    results.add(on.prepareStatement(sql).executeQuery());
+    results.add(on.prepareStatement(sql).executeQuery());
+    List<String> values = new ArrayList<>();
+    for (ResultSet row : results) {
+      while (row.next()) {
+        values.add(row.getInt(1) + " " + row.getString(2) + " " + Arrays.toString(row.getBytes(3)));
+      }
+    }
+    return values;
   }
 
   @Test

@@ -36,8 +36,8 @@ final class PostgresCalls {
           RemoteCommit.REOPEN,
           "explain",
           RemoteStatement.EXPLAIN,
-          "survey",
-          RemoteVerdict.SURVEY,
+          "inspect",
+          RemoteVerdict.INSPECT,
           "mark",
           RemoteVerdict.MARK,
           "await_durable",
@@ -77,7 +77,7 @@ final class PostgresCalls {
   }
 
   static Map<String, ?> verdict(JsonNode body) {
-    var verdict = RemoteVerdict.on(texts(body, "survey"), texts(body, "origins"));
+    var verdict = RemoteVerdict.on(texts(body, "inspection"), texts(body, "origins"));
     return Map.of(
         "ticket_columns", verdict.ticketColumns(),
         "skips", verdict.skips(),

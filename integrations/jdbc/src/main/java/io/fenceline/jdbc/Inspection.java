@@ -10,14 +10,15 @@ import org.postgresql.core.Query;
 import org.postgresql.core.QueryExecutor;
 
 /** Gets a {@link Verdict} on a statement within its open transaction, and leaves nothing behind. */
-final class Survey {
+final class Inspection {
   private static final int MAX_CHARACTERS = 30_000;
 
   private final BaseConnection connection;
   private final DriverStatement statement;
   private final @Nullable ParameterList parameters;
 
-  Survey(BaseConnection connection, DriverStatement statement, @Nullable ParameterList parameters) {
+  Inspection(
+      BaseConnection connection, DriverStatement statement, @Nullable ParameterList parameters) {
     this.connection = connection;
     this.statement = statement;
     this.parameters = parameters;
@@ -57,7 +58,7 @@ final class Survey {
     int[] types = parameters == null ? new int[0] : parameters.getTypeOIDs();
     try (Trip trip = new Trip(connection)) {
       trip.add(
-          Footing.SURVEY,
+          Footing.INSPECT,
           List.of(
               SqlText.hex(query.getNativeSql()),
               RunSettings.array(IntStream.of(types).mapToObj(Integer::toUnsignedString).toList())));
@@ -71,7 +72,7 @@ final class Survey {
     }
   }
 
-  /** The survey has locked the tables, so this does not wait. */
+  /** The inspection has locked the tables, so this does not wait. */
   private List<String> origins(Query query) throws SQLException {
     try (Trip described = new Trip(connection)) {
       int flags = QueryExecutor.QUERY_ONESHOT | QueryExecutor.QUERY_DESCRIBE_ONLY;

@@ -20,12 +20,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
  * One host with a large table, under a fake log: its start, its memory, what it costs a worker, and
  * the replacement of its agent. The agents and the worker are processes. It takes the number of
- * grants, of which a quarter have been revoked.
+ * grants, of which a quarter have been revoked. The property "brief" leaves out the cost of a
+ * storm.
  */
 public final class LargeHostBench {
   private static final int PAGE_CELLS = 1 << 16;
@@ -36,6 +38,7 @@ public final class LargeHostBench {
   private final LiveHost host;
   private final Path home;
   private final List<Child> children = new ArrayList<>();
+  private final AtomicLong mostUnreported = new AtomicLong();
   private volatile int revokesAFeed;
 
   private LargeHostBench(LiveHost host, Path home) {
@@ -73,7 +76,7 @@ public final class LargeHostBench {
         start(JavaCommand.COMPONENT.forMain(Work.class.getName(), host.directory, grants));
     await(worker, "leased");
     Thread.ofPlatform().daemon().start(() -> revoke(grants));
-    for (int revokes : new int[] {1, 1, 1, 0}) {
+    for (int revokes : Boolean.getBoolean("brief") ? new int[] {0} : new int[] {1, 1, 1, 0}) {
       revokesAFeed = revokes;
       double agentBefore = seconds(agent);
       double workerBefore = seconds(worker);
@@ -95,8 +98,12 @@ public final class LargeHostBench {
       Child standby = agent();
       await(standby, "ready");
       worker.tell("4");
+      mostUnreported.set(0);
       agent.signal(signal);
       IO.println("A standby takes over after " + signal + ": " + worker.reply());
+      IO.println(
+          "  the slowest report took %d ms"
+              .formatted(1_000 * mostUnreported.get() / revokesAFeed / FEEDS_A_SECOND));
       agent = standby;
     }
     IO.println(memoryOf(agent));
@@ -132,7 +139,8 @@ public final class LargeHostBench {
       LockSupport.parkNanos(due - System.nanoTime());
       int[] cells = random.ints(revokesAFeed, 0, grants - 1).map(cell -> cell | 1).toArray();
       if (cells.length > 0) {
-        host.log.revoke(cells);
+        mostUnreported.accumulateAndGet(
+            host.log.revoke(cells) - host.log.report().getThrough(), Math::max);
       }
     }
   }

@@ -17,6 +17,8 @@ final class TableChores {
   /** About 50 µs of work, after which the thread looks for a feed. */
   private static final int CELLS_A_STEP = 8_192;
 
+  private static final int PACKED_CELLS_A_STEP = 8 * CELLS_A_STEP;
+
   private final TableWriter table;
   private int cellsLeft;
 
@@ -35,10 +37,11 @@ final class TableChores {
 
   /** Returns whether the round has more to do. */
   boolean step() throws IOException {
-    int cells = Math.min(cellsLeft, CELLS_A_STEP);
-    if (cells == 0) {
+    if (cellsLeft == 0) {
       return false;
     }
+    boolean isPacked = table.table().isPacking() && !table.hasCellsToPack();
+    int cells = Math.min(cellsLeft, isPacked ? PACKED_CELLS_A_STEP : CELLS_A_STEP);
     if (table.isScrubbed() && table.hasCellsToPack()) {
       table.pack(cells);
     } else {

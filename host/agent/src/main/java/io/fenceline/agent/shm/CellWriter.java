@@ -8,6 +8,7 @@ import static io.fenceline.guard.internal.shm.TableLayout.offset;
 import io.fenceline.base.CellValues;
 import io.fenceline.guard.internal.linux.Memory;
 import io.fenceline.guard.internal.shm.CheckedWords;
+import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.PackedWords;
 import io.fenceline.guard.internal.shm.Storage;
 import io.fenceline.guard.internal.shm.TableLayout;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 
 /**
  * Keeps cells wide or in {@link PackedWords}, and packs a wide table under its readers. Each write
@@ -22,6 +24,9 @@ import java.util.function.IntPredicate;
  * that it reads.
  */
 final class CellWriter {
+  /** A weight that makes the sum of any word negative. */
+  static final long UNSOUND = Long.MIN_VALUE / (CELLS + 1);
+
   private static final long PAGE_BYTES = 4_096;
 
   private final Memory memory;
@@ -30,6 +35,8 @@ final class CellWriter {
   private final long firstWord;
   private final CodeBook codes;
   private final int[] values = new int[CELLS];
+  private final long[] weights = new long[PackedWords.CODES];
+  private final long[] copied = new long[2_048];
   private final int[] loaded = new int[TableWriter.BATCH];
 
   /** As {@link TableLayout#PACKED_GRANTS}. */
@@ -164,19 +171,53 @@ final class CellWriter {
         : wide(offset(cell), cell);
   }
 
-  /** The same for so many cells in a row, at a fraction of the cost for each. */
-  void get(int firstCell, int count, int[] into) {
-    for (int i = 0; i < count; ) {
-      int cell = firstCell + i;
-      if (isPacked(cell) && cell % CELLS == 0 && count - i >= CELLS) {
-        long word = word(wordOf(cell));
-        for (int place = 0; place < CELLS; place++) {
-          into[i++] = valueIn(word, place, cell + place);
-        }
-      } else {
-        into[i++] = get(cell);
-      }
+  /**
+   * Adds up the weights of the cells in a range. It weighs each code once, and not each cell.
+   *
+   * @param weigh gives {@link #UNSOUND} for a value that is not sound
+   */
+  long sum(int from, int end, IntToLongFunction weigh) throws DamagedFileException {
+    Arrays.setAll(weights, code -> weigh.applyAsLong(codes.valueOf(code)));
+    int first = wordsFor(Math.max(from, 0));
+    int beyond = Math.min(end, packed) / CELLS;
+    if (first >= beyond) {
+      return sumEach(from, end, weigh);
     }
+    long sum = sumEach(from, first * CELLS, weigh) + sumEach(beyond * CELLS, end, weigh);
+    for (int index = first, count; index < beyond; index += count) {
+      count = memory.getLongs(offsetOfWord(index), copied, Math.min(copied.length, beyond - index));
+      sum += sumCopied(index, count, weigh);
+    }
+    return sum;
+  }
+
+  private long sumCopied(int first, int count, IntToLongFunction weigh)
+      throws DamagedFileException {
+    long sum = 0;
+    for (int index = first; index < first + count; index++) {
+      long word = PackedWords.decode(copied[index - first], offsetOfWord(index), salt);
+      long ofWord = 0;
+      for (int place = 0; place < CELLS; place++) {
+        ofWord += weights[PackedWords.code(word, place)];
+      }
+      sum +=
+          ofWord >= 0 && PackedWords.hasCodes(word)
+              ? ofWord
+              : sumEach(index * CELLS, (index + 1) * CELLS, weigh);
+    }
+    return sum;
+  }
+
+  private long sumEach(int from, int end, IntToLongFunction weigh) throws DamagedFileException {
+    long sum = 0;
+    for (int cell = from; cell < end; cell++) {
+      long weight = weigh.applyAsLong(get(cell));
+      if (weight < 0) {
+        throw TableWriter.damage("cell " + cell);
+      }
+      sum += weight;
+    }
+    return sum;
   }
 
   private int valueIn(long word, int place, int grant) {
@@ -185,6 +226,26 @@ final class CellWriter {
     }
     long record = PackedWords.record(word);
     return exists(record) ? wide(PackedWords.offsetInRecord(record, place), grant) : -1;
+  }
+
+  /** The value's code for {@link #raiseFromZero}. */
+  int codeOf(int value) {
+    return codes.codeOf(value);
+  }
+
+  /** The short way for nearly all cells of a new table. False if it has done nothing. */
+  boolean raiseFromZero(int cell, int code) {
+    if (code == CodeBook.NONE || !isPacked(cell)) {
+      return false;
+    }
+    int index = wordOf(cell);
+    int place = cell - index * CELLS;
+    long word = word(index);
+    if (!PackedWords.hasCodes(word) || PackedWords.code(word, place) != 0) {
+      return false;
+    }
+    setWord(index, PackedWords.withCode(word, place, code));
+    return true;
   }
 
   /** Raises a cell, and returns what it held. It leaves a cell alone if that is not sound. */

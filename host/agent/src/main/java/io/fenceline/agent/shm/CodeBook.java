@@ -52,12 +52,21 @@ final class CodeBook {
     return values[code];
   }
 
-  /** The value's code, or {@link #NONE}, in which case the caller is to spill a word for it. */
-  int codeFor(int value, int grants) {
+  /** The code that the value has already, or {@link #NONE}. */
+  int codeOf(int value) {
     for (int code = 0; code < count; code++) {
       if (values[code] == value) {
         return code;
       }
+    }
+    return NONE;
+  }
+
+  /** The value's code, or {@link #NONE}, in which case the caller is to spill a word for it. */
+  int codeFor(int value, int grants) {
+    int code = codeOf(value);
+    if (code != NONE) {
+      return code;
     }
     return count < FREE_CODES || (count < values.length && hasEarnedOne(value, grants))
         ? add(value)

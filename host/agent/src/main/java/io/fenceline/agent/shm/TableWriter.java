@@ -28,7 +28,6 @@ public final class TableWriter {
   /** In the sum of the cells a revoke outweighs the turns that it clears, so the sum only rises. */
   private static final long REVOKE_WEIGHT = CellValues.MAX_TURNS + 1;
 
-  private final int[] checked = new int[BATCH * PackedWords.CELLS];
   private final Memory memory;
   private final CellWriter cells;
   private final Table table;
@@ -301,14 +300,17 @@ public final class TableWriter {
     IntPredicate isSound = old -> Table.isPossible(old, highestBefore, turnsBefore);
     long rise = 0;
     long riseScrubbed = 0;
+    int code = cells.codeOf(epoch);
+    long fromZero = weight(epoch);
     for (int i = 0; i < count; i++) {
-      int old = cells.raise(batch[i], epoch, isSound, grants);
-      if (!isSound.test(old)) {
-        throw damage("cell " + batch[i]);
+      long step = fromZero;
+      if (!cells.raiseFromZero(batch[i], code)) {
+        int old = cells.raise(batch[i], epoch, isSound, grants);
+        if (!isSound.test(old)) {
+          throw damage("cell " + batch[i]);
+        }
+        step = weight(CellValues.later(old, epoch)) - weight(old);
       }
-      int raised = CellValues.later(old, epoch);
-
-      long step = weight(raised) - weight(old);
       rise += step;
       riseScrubbed += batch[i] < nextToScrub ? step : 0;
     }
@@ -383,16 +385,13 @@ public final class TableWriter {
   }
 
   private long checkedSum(int from, int end) throws DamagedFileException {
-    long sum = 0;
-    for (int first = from, count; first < end; first += count) {
-      count = (int) Math.min(checked.length, (long) end - first);
-      cells.get(first, count, checked);
-      for (int i = 0; i < count; i++) {
-        requireValid(first + i, checked[i]);
-        sum += weight(checked[i]);
-      }
-    }
-    return sum;
+    return cells.sum(
+        from,
+        end,
+        value ->
+            Table.isPossible(value, highestEpoch, highestTurns)
+                ? weight(value)
+                : CellWriter.UNSOUND);
   }
 
   private static long weight(int value) {
@@ -425,7 +424,7 @@ public final class TableWriter {
     }
   }
 
-  private static DamagedFileException damage(String part) {
+  static DamagedFileException damage(String part) {
     return new DamagedFileException("the table is damaged in " + part);
   }
 }

@@ -95,6 +95,20 @@ public final class Memory {
     Reference.reachabilityFence(this);
   }
 
+  /**
+   * Copies up to so many words, not each in one step, and returns how many. That is at least one.
+   */
+  public int getLongs(long offset, long[] into, int most) {
+    int count = Math.min(most, (CHUNK_BYTES - within(offset)) / Long.BYTES);
+    chunk(offset)
+        .slice(within(offset), count * Long.BYTES)
+        .order(ByteOrder.nativeOrder())
+        .asLongBuffer()
+        .get(into, 0, count);
+    Reference.reachabilityFence(this);
+    return count;
+  }
+
   /** Copies bytes out of the first GiB. */
   public byte[] getBytes(long offset, int length) {
     byte[] bytes = new byte[length];

@@ -24,18 +24,20 @@ spec:
         # The kubelet makes the directory for root, and open to all.
         - name: directory
           image: fenceline:0.5.0
-          command: [install, -d, -o, "7400", -g, "7401", -m, "750", /run/fenceline]
+          command: [install, -d, -o, "7400", -g, "7401", -m, "750", /run/fenceline, /var/lib/fenceline-agent]
           securityContext:
             runAsUser: 0
             capabilities: { drop: [ALL], add: [CHOWN, FOWNER] }
           volumeMounts:
             - { name: shared, mountPath: /run/fenceline }
+            - { name: evidence, mountPath: /var/lib/fenceline-agent }
       containers:
         - name: agent
           image: fenceline:0.5.0
           command: [tini, --, /opt/fenceline/bin/fenceline]
           args:
-            [agent, --standby, --drain-on-stop, --config, /etc/fenceline/agent/agent.json, --ready-file, /run/probe/ready]
+            [agent, --standby, --drain-on-stop, --config, /etc/fenceline/agent/agent.json, --ready-file, /run/probe/ready,
+             --evidence-dir, /var/lib/fenceline-agent]
           # A pod that the log does not admit is never ready, which stops the rollout.
           readinessProbe:
             exec: { command: [test, -f, /run/probe/ready] }
@@ -51,6 +53,7 @@ spec:
             requests: { cpu: 500m, memory: 1Gi }
           volumeMounts:
             - { name: shared, mountPath: /run/fenceline }
+            - { name: evidence, mountPath: /var/lib/fenceline-agent }
             - { name: credential, mountPath: /etc/fenceline/agent }
             - { name: probe, mountPath: /run/probe }
       volumes:
@@ -58,6 +61,8 @@ spec:
           emptyDir: { medium: Memory }
         - name: shared
           hostPath: { path: /run/fenceline, type: DirectoryOrCreate }
+        - name: evidence
+          hostPath: { path: /var/lib/fenceline-agent, type: DirectoryOrCreate }
         # Each machine has a credential of its own, so that none can report for another.
         - name: credential
           hostPath: { path: /etc/fenceline/agent, type: Directory }

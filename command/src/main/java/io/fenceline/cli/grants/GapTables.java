@@ -61,6 +61,9 @@ final class GapTables {
     long lost = HexFormat.fromHexDigitsToLong(state.lostClusters().getLast());
     for (Path file : files) {
       LostTable table = LostTable.read(file);
+      if (table.isCutShort()) {
+        notes.accept(file + " is cut short or damaged after receipt " + table.position());
+      }
       if (table.follows(lost, state.keptThrough())) {
         keepIfFurthest(table);
       } else if (table.cluster() == lost) {

@@ -52,6 +52,17 @@ public final class AgentCommand extends BaseCommand {
       description = "On SIGTERM, abort the host's effects, unless a standby is waiting.")
   boolean drainOnStop;
 
+  /**
+   * Lets a recovery use this host's table after a kill or a reboot. It is off because an agent
+   * otherwise needs no disk, and the shipped units turn it on. See
+   * journal/bugs/killed-agent-saves-no-table.md.
+   */
+  @Option(
+      names = "--evidence-dir",
+      paramLabel = "DIR",
+      description = "Keep the table in this directory too, for 'fenceline recover apply'.")
+  @Nullable Path evidence;
+
   @Option(
       names = "--ready-file",
       paramLabel = "FILE",
@@ -63,7 +74,10 @@ public final class AgentCommand extends BaseCommand {
     if (file == null) {
       throw new IllegalArgumentException("give --config, with the host's agent.json");
     }
-    AgentOptions options = AgentConfig.read(file).options();
+    if (evidence != null && !(Files.isDirectory(evidence) && Files.isWritable(evidence))) {
+      throw new IllegalArgumentException(evidence + " is no directory that this user can write");
+    }
+    AgentOptions options = AgentConfig.read(file).options().withEvidence(evidence);
     if (check) {
       print(Map.of("valid", true), () -> file + " is valid.");
       return Exit.DONE;

@@ -2,40 +2,53 @@ package io.fenceline.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.MessageLite;
+import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
+import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.NodeState;
+import io.fenceline.protocol.pb.PackedCells;
 import io.fenceline.protocol.pb.TablePart;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 
 /**
  * A host's table from a log that has since been recovered, as a file. It may show revokes and holds
  * that the recovered state lacks. It names no patient, and has no key.
  *
- * <p>The file is gzip, for its checksum, around a line of text, a {@code NodeState} that says whose
- * table it was, and {@code TablePart}s, each message after its length.
+ * <p>The file has a line of text, a {@code NodeState} that says whose table it was, {@code
+ * TablePart}s of which the last says so, and any {@code Feed}s that came later. Each message
+ * follows its length and its CRC-32C. Format 1 has no feeds, and one gzip stream in place of those
+ * checks.
  */
 public final class LostTable {
-  private static final byte[] HEADING = "fenceline lost-table 1\n".getBytes(UTF_8);
+  private static final byte[] HEADING = "fenceline lost-table 2\n".getBytes(UTF_8);
+  private static final byte[] HEADING_OF_FORMAT_1 = "fenceline lost-table 1\n".getBytes(UTF_8);
   private static final int PART_CELLS = 1 << 16;
 
   private final NodeState origin;
-  private final int apps;
-  private final int[] cells;
+  private final int[] batch = new int[PART_CELLS];
+  private long position;
+  private int[] ofGrants = {};
+  private int[] ofApps = {};
+  private boolean isCutShort;
 
-  private LostTable(NodeState origin, int apps, int[] cells) {
+  private LostTable(NodeState origin) {
     this.origin = origin;
-    this.apps = apps;
-    this.cells = cells;
+    position = origin.getPosition();
   }
 
   /** Writes a table, whose cells are numbered as in a feed. */
@@ -51,11 +64,12 @@ public final class LostTable {
           .setCluster(earlier.tags().cluster())
           .setPosition(earlier.position());
     }
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (OutputStream out = new GZIPOutputStream(bytes)) {
+    Path partial = file.resolveSibling("." + file.getFileName() + ".partial");
+    Files.deleteIfExists(partial);
+    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(partial))) {
       out.write(HEADING);
-      origin.build().writeDelimitedTo(out);
-      TablePart.newBuilder().setGrantCount(grants).setAppCount(apps).build().writeDelimitedTo(out);
+      write(out, origin.build());
+      write(out, TablePart.newBuilder().setGrantCount(grants).setAppCount(apps).build());
       for (long first = -apps; first < grants; first += PART_CELLS) {
         CellPacker packer = new CellPacker();
         for (int cell = (int) first, end = (int) Math.min(grants, first + PART_CELLS);
@@ -63,52 +77,147 @@ public final class LostTable {
             cell++) {
           packer.add(cell, values.applyAsInt(cell));
         }
-        TablePart.newBuilder().setPacked(packer.pack()).build().writeDelimitedTo(out);
+        write(out, TablePart.newBuilder().setPacked(packer.pack()).build());
+      }
+      write(out, TablePart.newBuilder().setLast(true).build());
+    }
+    DurableFiles.publish(partial, file);
+  }
+
+  /** Adds feeds that go on from the file's end with no gap, and syncs it. */
+  public static void append(Path file, List<Feed> feeds) throws IOException {
+    try (var out =
+        new BufferedOutputStream(Files.newOutputStream(file, StandardOpenOption.APPEND))) {
+      for (Feed feed : feeds) {
+        write(out, feed);
       }
     }
-    DurableFiles.replace(file, bytes.toByteArray());
+    DurableFiles.sync(file);
+  }
+
+  private static void write(OutputStream out, MessageLite message) throws IOException {
+    byte[] bytes = message.toByteArray();
+    out.write(ByteBuffer.allocate(8).putInt(bytes.length).putInt(checksum(bytes)).array());
+    out.write(bytes);
+  }
+
+  private static int checksum(byte[] bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
   }
 
   /** Reads and checks all of a file. */
   public static LostTable read(Path file) throws IOException {
-    try (InputStream raw = Files.newInputStream(file)) {
+    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       try {
-        return read(new BufferedInputStream(new GZIPInputStream(raw)));
+        in.mark(HEADING.length);
+        if (Arrays.equals(in.readNBytes(HEADING.length), HEADING)) {
+          return read(in);
+        }
+        in.reset();
+        return readFormat1(new BufferedInputStream(new GZIPInputStream(in)));
       } catch (IOException | IllegalArgumentException e) {
         throw new IOException(file + " is damaged, or is no table that an agent has saved", e);
       }
     }
   }
 
-  private static LostTable read(InputStream in) throws IOException {
-    require(Arrays.equals(in.readNBytes(HEADING.length), HEADING));
+  private static LostTable read(DataInputStream in) throws IOException {
+    var table = new LostTable(NodeState.parseFrom(next(in)));
+    for (var part = TablePart.parseFrom(next(in));
+        !part.getLast();
+        part = TablePart.parseFrom(next(in))) {
+      table.add(part);
+    }
+    try {
+      while (in.available() > 0) {
+        table.add(Feed.parseFrom(next(in)));
+      }
+    } catch (IOException asAfterACrash) {
+      table.isCutShort = true;
+    }
+    return table;
+  }
+
+  private static byte[] next(DataInputStream in) throws IOException {
+    int length = in.readInt();
+    int check = in.readInt();
+    require(length >= 0);
+    byte[] bytes = in.readNBytes(length);
+    require(bytes.length == length && checksum(bytes) == check);
+    return bytes;
+  }
+
+  private static LostTable readFormat1(InputStream in) throws IOException {
+    require(Arrays.equals(in.readNBytes(HEADING_OF_FORMAT_1.length), HEADING_OF_FORMAT_1));
     NodeState origin = NodeState.parseDelimitedFrom(in);
-    TablePart size = TablePart.parseDelimitedFrom(in);
-    require(origin != null && size != null);
-    int apps = size.getAppCount();
-    require((apps | size.getGrantCount() | (apps + size.getGrantCount())) >= 0);
-    int[] cells = new int[apps + size.getGrantCount()];
-    int[] batch = new int[PART_CELLS];
+    require(origin != null);
+    var table = new LostTable(origin);
     for (TablePart part; (part = TablePart.parseDelimitedFrom(in)) != null; ) {
-      for (RunReader run : RunReader.of(part.getPacked())) {
-        require(run.isWithin(-apps, size.getGrantCount()));
-        for (int i = run.read(batch) - 1; i >= 0; i--) {
-          cells[apps + batch[i]] = run.epoch();
+      table.add(part);
+    }
+    return table;
+  }
+
+  private void add(TablePart part) throws IOException {
+    add(part.getGrantCount(), part.getAppCount(), part.getPacked());
+  }
+
+  private void add(Feed feed) throws IOException {
+    require(feed.getAfter() <= position && feed.getCellsCount() == feed.getEpochsCount());
+    add(feed.getGrantCount(), feed.getAppCount(), feed.getPacked());
+    for (int i = 0; i < feed.getCellsCount(); i++) {
+      raise(feed.getCells(i), feed.getEpochs(i));
+    }
+    position = Math.max(position, feed.getThrough());
+  }
+
+  private void add(int grants, int apps, PackedCells packed) throws IOException {
+    ofGrants = grown(ofGrants, grants);
+    ofApps = grown(ofApps, apps);
+    for (RunReader run : RunReader.of(packed)) {
+      require(run.isWithin(-ofApps.length, ofGrants.length));
+      for (int count = run.read(batch); count > 0; count = run.read(batch)) {
+        for (int i = 0; i < count; i++) {
+          raise(batch[i], run.epoch());
         }
       }
     }
-    return new LostTable(origin, apps, cells);
+  }
+
+  private static int[] grown(int[] cells, int least) {
+    return least <= cells.length
+        ? cells
+        : Arrays.copyOf(cells, Math.max(least, cells.length + cells.length / 16));
+  }
+
+  private void raise(int cell, int value) throws IOException {
+    int[] cells = cell < 0 ? ofApps : ofGrants;
+    int index = cell < 0 ? -1 - cell : cell;
+    require(index < cells.length);
+    cells[index] = CellValues.later(cells[index], value);
   }
 
   private static void require(boolean sound) throws IOException {
     if (!sound) {
-      throw new IOException("it is not of format 1");
+      throw new IOException("it is not of format 1 or 2");
     }
+  }
+
+  /** The last revoke that it surely shows. */
+  public long position() {
+    return position;
+  }
+
+  /** Whether something unreadable follows {@link #position}, as when a host dies during a write. */
+  public boolean isCutShort() {
+    return isCutShort;
   }
 
   /** Whether its history goes through that state. Only then do its numbers mean the same grants. */
   public boolean follows(long cluster, long position) {
-    return (origin.getCluster() == cluster && origin.getPosition() >= position)
+    return (origin.getCluster() == cluster && this.position >= position)
         || origin.getTicketKey().getEarlierList().stream()
             .anyMatch(
                 earlier -> earlier.getCluster() == cluster && earlier.getPosition() >= position);
@@ -116,7 +225,7 @@ public final class LostTable {
 
   /** Whether the other is of the same log, and goes no further. */
   public boolean includes(LostTable other) {
-    return cluster() == other.cluster() && origin.getPosition() >= other.origin.getPosition();
+    return cluster() == other.cluster() && position >= other.position;
   }
 
   public long cluster() {
@@ -125,11 +234,11 @@ public final class LostTable {
 
   /** A grant's cell, which is 0 if the table had not heard of it. */
   public int ofGrant(int grant) {
-    return grant < cells.length - apps ? cells[apps + grant] : 0;
+    return grant < ofGrants.length ? ofGrants[grant] : 0;
   }
 
   /** The same for an app. */
   public int ofApp(int app) {
-    return app < apps ? cells[apps - 1 - app] : 0;
+    return app < ofApps.length ? ofApps[app] : 0;
   }
 }

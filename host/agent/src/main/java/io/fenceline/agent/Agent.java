@@ -1,12 +1,15 @@
 package io.fenceline.agent;
 
+import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.GenerationFile;
 import io.fenceline.guard.internal.shm.HostDirectory;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -24,6 +27,9 @@ public final class Agent implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Agent.class);
   private static final long POLL_MILLIS = 5;
   private static final long RETRY_MILLIS = 1_000;
+
+  /** A standby looks for its turn every 5 ms, so one that takes this long is frozen. */
+  private static final Duration STANDBYS_TURN = Duration.ofMillis(700);
 
   private final AgentOptions options;
   private final CredentialKeeper credential;
@@ -115,9 +121,7 @@ public final class Agent implements AutoCloseable {
   }
 
   private void resume() {
-    if (running != null) {
-      running.close();
-      running = null;
+    if (endIncarnation()) {
       restart();
     }
   }
@@ -149,6 +153,8 @@ public final class Agent implements AutoCloseable {
    * the guards' open effects do, and about 7 s at most, or 27 s while components are ending. The
    * guards keep the table and the slots, and their jobs wait for the next agent: if one starts
    * within the lease, none is refused.
+   *
+   * <p>If a standby is ready, that one takes over at once instead, and no job waits.
    */
   @Override
   public void close() {
@@ -166,11 +172,59 @@ public final class Agent implements AutoCloseable {
 
   private void leave(boolean drainFirst) {
     try {
-      await(() -> hasLeft(drainFirst), ChronoUnit.FOREVER.getDuration());
+      if (!handOver()) {
+        await(() -> hasLeft(drainFirst), ChronoUnit.FOREVER.getDuration());
+      }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
     halt();
+  }
+
+  /**
+   * Leaves the host to a standby as a crash would, so the guards work on with the leases they have.
+   */
+  private boolean handOver() throws InterruptedException {
+    GenerationFile own = posted();
+    if (!Standby.isReadyIn(recovery.directory()) || !stepAside()) {
+      return false;
+    }
+    if (await(() -> !Objects.equals(posted(), own), STANDBYS_TURN)) {
+      return true;
+    }
+    if (stepBackIn()) {
+      awaitServing(Duration.ofNanos(LeaseTerms.DEFAULT.leaseNanos()));
+    }
+    return false;
+  }
+
+  private @Nullable GenerationFile posted() {
+    try {
+      return GenerationFile.read(recovery.directory().generationFile());
+    } catch (IOException ofALaterRelease) {
+      return null;
+    }
+  }
+
+  private synchronized boolean stepAside() {
+    return !closed.get()
+        && onLoop(() -> running != null && running.status().serving() && endIncarnation());
+  }
+
+  private synchronized boolean stepBackIn() {
+    return !closed.get()
+        && onLoop(() -> {
+          restart();
+          return running != null;
+        });
+  }
+
+  private boolean endIncarnation() {
+    Incarnation old = running;
+    running = null;
+    try (old) {
+      return old != null;
+    }
   }
 
   /** Stops at once, and leaves the guards and the log as a crash would. */
@@ -189,10 +243,7 @@ public final class Agent implements AutoCloseable {
   }
 
   private boolean stop() {
-    if (running != null) {
-      running.close();
-      running = null;
-    }
+    endIncarnation();
     recovery.close();
     return true;
   }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param threads an event loop shared with other agents, or null for one of its own
  * @param feeders the feeders that stand between it and the log, or none. It uses three of them
  * @param site where the host stands, as the log's nodes there name it, or empty
+ * @param evidence a directory on a disk in which it keeps its table for a recovery, or null
  */
 public record AgentOptions(
     Path directory,
@@ -30,7 +31,8 @@ public record AgentOptions(
     Clock clock,
     @Nullable AgentThreads threads,
     List<InetSocketAddress> feeders,
-    String site) {
+    String site,
+    @Nullable Path evidence) {
   /** A primary, a backup and a spare. */
   private static final int FEEDERS_IN_USE = 3;
 
@@ -49,27 +51,37 @@ public record AgentOptions(
   public static AgentOptions of(
       Path directory, List<InetSocketAddress> logs, Credential credential) {
     return new AgentOptions(
-        directory, logs, credential, Pace.DEFAULT, Clock.system(), null, List.of(), "");
+        directory, logs, credential, Pace.DEFAULT, Clock.system(), null, List.of(), "", null);
   }
 
   public AgentOptions withPace(Pace value) {
-    return new AgentOptions(directory, logs, credential, value, clock, threads, feeders, site);
+    return new AgentOptions(
+        directory, logs, credential, value, clock, threads, feeders, site, evidence);
   }
 
   public AgentOptions withClock(Clock value) {
-    return new AgentOptions(directory, logs, credential, pace, value, threads, feeders, site);
+    return new AgentOptions(
+        directory, logs, credential, pace, value, threads, feeders, site, evidence);
   }
 
   public AgentOptions withThreads(AgentThreads value) {
-    return new AgentOptions(directory, logs, credential, pace, clock, value, feeders, site);
+    return new AgentOptions(
+        directory, logs, credential, pace, clock, value, feeders, site, evidence);
   }
 
   public AgentOptions withFeeders(List<InetSocketAddress> value) {
-    return new AgentOptions(directory, logs, credential, pace, clock, threads, value, site);
+    return new AgentOptions(
+        directory, logs, credential, pace, clock, threads, value, site, evidence);
   }
 
   public AgentOptions withSite(String value) {
-    return new AgentOptions(directory, logs, credential, pace, clock, threads, feeders, value);
+    return new AgentOptions(
+        directory, logs, credential, pace, clock, threads, feeders, value, evidence);
+  }
+
+  public AgentOptions withEvidence(@Nullable Path value) {
+    return new AgentOptions(
+        directory, logs, credential, pace, clock, threads, feeders, site, value);
   }
 
   /** By rendezvous hashing, so that hosts spread evenly, and a change to the list moves few. */

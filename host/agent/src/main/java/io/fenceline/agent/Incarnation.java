@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One start of an agent: its core, wired to files, connections and a timer on one event loop. */
 final class Incarnation implements Links.Listener, AutoCloseable {
@@ -28,6 +29,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   private final Links links;
   private final AgentCore core;
   private final TroubleLog troubles;
+  private final @Nullable TableOnDisk onDisk;
 
   private final TickTimer timer;
   private long tendedNanos = System.nanoTime() - TEND_NANOS;
@@ -55,6 +57,8 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
     resources = new HostResources(recovery);
+    Path evidence = options.evidence();
+    onDisk = evidence == null ? null : new TableOnDisk(resources.table.writer.table(), evidence);
     timer = new TickTimer(loop, this::tick);
     List<InetSocketAddress> feeders = options.ownFeeders();
     links = new Links(feeders, options.feeders().size(), options.logs(), credential, loop, this);
@@ -132,6 +136,9 @@ final class Incarnation implements Links.Listener, AutoCloseable {
             directory);
       }
       core.received(node, message);
+      if (onDisk != null) {
+        onDisk.advanced(resources.table.writer.position(), message.getFeed());
+      }
       // A clock's answer is worth less for every moment that it waits.
       links.flush();
     });
@@ -198,6 +205,9 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   @Override
   public void close() {
     stopped = true;
+    if (onDisk != null) {
+      onDisk.close();
+    }
     links.close();
     resources.close();
   }

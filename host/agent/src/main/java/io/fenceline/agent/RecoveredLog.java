@@ -10,6 +10,7 @@ import io.fenceline.protocol.LostTable;
 import io.fenceline.protocol.RecoverySignature;
 import io.fenceline.protocol.pb.NodeState;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,20 +57,37 @@ final class RecoveredLog {
     }
   }
 
-  private static void save(Table table, Path directory) throws IOException {
-    Path file = directory.resolve("lost-table-%016x".formatted(table.cluster()));
+  static Path fileOf(Table table, Path directory) {
+    return directory.resolve("lost-table-%016x".formatted(table.cluster()));
+  }
+
+  /**
+   * Any thread may call it. Returns the position that the file has, or 0 if there is nothing to
+   * save.
+   */
+  static long write(Table table, Path file) throws IOException {
     TicketTags tags = table.tags();
-    if (tags == null || table.position() <= 0 || (table.grants() | table.apps()) < 0) {
-      return;
+    long position = table.position();
+    int grants = table.grants();
+    int apps = table.apps();
+    if (tags == null || position <= 0 || (grants | apps) < 0) {
+      return 0;
     }
     int generation = tags.earlier().size();
-    LostTable.write(
-        file,
-        tags,
-        table.position(),
-        table.grants(),
-        table.apps(),
-        cell -> evidence(table, cell, generation));
+    try {
+      LostTable.write(
+          file, tags, position, grants, apps, cell -> evidence(table, cell, generation));
+    } catch (UncheckedIOException closed) {
+      throw closed.getCause();
+    }
+    return position;
+  }
+
+  private static void save(Table table, Path directory) throws IOException {
+    Path file = fileOf(table, directory);
+    if (write(table, file) == 0) {
+      return;
+    }
     LOG.warn(
         "Saved the table, which reaches receipt {}, as {}. If the log is lost, give it to 'fenceline recover apply'",
         table.position(),
@@ -78,7 +96,13 @@ final class RecoveredLog {
 
   /** Damage proves nothing, and an earlier recovery's hold is part of this one's. */
   private static int evidence(Table table, int cell, int generation) {
-    int value = table.isValid(cell) ? table.epoch(cell) : 0;
+    int value = table.epoch(cell);
+    if (value != 0 && !Table.isPossible(value, table.highestEpoch(), table.highestTurns())) {
+      if (table.position() < 0) {
+        throw new UncheckedIOException(new IOException("the table was closed meanwhile"));
+      }
+      return 0;
+    }
     return cell >= 0 && CarriedCells.isUnconfirmed(value, generation)
         ? CellValues.freed(value)
         : value;

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 final class SharedTable implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedTable.class);
 
-  /** Up to about 0.1 s of work, for which the host's jobs wait. */
-  private static final int CELLS_BEFORE_TAKING_OVER = 20_000_000;
+  /** A few milliseconds of work, for which every receipt waits. */
+  private static final int CELLS_BEFORE_TAKING_OVER = 2_000_000;
 
   final TableWriter writer;
 

@@ -10,6 +10,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
@@ -74,11 +75,17 @@ final class Standby implements Links.Listener {
   private void awaitLock(FdRecovery recovery, Runnable onReady)
       throws IOException, InterruptedException {
     try (Descriptor lock = Descriptor.open(recovery.directory().lock(), Descriptor.Access.WRITE);
-        Descriptor _ = showWaitingIn(recovery.directory())) {
+        Descriptor _ = showWaitingIn(recovery.directory());
+        Descriptor readySign = HostResources.openLockFile(recovery.directory().readyLock())) {
+      if (ready) {
+        readySign.tryLockShared();
+      }
       while (!lock.tryLock()) {
         recovery.prefetch();
         if (!ready && isAdmitted(recovery.cluster())) {
+          var _ = Rehearsal.run(options);
           ready = true;
+          readySign.tryLockShared();
           onReady.run();
         }
         Thread.sleep(POLL_MILLIS);
@@ -95,7 +102,15 @@ final class Standby implements Links.Listener {
   }
 
   static boolean isWaitingIn(HostDirectory directory) {
-    try (Descriptor sign = Descriptor.open(directory.standbyLock(), Descriptor.Access.READ)) {
+    return isLocked(directory.standbyLock());
+  }
+
+  static boolean isReadyIn(HostDirectory directory) {
+    return isLocked(directory.readyLock());
+  }
+
+  private static boolean isLocked(Path file) {
+    try (Descriptor sign = Descriptor.open(file, Descriptor.Access.READ)) {
       return sign.isLockedByOthers();
     } catch (IOException noneEverWaited) {
       return false;

@@ -109,6 +109,33 @@ class DirectoryIT extends OnLiveHost {
 
   /** The running agent lets go of the directory for a moment, to make its files again. */
   @Test
+  void readyStandbyTakesOverWithNoRecallThoughAnEffectIsOpen() throws Exception {
+    Worker worker = host.worker("w").leased();
+    assertThat(worker.ask("begin " + log.ticket(1))).isEqualTo("ok");
+    var ready = new CountDownLatch(1);
+    var standby = new FutureTask<>(() -> Agent.takeOver(host.options(), ready::countDown));
+    Thread.ofPlatform().daemon().start(standby);
+    ready.await();
+    host.agent().close();
+    try (Agent next = standby.get()) {
+      assertThat(next.awaitServing(LiveHost.PATIENCE)).isTrue();
+      assertThat(log.leaves()).as("how often the lease was given back").isZero();
+      assertThat(worker.ask("end")).isEqualTo("ok");
+    }
+    assertThat(Rehearsal.run(host.options()).position()).isOne();
+  }
+
+  @Test
+  void agentWhoseStandbyIsFrozenGivesItsLeaseBackAfterAll() throws Exception {
+    host.worker("w").leased();
+    try (var sign = HostResources.openLockFile(new HostDirectory(host.directory).readyLock())) {
+      sign.tryLockShared();
+      host.agent().close();
+    }
+    assertThat(log.leaves()).isOne();
+  }
+
+  @Test
   void standbyOutlastsTheAgentsOwnRestart() throws Exception {
     Guard guard = host.guard("g");
     CountDownLatch ready = new CountDownLatch(1);

@@ -57,6 +57,7 @@ public final class FakeLog {
   private long position;
   private long generation;
   private int incarnation;
+  private int leaves;
   private long rosterVersion;
   private Report report = Report.getDefaultInstance();
   private Renew lastRenew = Renew.getDefaultInstance();
@@ -144,6 +145,7 @@ public final class FakeLog {
         members.put(component, member.setJoinedAt(position).build());
       }
       incarnation = amend.getLeave() ? 0 : incarnation;
+      leaves += amend.getLeave() ? 1 : 0;
       stillOpen = amend.getStillOpenList();
       rosterVersion++;
     }
@@ -294,6 +296,10 @@ public final class FakeLog {
         .filter(number -> names.get(number).equals(name))
         .findFirst()
         .orElseThrow();
+  }
+
+  public synchronized int leaves() {
+    return leaves;
   }
 
   public synchronized Report report() {

@@ -28,6 +28,8 @@ import java.util.concurrent.locks.LockSupport;
  * the replacement of its agent. The agents and the worker are processes. It takes the number of
  * grants, of which a quarter have been revoked. The property "brief" leaves out the cost of a
  * storm.
+ *
+ * <p>With the variable EVIDENCE, the agents keep their table on disk.
  */
 public final class LargeHostBench {
   private static final int PAGE_CELLS = 1 << 16;
@@ -192,9 +194,10 @@ public final class LargeHostBench {
       Path home = Path.of(args[0]);
       var options =
           AgentOptions.of(
-              home.resolve("run"),
-              List.of(Addresses.parse(args[1])),
-              Credential.load(home.resolve("credential")));
+                  home.resolve("run"),
+                  List.of(Addresses.parse(args[1])),
+                  Credential.load(home.resolve("credential")))
+              .withEvidence(System.getenv("EVIDENCE") == null ? null : home);
       Agent agent = Agent.takeOver(options, () -> IO.println("ready"));
       Runtime.getRuntime().addShutdownHook(new Thread(agent::close));
       IO.println(agent.awaitServing(Duration.ofMinutes(2)) ? "serving" : agent.status());

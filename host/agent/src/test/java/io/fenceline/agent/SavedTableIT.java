@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.LostTable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 /** The log is lost, and only the table of a host with no component shows its last revoke. */
@@ -32,6 +34,35 @@ class SavedTableIT extends OnLiveHost {
 
     assertThat(savedTable()).as("a killed agent's table").exists();
     assertThat(LostTable.read(savedTable()).ofGrant(REVOKED)).isOne();
+  }
+
+  @Test
+  void soDoesAKilledOneThatHasADisk() throws IOException {
+    Path disk = Files.createDirectory(scratch.resolve("disk"));
+    Path file = disk.resolve(savedTable().getFileName());
+    host.agent().halt();
+    log.sendTicketKey();
+    Agent agent = Agent.start(host.options().withEvidence(disk));
+    try {
+      log.revoke(REVOKED);
+      await().until(() -> Files.exists(file));
+      log.addGrants(1);
+      log.revoke(GRANTS, -1);
+      long last = log.revoke(REVOKED);
+      await().until(() -> LostTable.read(file).position() == last);
+      host.setCutOff(true);
+    } finally {
+      agent.halt();
+    }
+    Agent.start(host.options().withEvidence(disk)).close();
+
+    LostTable saved = LostTable.read(file);
+    assertThat(new int[] {saved.ofGrant(REVOKED), saved.ofGrant(GRANTS), saved.ofApp(0)})
+        .containsExactly(2, 1, 1);
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) - 1));
+    LostTable torn = LostTable.read(file);
+    assertThat(torn.isCutShort()).isTrue();
+    assertThat(new int[] {torn.ofGrant(REVOKED), torn.ofGrant(GRANTS)}).containsOnly(1);
   }
 
   private void revokeAndLoseTheLog() throws IOException {

@@ -30,6 +30,11 @@ public record HostDirectory(Path root, String suffix) {
     return root.resolve("standby.lock");
   }
 
+  /** So has each standby on this one, once the log has admitted it. */
+  public Path readyLock() {
+    return root.resolve("ready.lock");
+  }
+
   /** Holds the {@link GenerationFile}. Each guard has a shared lock on it. */
   public Path generationFile() {
     return root.resolve("table" + suffix);

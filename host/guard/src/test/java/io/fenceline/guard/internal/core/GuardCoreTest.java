@@ -414,6 +414,21 @@ class GuardCoreTest {
   }
 
   @Test
+  @KnownBug(name = "tasks-crowd-each-other-out", failsWith = "the commit that needs a row's ticket")
+  void commitInAFullGuardHasRoomForTheTicketOfARowThatItsJobHasRead() throws Exception {
+    host.lease(3_000);
+    Permit job = begin(direct, ticket(2, 0));
+    try (Permit otherJobs =
+            guard.tryBegin(
+                Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS - 1, ticket(1, 0)), direct);
+        Permit.Scope inside = job.makeCurrent()) {
+      assertThatCode(() -> begin(remote, ticket(2, 0), ticket(3, 0)))
+          .as("the commit that needs a row's ticket")
+          .doesNotThrowAnyException();
+    }
+  }
+
+  @Test
   void effectThatCanNeverFitIsNotToldToRetry() throws Exception {
     host.lease(3_000);
     List<Ticket> tooMany = Collections.nCopies(SlotLayout.MAX_OPEN_TICKETS + 1, ticket(1, 0));

@@ -18,6 +18,8 @@
         <include>bin/log-node.options</include>
         <include>docs/**</include>
         <include>deploy/**</include>
+        <include>clients/go/go.mod</include>
+        <include>clients/go/*.go</include>
         <include>clients/python/pyproject.toml</include>
         <include>clients/python/fenceline/*</include>
         <include>examples/README.md</include>

@@ -16,6 +16,7 @@ import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.sink.SocketSink;
 import io.fenceline.guard.spi.ApplicationCode;
 import io.fenceline.guard.spi.Counts;
+import io.fenceline.guard.spi.QuickCheck;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,7 +34,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The guard over a host directory. It adds waiting, and the current incarnation, to the core. */
-final class HostGuard implements Guard {
+final class HostGuard implements Guard, QuickCheck {
   /** Long enough for a new grant to reach the table across an election. */
   private static final long NEW_TICKET_WAIT_NANOS = 2_000_000_000;
 
@@ -225,10 +226,15 @@ final class HostGuard implements Guard {
   @Override
   public void check(List<Ticket> tickets) throws Refused {
     requireOpen();
-    Attachment attachment = guardThread.current();
-    if (attachment == null || !attachment.core.confirmsNow(List.copyOf(tickets), Checks.MOMENT)) {
+    if (!passesAtOnce(tickets)) {
       Checks.check(this, tickets);
     }
+  }
+
+  @Override
+  public boolean passesAtOnce(List<Ticket> tickets) {
+    Attachment attachment = guardThread.current();
+    return attachment != null && attachment.core.confirmsNow(List.copyOf(tickets), Checks.MOMENT);
   }
 
   @Override

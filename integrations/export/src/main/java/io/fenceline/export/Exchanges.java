@@ -14,9 +14,11 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +51,7 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
     var request =
         new Request(
+            context.channel().eventLoop(),
             message.method().name(),
             message.uri(),
             message.headers(),
@@ -58,23 +61,54 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     boolean valid = message.decoderResult().isSuccess();
     boolean chunked = message.protocolVersion().equals(HttpVersion.HTTP_1_1);
     boolean keepAlive = valid && chunked && HttpUtil.isKeepAlive(message);
-    unanswered.add(() -> {
-      var response = new HttpExport(guard, socket, request, chunked);
-      if (!keepAlive) {
-        response.closesConnection();
-      }
-      answer(request, response, valid ? this::handle : Exchanges::rejectMalformed);
-      try {
-        if (socket.isOpen()) {
-          context.executor().execute(keepAlive ? this::answerNext : socket::close);
-        }
-      } catch (RejectedExecutionException stopped) {
-        LOG.debug("the server stopped, which closes its connections", stopped);
-      }
-    });
+    Consumer<ExportServer.Handler> answering =
+        chosen -> {
+          var response = new HttpExport(guard, socket, request, chunked);
+          if (!keepAlive) {
+            response.closesConnection();
+          }
+          answer(request, response, chosen);
+          try {
+            if (socket.isOpen()) {
+              context.executor().execute(keepAlive ? this::answerNext : socket::close);
+            }
+          } catch (RejectedExecutionException stopped) {
+            LOG.debug("the server stopped, which closes its connections", stopped);
+          }
+        };
+    unanswered.add(
+        () -> start(request, valid ? handler : Exchanges::rejectMalformed, keepAlive, answering));
     if (unanswered.size() == 1) {
-      HANDLERS.execute(unanswered.element());
+      unanswered.element().run();
     }
+  }
+
+  private void start(
+      Request request,
+      ExportServer.Handler first,
+      boolean keepAlive,
+      Consumer<ExportServer.Handler> answering) {
+    CompletionStage<Relay.Reply> prepared =
+        first instanceof Relay relay ? relay.prepare(request) : null;
+    if (prepared == null) {
+      HANDLERS.execute(() -> answering.accept(first));
+      return;
+    }
+    var unused =
+        prepared
+            .thenAccept(reply -> {
+              // Closing has to wait for the reader.
+              if (reply.isQuick() && keepAlive && socket.sendsAtOnce()) {
+                answering.accept(reply.handler());
+              } else {
+                HANDLERS.execute(() -> answering.accept(reply.handler()));
+              }
+            })
+            .exceptionally(failure -> {
+              log(failure);
+              socket.reset();
+              return null;
+            });
   }
 
   @Override
@@ -93,11 +127,12 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   private void answerNext() {
     unanswered.remove();
     if (!unanswered.isEmpty()) {
-      HANDLERS.execute(unanswered.element());
+      unanswered.element().run();
     }
   }
 
-  private void handle(Request request, HttpExport response) throws Exception {
+  private static void handle(Request request, HttpExport response, ExportServer.Handler handler)
+      throws Exception {
     String resumeAfter = request.headers().get(Resumption.HEADER);
     String leaveOut = request.headers().get(HttpExport.LEAVE_OUT);
     if (leaveOut != null && !leaveOut.equalsIgnoreCase("held")) {
@@ -114,7 +149,7 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private void answer(Request request, HttpExport response, ExportServer.Handler chosen) {
     try {
-      chosen.handle(request, response);
+      handle(request, response, chosen);
       response.finish();
     } catch (Resumption.Impossible impossible) {
       response.fail(409, "cannot-resume", String.valueOf(impossible.getMessage()));

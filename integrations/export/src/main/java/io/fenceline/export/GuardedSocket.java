@@ -39,6 +39,7 @@ final class GuardedSocket {
   private ChannelFuture lastWrite;
   private long widestWindow;
   private volatile boolean broken;
+  private volatile boolean hasSent;
 
   /** Set while only the connection's end will tell the reader that it has the whole body. */
   private volatile @Nullable TcpSocket undelimited;
@@ -53,14 +54,36 @@ final class GuardedSocket {
     channel.closeFuture().addListener(closed -> release());
   }
 
-  /** Checks the tickets, makes the messages, and returns once the kernel has them. */
+  /**
+   * Checks the tickets, and makes the messages. Off the event loop, it returns once the kernel has
+   * them.
+   */
   void send(List<Ticket> tickets, Supplier<List<Object>> messages) throws Refused, IOException {
     requireOpen();
-    try (Permit.Scope writing = sink.writing(guard, tickets)) {
+    Permit.Scope writing = sink.writing(guard, tickets);
+    hasSent = true;
+    try {
       messages.get().forEach(message -> lastWrite = channel.write(message));
       channel.flush();
-      awaitLastWrite();
+      if (!isOnLoop()) {
+        awaitLastWrite();
+      }
+    } finally {
+      if (isOnLoop() && !lastWrite.isDone()) {
+        lastWrite.addListener(done -> writing.close());
+      } else {
+        writing.close();
+      }
     }
+  }
+
+  /** Whether a send would wait neither for the host's watchdog nor for the reader. */
+  boolean sendsAtOnce() {
+    return hasSent && isOpen() && sink.isDrained();
+  }
+
+  private boolean isOnLoop() {
+    return channel.eventLoop().inEventLoop();
   }
 
   /** Sends what no grant covers, without waiting. */
@@ -114,10 +137,15 @@ final class GuardedSocket {
     }
   }
 
-  /** Waits until the peer has acknowledged all guarded bytes. */
+  /**
+   * Waits until the peer has acknowledged all guarded bytes. The event loop leaves that to the
+   * sink.
+   */
   void drain() throws Refused, IOException {
-    awaitLastWrite();
-    sink.drain();
+    if (!isOnLoop()) {
+      awaitLastWrite();
+      sink.drain();
+    }
   }
 
   Permit.Scope onEnd(Runnable step) {

@@ -127,11 +127,28 @@ public final class HttpExport extends Export {
     return this;
   }
 
+  /** Sends the whole response in one write, with its length. */
+  public void sendWhole(Ticketed<byte[]> body) throws Refused, IOException {
+    requireUnstarted();
+    beforeTransfer();
+    byte[] bytes = body.uncheckedValue();
+    var unused = expectBytes(bytes.length);
+    socket.send(Tickets.withCurrent(body.tickets()), () -> List.of(whole(bytes)));
+  }
+
   /** Sends the whole response with no check. The body must hold nothing that a grant covers. */
   public void sendUnguarded(byte[] body) {
+    requireUnstarted();
+    socket.sendUnguarded(whole(body));
+  }
+
+  private void requireUnstarted() {
     if (started) {
       throw new IllegalStateException("the response has begun");
     }
+  }
+
+  private HttpResponse whole(byte[] body) {
     if (!headOnly || !head.headers().contains(CONTENT_LENGTH)) {
       head.headers().set(CONTENT_LENGTH, body.length);
     }
@@ -139,7 +156,7 @@ public final class HttpExport extends Export {
         new DefaultFullHttpResponse(HTTP_1_1, head.status(), Unpooled.wrappedBuffer(body));
     response.headers().set(begin());
     ended = true;
-    socket.sendUnguarded(response);
+    return response;
   }
 
   /** Answers with an RFC 9457 problem in place of the response, or cuts off one that has begun. */

@@ -2,12 +2,15 @@ package io.fenceline.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.InetSocketAddress;
 
 /** An HTTP request. */
 public final class Request {
+  final EventLoop loop;
+
   private final String method;
   private final String target;
   private final Headers headers;
@@ -16,12 +19,14 @@ public final class Request {
   private final InetSocketAddress remote;
 
   Request(
+      EventLoop loop,
       String method,
       String target,
       HttpHeaders headers,
       byte[] content,
       InetSocketAddress local,
       InetSocketAddress remote) {
+    this.loop = loop;
     this.method = method;
     this.target = target;
     this.headers = new Headers(headers);

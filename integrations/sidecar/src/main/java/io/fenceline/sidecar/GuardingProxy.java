@@ -2,36 +2,36 @@ package io.fenceline.sidecar;
 
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
-import io.fenceline.export.ExportServer;
+import io.fenceline.export.Headers;
 import io.fenceline.export.HttpExport;
+import io.fenceline.export.Relay;
 import io.fenceline.export.Request;
-import io.fenceline.guard.Gate;
+import io.fenceline.export.Service;
+import io.fenceline.export.Service.Answer;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.spi.QuickCheck;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpHeaders;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a response from the service, and exports it under the tickets that the service names in a
  * header. The check comes after the fetch, so a slow or frozen service cannot make it late.
  */
-final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
+final class GuardingProxy implements Relay {
   /** The header's value on a response that holds nothing that a grant covers. */
   private static final String NO_TICKETS = "none";
 
@@ -42,7 +42,6 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
   private static final String CLOSING_LINE = "fenceline-closing-line";
 
   private static final int MAX_UNGUARDED_BYTES = 1 << 20;
-  private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(60);
   private static final Set<String> READS = Set.of("GET", "HEAD", "OPTIONS", "QUERY");
   private static final Set<String> NOT_PASSED_ON =
       Set.of(
@@ -76,76 +75,142 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
           "content-(encoding|md5)|(content-|repr-|unencoded-)?digest|signature(-input)?|accept-ranges|etag",
           Pattern.CASE_INSENSITIVE);
 
-  static {
-    System.setProperty("jdk.httpclient.allowRestrictedHeaders", "host");
-  }
-
   private final Guard guard;
+  private final Service service;
   private final String origin;
   private final Pattern searches;
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private final boolean passesWrites;
 
   /** The pattern matches the paths on which a POST only reads. */
-  GuardingProxy(Guard guard, int servicePort, Pattern searches) {
+  GuardingProxy(Guard guard, int servicePort, Pattern searches, boolean passesWrites) {
     if (servicePort < 1 || servicePort > 65_535) {
       throw new IllegalArgumentException(
           "the service's port must be 1 to 65535, not " + servicePort);
     }
     this.guard = guard;
     this.searches = searches;
+    this.passesWrites = passesWrites;
+    service = new Service(servicePort);
     origin = "http://127.0.0.1:" + servicePort;
-    // Only the readers' own requests go there.
-    Gate.declare("address:127.0.0.1:" + servicePort);
   }
 
   @Override
-  public void handle(Request request, HttpExport response)
-      throws Refused, IOException, InterruptedException {
-    HttpResponse<InputStream> answer;
+  public @Nullable CompletionStage<Reply> prepare(Request request) {
     try {
-      if (!isRead(request)) {
-        response.fail(
-            405,
-            "invalid",
-            "a proxy cannot guard a write; a POST is passed on only if its path matches --search-path",
-            Map.of("allow", List.of(String.join(", ", READS.stream().sorted().toList()))));
-        return;
-      }
-      answer = fetch(request);
+      return isRead(request) ? fetch(request).handle(this::replyTo) : null;
     } catch (IllegalArgumentException e) {
-      response.fail(400, "invalid", "the request's path or headers cannot be passed on");
-      return;
-    } catch (IOException e) {
-      response.fail(502, "service", "no answer from the service at " + origin);
-      return;
-    }
-    try (InputStream body = answer.body();
-        Permit.Scope watching = response.onDisconnect(() -> abandon(body))) {
-      relay(answer, body, response);
-    } catch (IllegalArgumentException e) {
-      response.fail(502, "service", "withheld: in the service's response, " + e.getMessage());
+      return CompletableFuture.completedFuture(
+          failure(400, "invalid", "the request's path or headers cannot be passed on"));
     }
   }
 
   /** A range of lines could start after a line's revoked ticket, so the reader gets them all. */
-  private HttpResponse<InputStream> fetch(Request request)
-      throws IOException, InterruptedException {
-    HttpRequest asked = forward(request);
-    var answer = client.send(asked, HttpResponse.BodyHandlers.ofInputStream());
-    if (answer.statusCode() != PARTIAL_CONTENT || !isPerLine(answer.headers())) {
-      return answer;
-    }
-    answer.body().close();
-    var whole = HttpRequest.newBuilder(asked, (name, value) -> !RANGES.matcher(name).matches());
-    return client.send(whole.build(), HttpResponse.BodyHandlers.ofInputStream());
+  private CompletableFuture<Answer> fetch(Request request) {
+    return service
+        .read(request, GuardingProxy::isPassedOn)
+        .thenCompose(answer -> {
+          if (answer.status() != PARTIAL_CONTENT || !isPerLine(answer.headers())) {
+            return CompletableFuture.completedFuture(answer);
+          }
+          abandon(answer.body());
+          return service.read(request, name -> isPassedOn(name) && !RANGES.matcher(name).matches());
+        });
   }
 
-  private static boolean isPerLine(HttpHeaders headers) {
-    return headers.firstValue(Tickets.HEADER).orElse("").split(",", 2)[0].strip().equals(PER_LINE);
+  private Reply replyTo(@Nullable Answer answer, @Nullable Throwable failure) {
+    if (answer == null) {
+      return failure(502, "service", "no answer from the service at " + origin);
+    }
+    return new Reply((request, response) -> relay(request, answer, response, 502), isQuick(answer));
+  }
+
+  private static Reply failure(int status, String type, String detail) {
+    return new Reply((_, response) -> response.fail(status, type, detail), true);
+  }
+
+  private boolean isQuick(Answer answer) {
+    String named = label(answer.headers());
+    try {
+      return answer.isWhole()
+          && !isPerLine(answer.headers())
+          && (named.isEmpty()
+              || named.equals(NO_TICKETS)
+              || QuickCheck.passes(guard, Tickets.parse(named)));
+    } catch (IllegalArgumentException damaged) {
+      return false;
+    }
+  }
+
+  private static String label(Headers headers) {
+    return String.join(",", headers.getAll(Tickets.HEADER));
+  }
+
+  /** Passes a write on. Once the service may have it, no refusal may invite a second try. */
+  @Override
+  public void handle(Request request, HttpExport response) throws Refused, IOException {
+    Answer answer = write(request, response);
+    if (answer != null) {
+      try {
+        relay(request, answer, response, answer.status());
+      } catch (Refused | IOException why) {
+        response.fail(
+            answer.status(),
+            "withheld",
+            "this is the service's status, but its answer is withheld: " + why.getMessage());
+      }
+    }
+  }
+
+  /** Null if it has failed the response. */
+  private @Nullable Answer write(Request request, HttpExport response) throws Refused {
+    if (!passesWrites) {
+      response.fail(
+          405,
+          "invalid",
+          "the proxy cannot guard a write without --pass-writes, and a POST counts as a read only if its path matches --search-path",
+          Map.of("allow", List.of(String.join(", ", READS.stream().sorted().toList()))));
+      return null;
+    }
+    try {
+      String named = label(request.headers());
+      if (named.isEmpty()) {
+        throw new IllegalArgumentException("a write needs the header " + Tickets.HEADER);
+      }
+      return service.write(
+          guard,
+          Tickets.parse(named),
+          request,
+          name -> isPassedOn(name) || name.equalsIgnoreCase(Tickets.HEADER));
+    } catch (IllegalArgumentException e) {
+      response.fail(400, "invalid", String.valueOf(e.getMessage()));
+    } catch (Service.OutcomeUnknown e) {
+      response.fail(
+          502, "outcome-unknown", "the service did not answer, but may have made the write");
+    } catch (IOException e) {
+      response.fail(502, "service", "the write did not reach the service at " + origin);
+    }
+    return null;
+  }
+
+  /** The status is that of a response which has to be withheld. */
+  private void relay(Request request, Answer answer, HttpExport response, int ifWithheld)
+      throws Refused, IOException {
+    try (InputStream body = answer.body();
+        Permit.Scope watching =
+            answer.isWhole() ? null : response.onDisconnect(() -> abandon(body))) {
+      if (label(answer.headers()).isEmpty()) {
+        withhold(answer, response, ifWithheld);
+      } else {
+        relayLabelled(answer, request.method().equals("HEAD"), response, ifWithheld);
+      }
+    } catch (IllegalArgumentException e) {
+      response.fail(
+          ifWithheld, "service", "withheld: in the service's response, " + e.getMessage());
+    }
+  }
+
+  private static boolean isPerLine(Headers headers) {
+    return headers.get(Tickets.HEADER, "").split(",", 2)[0].strip().equals(PER_LINE);
   }
 
   /** Ends the read of a service that has nothing to say, which would otherwise wait for ever. */
@@ -157,93 +222,69 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     }
   }
 
-  @Override
-  public void close() {
-    client.shutdownNow();
-  }
-
   private boolean isRead(Request request) {
     return READS.contains(request.method())
         || (request.method().equals("POST") && searches.matcher(request.path()).matches());
   }
 
-  private HttpRequest forward(Request request) {
-    if (!request.target().startsWith("/")) {
-      throw new IllegalArgumentException("not a path");
-    }
-    var builder =
-        HttpRequest.newBuilder(URI.create(origin + request.target()))
-            .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.bodyBytes()))
-            .timeout(RESPONSE_TIMEOUT);
-    // Links that the service builds from its own address would lead the reader past the sidecar.
-    builder.header(
-        "host", request.headers().get("host", "localhost:" + request.localAddress().getPort()));
-    for (var header : request.headers()) {
-      if (isPassedOn(header.getKey())) {
-        builder.header(header.getKey(), header.getValue());
-      }
-    }
-    return builder.build();
-  }
-
-  private void relay(HttpResponse<?> answer, InputStream body, HttpExport response)
+  private void relayLabelled(Answer answer, boolean headOnly, HttpExport response, int ifWithheld)
       throws Refused, IOException {
-    HttpHeaders headers = answer.headers();
-    String named = String.join(",", headers.allValues(Tickets.HEADER));
-    if (named.isEmpty()) {
-      withhold(answer, response);
-      return;
-    }
+    Headers headers = answer.headers();
+    InputStream body = answer.body();
+    String named = label(headers);
     String[] words = named.split(",", 2);
     boolean perLine = isPerLine(headers);
-    if (perLine && answer.statusCode() == PARTIAL_CONTENT) {
+    if (perLine && answer.status() == PARTIAL_CONTENT) {
       throw new IllegalArgumentException(
           "lines cannot come as a range, which may cut off their tickets");
     }
-    boolean headOnly = answer.request().method().equals("HEAD");
-    response.status(answer.statusCode());
-    headers
-        .map()
-        .forEach((name, values) -> {
-          boolean describesBody = name.equalsIgnoreCase("content-length") && headOnly && !perLine;
-          boolean undone = perLine && OF_EXACT_BYTES.matcher(name).matches();
-          if (describesBody || (isPassedOn(name) && !undone)) {
-            values.forEach(value -> response.header(name, value));
-          }
-        });
+    response.status(answer.status());
+    for (var header : headers) {
+      String name = header.getKey();
+      boolean describesBody = name.equalsIgnoreCase("content-length") && headOnly && !perLine;
+      boolean undone = perLine && OF_EXACT_BYTES.matcher(name).matches();
+      if (describesBody || (isPassedOn(name) && !undone)) {
+        response.header(name, header.getValue());
+      }
+    }
     if (perLine) {
-      headers
-          .firstValue(CLOSING_LINE)
-          .ifPresent(
-              line -> response.closingLine(count -> line.replace("{count}", "" + count) + "\n"));
+      String line = headers.get(CLOSING_LINE);
+      if (line != null) {
+        response.closingLine(count -> line.replace("{count}", "" + count) + "\n");
+      }
       var whole = new UnitOfWork(guard);
       whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
-      boolean empty = headOnly || BODILESS.contains(answer.statusCode());
+      boolean empty = headOnly || BODILESS.contains(answer.status());
       var lines = new TicketedLines(empty ? body : decoded(headers, body), marksItsEnd(headers));
       relayLines(whole, lines, response);
     } else if (named.equals(NO_TICKETS)) {
-      relayUnguarded(body, response);
+      relayUnguarded(body, response, ifWithheld);
+    } else if (answer.isWhole()) {
+      response.sendWhole(Ticketed.of(Tickets.parse(named), body.readNBytes(body.available())));
     } else {
       response
-          .expectBytes(headers.firstValueAsLong("content-length").orElse(0))
+          .expectBytes(Long.parseLong(headers.get("content-length", "0")))
           .transfer(Ticketed.of(Tickets.parse(named), body));
     }
   }
 
   /** An error page can quote data too, so little but its status is kept. */
-  private static void withhold(HttpResponse<?> answer, HttpExport response) {
-    var kept =
-        HttpHeaders.of(
-            answer.headers().map(), (name, value) -> KEPT_ON_ERRORS.matcher(name).matches());
+  private static void withhold(Answer answer, HttpExport response, int otherwise) {
+    Map<String, List<String>> kept = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (var header : answer.headers()) {
+      if (KEPT_ON_ERRORS.matcher(header.getKey()).matches()) {
+        kept.put(header.getKey(), answer.headers().getAll(header.getKey()));
+      }
+    }
     response.fail(
-        answer.statusCode() >= 400 ? answer.statusCode() : 502,
+        answer.status() >= 400 ? answer.status() : otherwise,
         "service",
         "withheld: the response has no " + Tickets.HEADER + " header",
-        kept.map());
+        kept);
   }
 
-  private static InputStream decoded(HttpHeaders headers, InputStream body) throws IOException {
-    String coding = headers.firstValue("content-encoding").orElse("identity");
+  private static InputStream decoded(Headers headers, InputStream body) throws IOException {
+    String coding = headers.get("content-encoding", "identity");
     return switch (coding.toLowerCase(Locale.ROOT)) {
       case "identity" -> body;
       case "gzip" -> unzipped(new PushbackInputStream(body), marksItsEnd(headers));
@@ -265,10 +306,16 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
    * Otherwise the body ends with its connection, as it would if the service crashed. A gzip stream
    * does not show that either, if it is cut between two members.
    */
-  static boolean marksItsEnd(HttpHeaders headers) {
-    return Stream.of("content-length", "transfer-encoding")
-        .anyMatch(
-            name -> !headers.firstValue(name).orElse("identity").equalsIgnoreCase("identity"));
+  static boolean marksItsEnd(Iterable<Map.Entry<String, String>> headers) {
+    for (var header : headers) {
+      String name = header.getKey();
+      if (name.equalsIgnoreCase("content-length")
+          || (name.equalsIgnoreCase("transfer-encoding")
+              && header.getValue().toLowerCase(Locale.ROOT).endsWith("chunked"))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The unit's tickets, such as the reader's own, cover every line. */
@@ -282,10 +329,12 @@ final class GuardingProxy implements ExportServer.Handler, AutoCloseable {
     }
   }
 
-  private static void relayUnguarded(InputStream body, HttpExport response) throws IOException {
+  private static void relayUnguarded(InputStream body, HttpExport response, int ifWithheld)
+      throws IOException {
     byte[] bytes = body.readNBytes(MAX_UNGUARDED_BYTES + 1);
     if (bytes.length > MAX_UNGUARDED_BYTES) {
-      response.fail(502, "service", "withheld: a response without tickets may be 1 MiB at most");
+      response.fail(
+          ifWithheld, "service", "withheld: a response without tickets may be 1 MiB at most");
     } else {
       response.sendUnguarded(bytes);
     }

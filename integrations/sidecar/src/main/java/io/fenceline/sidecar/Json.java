@@ -31,7 +31,11 @@ final class Json {
   }
 
   static @Nullable Marker marker(JsonNode body) {
-    JsonNode marker = body.path("marker");
+    return pipe(body, "marker");
+  }
+
+  static @Nullable Marker pipe(JsonNode body, String name) {
+    JsonNode marker = body.path(name);
     if (marker.isMissingNode()) {
       return null;
     }
@@ -39,7 +43,7 @@ final class Json {
         || !marker.path("fd").isInt()
         || !marker.path("inode").isIntegralNumber()) {
       throw new IllegalArgumentException(
-          "'marker' needs the numbers 'fd' and 'inode', and goes with 'pid'");
+          "'" + name + "' needs the numbers 'fd' and 'inode', and goes with 'pid'");
     }
     return new Marker(
         body.path("pid").intValue(),

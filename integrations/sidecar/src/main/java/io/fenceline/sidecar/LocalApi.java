@@ -11,6 +11,7 @@ import io.fenceline.export.HttpExport;
 import io.fenceline.export.Request;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.spi.LinePipes;
 import io.fenceline.guard.spi.Marker;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -114,6 +115,9 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
       reply(response, findRevoked(JSON.readTree(request.body())));
     } else if (call.equals("POST " + PERMITS)) {
       reply(response.status(201), issue(request, caller));
+    } else if (call.equals("POST /v1/sessions")) {
+      openSession(JSON.readTree(request.body()), caller);
+      response.status(204);
     } else if (call.startsWith(check)) {
       if (permits.check(call.substring(check.length()))) {
         response.status(204);
@@ -223,6 +227,23 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
           "give 'pid', or start the sidecar with --self-reported-permits to have it take a caller's word");
     }
     return Map.of("permit", permits.issue(tickets, limit(body)));
+  }
+
+  private void openSession(JsonNode body, Caller caller) {
+    Marker marker = Json.marker(body);
+    Marker lines = Json.pipe(body, "requests");
+    Marker answers = Json.pipe(body, "answers");
+    if (marker == null || lines == null || answers == null) {
+      throw new IllegalArgumentException("a session needs 'marker', 'requests' and 'answers'");
+    }
+    var worker = new Worker(marker.pid(), caller, marker, true);
+    try {
+      permits.serve(worker, new LinePipes(lines, answers));
+    } catch (IOException e) {
+      worker.release();
+      throw new IllegalArgumentException(
+          "the session's pipes cannot be opened: " + e.getMessage(), e);
+    }
   }
 
   private static Duration limit(JsonNode body) {

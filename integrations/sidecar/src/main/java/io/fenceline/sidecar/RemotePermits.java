@@ -6,9 +6,11 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Daemons;
+import io.fenceline.guard.spi.LinePipes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -16,20 +18,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The permits that other processes hold. The guard limits how many there are. */
 final class RemotePermits implements AutoCloseable {
-  private static final long WATCH_NANOS = 20_000_000;
+  static final long WATCH_NANOS = 20_000_000;
 
   private static final long STOP_NANOS = 5_000_000_000L;
 
   /** A worker that has not released an aborted permit is killed this long before its deadline. */
-  private static final Duration KILL_LEAD = Duration.ofMillis(400);
+  static final Duration KILL_LEAD = Duration.ofMillis(400);
 
   /** The death signal is sent only once the sidecar's memory is freed, as a socket's reset does. */
-  private static final EffectOptions HELD =
+  static final EffectOptions HELD =
       EffectOptions.sending(EffectOptions.DEFAULT.budget()).withAbort(() -> {});
 
   private record Entry(Permit permit, @Nullable Worker worker) {}
 
+  /** Each has a thread. */
+  private static final int MAX_SESSIONS = 1_024;
+
   private final Guard guard;
+  private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
   private final Map<String, Entry> open = new ConcurrentHashMap<>();
 
   RemotePermits(Guard guard) {
@@ -67,6 +73,26 @@ final class RemotePermits implements AutoCloseable {
     }
   }
 
+  /** Lends the worker permits through its pipes, until it closes them. */
+  void serve(Worker worker, LinePipes pipes) {
+    if (sessions.size() >= MAX_SESSIONS) {
+      pipes.close();
+      worker.release();
+      throw new IllegalStateException(MAX_SESSIONS + " sessions are open already");
+    }
+    var session = new Session(guard, worker, pipes);
+    sessions.add(session);
+    Daemons.named("fenceline-session")
+        .newThread(() -> {
+          try {
+            session.serve();
+          } finally {
+            sessions.remove(session);
+          }
+        })
+        .start();
+  }
+
   /** Throws if the effect should stop. False if there is no such permit. */
   boolean check(String id) throws Refused {
     Entry entry = open.get(id);
@@ -94,10 +120,10 @@ final class RemotePermits implements AutoCloseable {
   @Override
   public void close() {
     long startNanos = System.nanoTime();
-    while (open.values().stream().anyMatch(entry -> entry.worker() != null)
-        && System.nanoTime() - startNanos < STOP_NANOS) {
+    while (isAnyWriting() && System.nanoTime() - startNanos < STOP_NANOS) {
       LockSupport.parkNanos(WATCH_NANOS);
     }
+    sessions.forEach(Session::end);
     open.forEach((id, entry) -> {
       if (entry.worker() != null && entry.worker().isDone()) {
         release(id);
@@ -105,6 +131,11 @@ final class RemotePermits implements AutoCloseable {
         abandon(id);
       }
     });
+  }
+
+  private boolean isAnyWriting() {
+    sessions.removeIf(Session::endIfIdle);
+    return !sessions.isEmpty() || open.values().stream().anyMatch(entry -> entry.worker() != null);
   }
 
   private String add(Entry entry) {

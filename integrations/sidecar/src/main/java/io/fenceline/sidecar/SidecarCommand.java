@@ -66,7 +66,7 @@ public final class SidecarCommand implements Callable<Integer> {
       description = "The team that answers for it.")
   String owner;
 
-  @ArgGroup(exclusive = false, heading = "Reverse proxy for reads and exports:%n")
+  @ArgGroup(exclusive = false, heading = "Reverse proxy:%n")
   @Nullable Proxy proxy;
 
   @Option(
@@ -125,6 +125,16 @@ public final class SidecarCommand implements Callable<Integer> {
             "The paths on which a POST only reads (default: those that end in /_search or /search).")
     Pattern searches = Pattern.compile(".*/_?search/?");
 
+    /**
+     * Lets the proxy front a whole API. It is off because any caller with a current ticket can then
+     * reach the service's writes. Turn it on once the service checks who writes, and under which
+     * tickets. See journal/sidecar-speed.md.
+     */
+    @Option(
+        names = "--pass-writes",
+        description = "Also pass on writes, under the tickets in their Fenceline-Tickets header.")
+    boolean passesWrites;
+
     @ArgGroup(exclusive = false)
     @Nullable Tls tls;
   }
@@ -181,10 +191,8 @@ public final class SidecarCommand implements Callable<Integer> {
                 users,
                 allowsSelfReported,
                 new FileExports(guard, exportDirectory, Handles.IDLE_TIMEOUT));
-        var relay =
-            proxy == null ? null : new GuardingProxy(guard, proxy.servicePort, proxy.searches);
         var apiServer = apiPort == null ? null : ExportServer.onLoopback(guard, apiPort, api);
-        var proxyServer = proxy == null || relay == null ? null : serve(guard, proxy, relay)) {
+        var proxyServer = proxy == null ? null : serve(guard, proxy)) {
       CountDownLatch stop = stopOnSignal(closed);
       announce("local API", apiServer);
       announce("proxy", proxyServer);
@@ -197,8 +205,8 @@ public final class SidecarCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static ExportServer serve(Guard guard, Proxy proxy, GuardingProxy relay)
-      throws IOException {
+  private static ExportServer serve(Guard guard, Proxy proxy) throws IOException {
+    var relay = new GuardingProxy(guard, proxy.servicePort, proxy.searches, proxy.passesWrites);
     Tls tls = proxy.tls;
     if (tls == null) {
       return ExportServer.onLoopback(guard, proxy.port, relay);

@@ -16,21 +16,24 @@ import io.fenceline.data.Tickets;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.KnownBug;
+import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.SlowReader;
 import io.fenceline.testkit.TestCluster;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -40,6 +43,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -55,6 +59,7 @@ class ProxyIT {
   private static final HttpClient HTTP = HttpClient.newHttpClient();
   private static final int DOWNLOAD_BYTES = 50_000_000;
   private static final int PROXIED_BYTES = 1 << 20;
+  private static final int STUCK_BYTES = 12_000;
 
   /** Linux's buffers for nginx's two sockets are all that it may hold. */
   private static final int SOCKET_BUFFER_BYTES = 12_000_000;
@@ -64,6 +69,7 @@ class ProxyIT {
   private static HttpServer service;
   private static Child sidecar;
   private static int port;
+  private static Path hostDirectory;
 
   // What the service answers next.
   private static volatile String label = "";
@@ -80,16 +86,24 @@ class ProxyIT {
     service.createContext("/script", exchange -> script.handle(exchange));
     service.start();
     port = FreePorts.one();
-    sidecar =
+    hostDirectory = cluster.addHost("host").directory();
+    sidecar = startSidecar("records", service.getAddress().getPort(), port, "--kind=service");
+  }
+
+  private static Child startSidecar(String name, int servicePort, int own, String option)
+      throws Exception {
+    Child child =
         Child.java(
-            directory.resolve("sidecar.log"),
+            directory.resolve(name + ".log"),
             SidecarCommand.class.getName(),
-            "--host-dir=" + cluster.addHost("host").directory(),
-            "--name=records",
+            "--host-dir=" + hostDirectory,
+            "--name=" + name,
             "--owner=tests",
-            "--service-port=" + service.getAddress().getPort(),
-            "--port=" + port);
-    sidecar.awaitOutput("holds a lease");
+            "--service-port=" + servicePort,
+            "--port=" + own,
+            option);
+    child.awaitOutput("holds a lease");
+    return child;
   }
 
   @AfterAll
@@ -112,6 +126,96 @@ class ProxyIT {
     cluster.revoke("ann", "labs");
     assertThat(send(port, "HEAD", "/Patient/1", "").statusCode()).isEqualTo(403);
     assertThat(send(port, "POST", "/Patient/_search", "name=ann").statusCode()).isEqualTo(403);
+  }
+
+  @Test
+  void aWriteReachesTheServiceOnceAndOnlyUnderCurrentTickets() throws Exception {
+    String ticket = cluster.grant("writer", "labs").toString();
+    String gone = cluster.grant("gone", "labs").toString();
+    cluster.revoke("gone", "labs");
+    List<String> stored = new CopyOnWriteArrayList<>();
+    script =
+        exchange -> {
+          String text = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          String named = exchange.getRequestHeaders().getFirst(Tickets.HEADER);
+          stored.add(text);
+          if (text.equals("crash")) {
+            throw new IOException("the server drops the connection");
+          }
+          try (exchange) {
+            begin(
+                exchange, 201, text.equals("of another") ? gone : named, "secret".getBytes(UTF_8));
+          }
+        };
+    int own = FreePorts.one();
+    try (Child _ = startSidecar("writes", service.getAddress().getPort(), own, "--pass-writes")) {
+      assertThat(put(own, ticket, "first")).isEqualTo("201 secret");
+      assertThat(put(own, ticket, "crash")).startsWith("502").contains("outcome-unknown");
+      assertThat(put(own, ticket, "of another")).startsWith("201").doesNotContain("secret");
+      assertThat(put(own, ticket + "," + gone, "revoked")).startsWith("403");
+      assertThat(put(own, "none", "unnamed")).startsWith("400");
+      assertThat(send(own, "DELETE", "/script", "").statusCode()).isEqualTo(400);
+    }
+    assertThat(stored).containsExactly("first", "crash", "of another");
+  }
+
+  private static String put(int to, String tickets, String text) throws Exception {
+    var asked =
+        HttpRequest.newBuilder(request(to, "PUT", "/script", text), (name, value) -> true)
+            .header(Tickets.HEADER, tickets);
+    var response = HTTP.send(asked.build(), HttpResponse.BodyHandlers.ofString());
+    return response.statusCode() + " " + response.body();
+  }
+
+  /**
+   * The service is a bare socket, so that each answer comes in one piece and takes the quick path.
+   */
+  @Test
+  void whatIsStuckOnItsWayToAReaderOrToTheServiceIsDroppedByTheReceipt() throws Exception {
+    int own = FreePorts.one();
+    var loopback = InetAddress.getLoopbackAddress();
+    try (var bare = new ServerSocket();
+        var reader = new Socket()) {
+      bare.setReceiveBufferSize(1);
+      bare.bind(new InetSocketAddress(loopback, 0));
+      try (Child proxy = startSidecar("stuck", bare.getLocalPort(), own, "--pass-writes")) {
+        reader.setReceiveBufferSize(1);
+        reader.connect(new InetSocketAddress(loopback, own));
+        String head =
+            "HTTP/1.1 200 OK\r\nconnection: close\r\nfenceline-tickets: %s\r\ncontent-length: %d\r\n\r\n";
+        for (String text : List.of("!", "x".repeat(STUCK_BYTES))) {
+          reader.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+          try (Socket link = bare.accept()) {
+            new BufferedReader(new InputStreamReader(link.getInputStream(), UTF_8)).readLine();
+            link.getOutputStream()
+                .write(
+                    (head.formatted(cluster.grant("stuck", "read"), text.length()) + text)
+                        .getBytes(UTF_8));
+          }
+          proxy.await("the answer", () -> reader.getInputStream().available() > 0);
+          if (text.equals("!")) {
+            assertThat(reader.getInputStream().read(new byte[1_000])).isPositive();
+          }
+        }
+        assertCutByTheRevoke(reader, "read");
+
+        String ticket = cluster.grant("stuck", "write").toString();
+        var write = Threads.submit(() -> put(own, ticket, "x".repeat(STUCK_BYTES)));
+        try (Socket link = bare.accept()) {
+          proxy.await("the write", () -> link.getInputStream().available() > 0);
+          assertCutByTheRevoke(link, "write");
+        }
+        assertThat(write.get()).startsWith("502");
+      }
+    }
+  }
+
+  private static void assertCutByTheRevoke(Socket stalled, String scope) throws IOException {
+    cluster.revoke("stuck", scope);
+    int held = stalled.getInputStream().available();
+    var late = new Counter();
+    assertThatIOException().isThrownBy(() -> stalled.getInputStream().transferTo(late));
+    assertThat(late.bytes).isLessThanOrEqualTo(held).isLessThan(STUCK_BYTES);
   }
 
   @Test
@@ -320,8 +424,7 @@ class ProxyIT {
   @Test
   void aContentCodingDoesNotShowThatABodyIsWhole() {
     for (String coding : List.of("gzip", "Identity")) {
-      var headers =
-          HttpHeaders.of(Map.of("content-encoding", List.of(coding)), (name, value) -> true);
+      var headers = Map.of("content-encoding", coding).entrySet();
       assertThat(GuardingProxy.marksItsEnd(headers)).as(coding).isFalse();
     }
   }

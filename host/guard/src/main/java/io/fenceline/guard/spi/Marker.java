@@ -1,5 +1,6 @@
 package io.fenceline.guard.spi;
 
+import io.fenceline.guard.internal.linux.Descriptor;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
@@ -58,6 +59,16 @@ public record Marker(long pid, int descriptor, long inode) {
 
   private boolean isAt(Path link) throws IOException {
     return (long) Files.getAttribute(link, "unix:ino") == inode;
+  }
+
+  /** Opens it, once it is known to be that very pipe, since opening a file can have effects. */
+  Descriptor openPipe(Descriptor.Access access) throws IOException {
+    try (Descriptor found = Descriptor.open(path(), Descriptor.Access.NONE)) {
+      if (!Files.readSymbolicLink(found.path()).toString().equals("pipe:[" + inode + "]")) {
+        throw new IOException("descriptor " + descriptor + " is not that pipe");
+      }
+      return found.reopen(access);
+    }
   }
 
   public Path path() {

@@ -4,12 +4,14 @@ import io.fenceline.base.Libc;
 
 /** The system calls that Java does not offer. */
 public enum Linux {
+  READ(0, 63),
   WRITE(1, 64),
   CLOSE(3, 57),
   LSEEK(8, 62),
   MMAP(9, 222),
   MUNMAP(11, 215),
   IOCTL(16, 29),
+  SCHED_YIELD(24, 124),
   SOCKET(41, 198),
   CONNECT(42, 203),
   SENDMSG(46, 211),

@@ -1,0 +1,122 @@
+// Package fenceline writes to local files under Fenceline's deadline, through a sidecar on the same
+// machine. The process must run as the sidecar's user and in its PID namespace, and not as PID 1.
+package fenceline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"syscall"
+)
+
+var (
+	// ErrRevoked means that a ticket is revoked. Drop the work.
+	ErrRevoked = errors.New("fenceline: revoked")
+	// ErrLeaseExpired means that the sidecar has no lease, or is gone. Keep the work, and try again.
+	ErrLeaseExpired = errors.New("fenceline: lease expired")
+	// ErrHeld means that a grant is on hold. It is a kind of ErrLeaseExpired, but other work can go on.
+	ErrHeld = fmt.Errorf("%w: on hold", ErrLeaseExpired)
+)
+
+const ticketLength = 36
+
+// Sidecar is a sidecar's local API. Goroutines may share one.
+type Sidecar struct {
+	port  int
+	mutex sync.Mutex
+	idle  []*session
+}
+
+// New returns the sidecar with that --api-port. It connects when it is first used.
+func New(port int) *Sidecar {
+	return &Sidecar{port: port}
+}
+
+// Write writes data to a regular file while all of the tickets are current. A call that is refused
+// has written nothing. If the process freezes in the write and a ticket is revoked, it is killed, so
+// keep each call's data to what the disk takes in a second.
+func (s *Sidecar) Write(ctx context.Context, file *os.File, data []byte, tickets ...string) (int, error) {
+	if err := check(file, tickets); err != nil {
+		return 0, err
+	}
+	own, err := s.begin(ctx, tickets)
+	if err != nil {
+		return 0, err
+	}
+	defer s.giveBack(own)
+	defer own.end()
+	return file.Write(data)
+}
+
+// Close lets go of the sidecar. Call it once no Write is under way.
+func (s *Sidecar) Close() {
+	for own := s.take(); own != nil; own = s.take() {
+		own.close()
+	}
+}
+
+func check(file *os.File, tickets []string) error {
+	if len(tickets) == 0 {
+		return errors.New("fenceline: a write needs at least one ticket")
+	}
+	for _, ticket := range tickets {
+		if len(ticket) != ticketLength || strings.ContainsAny(ticket, ",\n") {
+			return fmt.Errorf("fenceline: %q is not a ticket", ticket)
+		}
+	}
+	var status syscall.Stat_t
+	if err := syscall.Fstat(int(file.Fd()), &status); err != nil {
+		return err
+	}
+	if status.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return errors.New("fenceline: not a regular file: a pipe or socket would pass the data on later")
+	}
+	return nil
+}
+
+// begin passes over the sessions that a sidecar's restart has ended.
+func (s *Sidecar) begin(ctx context.Context, tickets []string) (own *session, err error) {
+	for isNew := false; !isNew; {
+		if err = ctx.Err(); err != nil {
+			break
+		}
+		own = s.take()
+		if isNew = own == nil; isNew {
+			if own, err = openSession(ctx, s.port); err != nil {
+				break
+			}
+		}
+		if err = own.begin(ctx, tickets); err == nil {
+			return own, nil
+		}
+		s.giveBack(own)
+		if !own.isBroken {
+			break
+		}
+	}
+	return nil, err
+}
+
+func (s *Sidecar) take() *session {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.idle) == 0 {
+		return nil
+	}
+	last := s.idle[len(s.idle)-1]
+	s.idle = s.idle[:len(s.idle)-1]
+	return last
+}
+
+func (s *Sidecar) giveBack(own *session) {
+	if own.isBroken {
+		own.close()
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.idle = append(s.idle, own)
+}

@@ -1,0 +1,3 @@
+module fenceline.io/go
+
+go 1.19

@@ -1,0 +1,42 @@
+// Writer is the worker of SessionsIT, and measures guarded writes.
+//
+// It takes the sidecar's port and a file. Each line of its input has a count and some tickets, under
+// which it appends so many records of 1 kB, each under the next ticket in turn.
+package main
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	fenceline "fenceline.io/go"
+)
+
+func main() {
+	port, _ := strconv.Atoi(os.Args[1])
+	sidecar := fenceline.New(port)
+	defer sidecar.Close()
+	file, err := os.OpenFile(os.Args[2], os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		log.Fatal(err)
+	}
+	record := make([]byte, 1000)
+	lines := bufio.NewScanner(os.Stdin)
+	lines.Buffer(nil, 1<<24)
+	for lines.Scan() {
+		words := strings.Fields(lines.Text())
+		count, _ := strconv.Atoi(words[0])
+		tickets, start, done := words[1:], time.Now(), 0
+		for err = nil; err == nil && done < count; {
+			if _, err = sidecar.Write(context.Background(), file, record, tickets[done%len(tickets)]); err == nil {
+				done++
+			}
+		}
+		fmt.Printf("%d written, %.0f a second, %v\n", done, float64(done)/time.Since(start).Seconds(), err)
+	}
+}

@@ -1,0 +1,20 @@
+package io.fenceline.export;
+
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A handler that first waits for a {@link Service}, with no thread of its own. It is the sidecar's,
+ * and no part of the stable API.
+ */
+public interface Relay extends ExportServer.Handler {
+  /**
+   * How a request is to be answered.
+   *
+   * @param isQuick it only fails or sends a whole response, and so may run on the event loop
+   */
+  record Reply(ExportServer.Handler handler, boolean isQuick) {}
+
+  /** Runs on the event loop. Null leaves the request to {@link #handle}. */
+  @Nullable CompletionStage<Reply> prepare(Request request);
+}

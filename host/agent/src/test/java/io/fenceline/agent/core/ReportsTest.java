@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.shm.SlotLayout;
 import io.fenceline.guard.internal.shm.TableLayout;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
@@ -508,5 +509,19 @@ class ReportsTest extends OnMemoryHost {
       assertThat(component.receipt(log.revoke(2))).isEqualTo(PENDING);
       assertThat(component.begin(3)).isNotNull();
     }
+  }
+
+  @Test
+  @KnownBug(name = "agent-stop-holds-receipts", failsWith = "the receipt of a grant with no work")
+  void agentThatStopsBesideWorkOnVeryManyGrantsHoldsNoOtherGrantsReceipt() throws Exception {
+    for (int first = 1; first < 90_000; first += 15_000) {
+      var _ = enrolled().begin(IntStream.range(first, first + 15_000));
+    }
+    agent.stop(() -> false);
+    run(6_000);
+    assertThat(agent.hasStopped()).isTrue();
+    assertThat(components.getFirst().receipt(log.revoke(0)))
+        .as("the receipt of a grant with no work")
+        .isNotEqualTo(PENDING);
   }
 }

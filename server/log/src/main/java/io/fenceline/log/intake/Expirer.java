@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has grants revoked as their ends come. An end has come once the cluster's time is surely past it:
@@ -30,6 +31,10 @@ public final class Expirer {
   private int inFlight;
   private long proposedNanos;
   private long proposedThroughMicros;
+  private @Nullable Long steppedNanos;
+
+  /** Hosts get as long to renew, ahead of the mass's receipts, as their renewals were void. */
+  private long calmNanos;
 
   /** Takes what proposes an entry, and then runs the task once it is applied or abandoned. */
   public Expirer(
@@ -53,6 +58,10 @@ public final class Expirer {
     long overdueMicros = now.likelyMicros() - OVERDUE_MICROS;
     boolean overdue = ends.fedBeforeMicros() < overdueMicros;
     boolean unfed = ends.fedBeforeMicros() <= now.passedMicros();
+    long passedNanos =
+        steppedNanos == null ? 0 : Math.min(nowNanos - steppedNanos, 2 * SPACING_NANOS);
+    steppedNanos = nowNanos;
+    calmNanos = Math.max(0, calmNanos + (overdue ? passedNanos : -passedNanos));
     boolean needed =
         inFlight == 0
             || (unfed && nowNanos - proposedNanos >= SPACING_NANOS)
@@ -65,7 +74,7 @@ public final class Expirer {
           Expiry.newBuilder()
               .setPassedMicros(now.passedMicros())
               .setJumpMicros(now.jumpMicros())
-              .setGently(gently),
+              .setGently(gently || calmNanos > 0),
           () -> inFlight--);
     }
     if (!overdue) {

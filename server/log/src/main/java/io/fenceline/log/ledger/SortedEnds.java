@@ -73,6 +73,12 @@ final class SortedEnds {
     List<End> found = new ArrayList<>();
     for (List<End> list :
         lists.tailMap(Objects.requireNonNullElse(lists.floorKey(from), from)).values()) {
+      if (found.size() + list.size() <= most
+          && !list.getFirst().isBefore(from)
+          && list.getLast().isBefore(below)) {
+        found.addAll(list);
+        continue;
+      }
       for (End end : list) {
         if (found.size() == most || !end.isBefore(below)) {
           return found;

@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceline.api.ClusterFiles;
 import io.fenceline.api.ServerConfig;
 import io.fenceline.client.FencelineClient;
@@ -37,7 +38,12 @@ record Nodes(ClusterFiles files, FencelineClient client) {
   }
 
   String leader() {
-    return requireNonNull(await(client.status()).leader(), "there is no leader");
+    String leader = await(client.status()).leader();
+    for (int tries = 0; leader == null && tries < 300; tries++) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(200));
+      leader = await(client.status()).leader();
+    }
+    return requireNonNull(leader, "there is no leader");
   }
 
   String follower() throws IOException {

@@ -25,6 +25,8 @@ public final class Expirer {
 
   private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long HARMLESS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final EndDates ends;
   private final Supplier<EndTime> time;
   private final BiConsumer<Expiry.Builder, Runnable> propose;
@@ -33,7 +35,7 @@ public final class Expirer {
   private long proposedThroughMicros;
   private @Nullable Long steppedNanos;
 
-  /** Hosts get as long to renew, ahead of the mass's receipts, as their renewals were void. */
+  /** Hosts get twice as long as their renewals were void to renew ahead of the mass's receipts. */
   private long calmNanos;
 
   /** Takes what proposes an entry, and then runs the task once it is applied or abandoned. */
@@ -61,7 +63,7 @@ public final class Expirer {
     long passedNanos =
         steppedNanos == null ? 0 : Math.min(nowNanos - steppedNanos, 2 * SPACING_NANOS);
     steppedNanos = nowNanos;
-    calmNanos = Math.max(0, calmNanos + (overdue ? passedNanos : -passedNanos));
+    calmNanos = Math.max(0, calmNanos + (overdue ? 2 * passedNanos : -passedNanos));
     boolean needed =
         inFlight == 0
             || (unfed && nowNanos - proposedNanos >= SPACING_NANOS)
@@ -74,7 +76,7 @@ public final class Expirer {
           Expiry.newBuilder()
               .setPassedMicros(now.passedMicros())
               .setJumpMicros(now.jumpMicros())
-              .setGently(gently || calmNanos > 0),
+              .setGently(gently || calmNanos > HARMLESS_NANOS),
           () -> inFlight--);
     }
     if (!overdue) {

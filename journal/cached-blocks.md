@@ -37,4 +37,7 @@ Release 0.4.0 and 04b815a2 ran in turn on 32 cores. The changes were not timed o
 | Revokes in batches, among 10 million grants | 240 | 263 |
 | Single revokes | 90, 96 | 106, 102 |
 
+A profile of the national peak's mix then showed that each grant with an end date was a request of its own, since a line had no place for its
+key. Those took nearly half of the API's time, for a quarter of its calls. They are now lines, once a node's header shows that it takes them.
+
 Beyond the cache's size, a read still costs twice what it did in 0.4.0.

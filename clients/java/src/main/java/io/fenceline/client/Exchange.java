@@ -90,6 +90,12 @@ record Exchange(
     return asLine(words, weight);
   }
 
+  /** As {@link #once}, for a grant that goes as a line to any node that takes it. */
+  Exchange asGrantOnce() {
+    String key = UUID.randomUUID().toString();
+    return withKey(key).asLine(ApiProtocol.CALL_GRANT_ONCE + " " + key);
+  }
+
   Exchange asLine(String words, int lineWeight) {
     boolean fits = body.length() <= ApiProtocol.MAX_SMALL_BODY_BYTES;
     return fits ? new Exchange(method, uri, headers, body, lineWeight, words) : this;

@@ -331,7 +331,7 @@ public final class FencelineClient implements AutoCloseable {
   public CompletableFuture<GrantState> grantState(Grant grant) {
     Exchange request = Exchange.post("/v1/grants", Bodies.of(grant));
     return quick(
-        query(movesEnd(grant) ? request.once() : request.asLine("grant"), GrantState.class));
+        query(movesEnd(grant) ? request.asGrantOnce() : request.asLine("grant"), GrantState.class));
   }
 
   /** Any other grant names its epoch, and so does no harm however late a copy of it comes. */

@@ -54,6 +54,9 @@ final class HttpNodeConnection implements NodeConnection {
   private @Nullable CallStream stream;
   private String streamToken = "";
 
+  /** An older node would end its stream at such a line. */
+  private boolean takesGrantOnce;
+
   private HttpNodeConnection(
       Connector connector, Address address, HttpClientConnection first, Listener listener) {
     this.loop = connector.loop();
@@ -95,7 +98,8 @@ final class HttpNodeConnection implements NodeConnection {
 
   @Override
   public Future<Void> send(Exchange exchange, Runnable begun, Consumer<byte[]> reader) {
-    if (exchange.line() != null) {
+    String line = exchange.line();
+    if (line != null && (takesGrantOnce || !line.startsWith(ApiProtocol.CALL_GRANT_ONCE))) {
       return openStream().send(exchange, begun, reader);
     }
     return request(pool.pick(), exchange)
@@ -145,6 +149,8 @@ final class HttpNodeConnection implements NodeConnection {
   }
 
   private HttpClientResponse heard(HttpClientResponse response) {
+    String more = response.getHeader(ApiProtocol.MORE_CALLS);
+    takesGrantOnce = more != null && more.contains(ApiProtocol.CALL_GRANT_ONCE);
     listener.heard();
     listener.leads("true".equals(response.getHeader(ApiProtocol.LEADS)));
     return response;

@@ -35,6 +35,12 @@ public final class ApiProtocol {
   /** The call that carries a group of single revokes. */
   public static final String CALL_REVOKES = "revokes";
 
+  /** The call that carries a grant with its idempotency key. */
+  public static final String CALL_GRANT_ONCE = "grant-once";
+
+  /** On every reply: the calls that the node's streams take beyond those of release 0.4.0. */
+  public static final String MORE_CALLS = "fenceline-more-calls";
+
   /** The header, and its value, with which a call stream asks for groups' minimal replies. */
   public static final String PREFER = "prefer";
 

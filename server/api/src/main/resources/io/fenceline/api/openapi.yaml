@@ -124,6 +124,8 @@ paths:
         The request may stay open. Each line is `N revoke KEY JSON`, `N grant JSON` or `N lookup JSON`:
         a number of the caller's choice, and the idempotency key and body of `/v1/revokes`, `/v1/grants`
         or `/v1/lookups`. Each call needs its own role, and is admitted and answered by itself.
+        `N grant-once KEY JSON` is a grant with an idempotency key. A node that takes it names it in the
+        header `fenceline-more-calls` of every reply.
 
         A reply line is `N KIND JSON`. `accepted` is a revoke's acceptance. `done` has the operation's
         reply and `problem` its refusal; either ends the call. Ignore other kinds.

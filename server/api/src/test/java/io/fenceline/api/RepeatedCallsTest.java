@@ -72,6 +72,10 @@ class RepeatedCallsTest extends OnThreeNodes {
     assertThat(Instant.parse(late.path("ends").asText())).isEqualTo(later);
     assertThat(late.path("ticket").asText()).isEqualTo(ticket);
 
+    assertThat(http.post("/v1/calls", "1 grant-once a " + shorten + "\n").raw().body())
+        .startsWith("1 done ")
+        .contains(ticket, late.path("ends").asText());
+
     // The same key with another request is another call.
     keyed("POST", "/v1/grants", shorten, "b");
     keyed("POST", "/v1/grants/batch", extend, "b");

@@ -121,6 +121,9 @@ final class Events {
 
   /** What covers all of a seal's revokes. Of two fences of one component, the later one counts. */
   static ExceptionSet exceptions(io.fenceline.protocol.pb.Seal seal) {
+    if (seal.getFencedCount() + seal.getExpiredTablesCount() == 0) {
+      return ExceptionSet.EMPTY;
+    }
     Map<Integer, Cause> fenced = new HashMap<>();
     seal.getFencedList().stream()
         .filter(f -> f.getAfter() < seal.getFirst())

@@ -27,6 +27,8 @@ public final class StreamEndpoint {
             groups,
             "grant",
             at.apply("/v1/grants"),
+            ApiProtocol.CALL_GRANT_ONCE,
+            at.apply("/v1/grants"),
             "lookup",
             at.apply("/v1/lookups"));
     this.access = access;
@@ -44,7 +46,7 @@ public final class StreamEndpoint {
   Endpoint named(String word) {
     Endpoint endpoint = byWord.get(word);
     if (endpoint == null) {
-      throw new IllegalArgumentException("a call is revoke, revokes, grant or lookup");
+      throw new IllegalArgumentException("a call is revoke, revokes, grant, grant-once or lookup");
     }
     return endpoint;
   }

@@ -93,7 +93,8 @@ final class StreamSession {
     long number = line.number();
     String word = line.word();
     Endpoint endpoint = endpoints.named(word);
-    String key = word.equals(StreamEndpoint.REVOKE) ? line.word() : null;
+    boolean keyed = word.equals(StreamEndpoint.REVOKE) || word.equals(ApiProtocol.CALL_GRANT_ONCE);
+    String key = keyed ? line.word() : null;
     open++;
     endpoints
         .run(opening, endpoint, new Streamed(number, endpoint.path(), key, line.rest()))

@@ -62,7 +62,6 @@ spec:
           ports:
             - { name: peers, containerPort: 7401 }
             - { name: agents, containerPort: 7402 }
-            - { name: knocks, containerPort: 7402, protocol: UDP }
             - { name: api, containerPort: 7403 }
           startupProbe:
             httpGet: { scheme: HTTPS, port: api, path: /healthz }

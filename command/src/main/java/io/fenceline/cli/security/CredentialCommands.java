@@ -53,6 +53,12 @@ public final class CredentialCommands {
     @Nullable String feeder;
 
     @Option(
+        names = "--site",
+        paramLabel = "NAME",
+        description = "Where it stands. The log nodes and feeders of that site then feed it.")
+    String site = "";
+
+    @Option(
         names = "--shared",
         paramLabel = "DIR",
         description = "Where, on a tmpfs, its guards find the agent. Default: ${DEFAULT-VALUE}.")
@@ -74,7 +80,7 @@ public final class CredentialCommands {
       if (feeder != null) {
         return issueFeeder(files, feeder);
       }
-      AgentConfig config = AgentConfig.of(files, host, shared);
+      AgentConfig config = AgentConfig.of(files, host, shared, site);
       Duration lasts = requireNonNullElse(lifetime, Authority.HOST_LIFETIME);
       Described issued = new Described(files.issueHost(host, lasts), files.hostDirectory(host));
       config.write(AgentConfig.fileOf(files, host));
@@ -94,7 +100,7 @@ public final class CredentialCommands {
         throw new IllegalArgumentException("--shared is for a host: a feeder has no guards");
       }
       Duration lasts = requireNonNullElse(lifetime, Authority.NODE_LIFETIME);
-      FeederConfig config = FeederConfig.of(files, host, listen);
+      FeederConfig config = FeederConfig.of(files, host, listen).withSite(site);
       Described issued = new Described(files.issueFeeder(host, lasts), files.feederDirectory(host));
       config.write(FeederConfig.fileOf(files, host));
       print(

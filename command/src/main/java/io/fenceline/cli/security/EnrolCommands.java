@@ -1,5 +1,6 @@
 package io.fenceline.cli.security;
 
+import io.fenceline.protocol.Identity;
 import static io.fenceline.client.FencelineClient.await;
 
 import com.google.protobuf.ByteString;
@@ -112,6 +113,12 @@ final class EnrolCommands {
     Path shared = Path.of(AgentConfig.USUAL_DIRECTORY);
 
     @Option(
+        names = "--site",
+        paramLabel = "NAME",
+        description = "Where it stands. The log nodes of that site then feed it.")
+    String site = "";
+
+    @Option(
         names = "--feeders",
         split = ",",
         paramLabel = "HOST:PORT",
@@ -122,6 +129,7 @@ final class EnrolCommands {
     protected Exit run() throws IOException {
       JoinFile join = read();
       feeders.forEach(Addresses::parse);
+      Identity.checkSite(site);
       if (Files.exists(out.resolve(Credential.CERTIFICATE_FILE))) {
         throw new FileAlreadyExistsException(out.toString(), null, "it holds a credential already");
       }
@@ -143,7 +151,7 @@ final class EnrolCommands {
           Credential.of(root, HostCertificates.readChain(chain), keys.getPrivate());
       credential.save(out);
       Path config = out.resolve("agent.json");
-      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, feeders, "").write(config);
+      new AgentConfig(shared, enrolment.logs(), out, Pace.DEFAULT, feeders, site).write(config);
       Files.delete(pending);
       print(
           Map.of("id", credential.id(), "name", credential.name(), "config", config.toString()),

@@ -1,91 +1,162 @@
 package io.fenceline.protocol;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollDatagramChannel;
-import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
+import static java.util.Objects.requireNonNull;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
-
+import io.netty.buffer.Unpooled;
+import java.util.Collections;
+import io.netty.channel.Channel;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ChannelFutureListener;
+import com.google.common.collect.Iterables;
+import java.util.concurrent.Future;
 /**
- * Asks a log node whether it would take one more host now, for far less than a handshake costs it.
- * A knock is a datagram to the node's port for agents, and the node says yes by sending it back.
+ * A queue at a log node for hosts whose feeders have failed. A handshake costs a node about twenty
+ * times as much as a bare connection, and a whole fleet's would cause an election. So such a host
+ * first connects to the node's port for agents without TLS, and sends a <em>knock</em>. The node
+ * sends it back once it has a leader and room for one more handshake.
  *
  * <p>It is only advice. A forged answer causes one attempt to connect, and without any answer a
  * host still dials the log after a random wait.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A datagram that fails is one that was lost.
+@SuppressWarnings("FutureReturnValueIgnored") // A knock that fails is one that gets no answer.
 public final class Knocks {
-  private static final long KNOCK = 0x464c_4b4e_4f43_4b31L;
-  private static final long PATIENCE_MILLIS = 500;
+  /** No TLS record begins with this. */
+  private static final byte KNOCK = 'K';
 
-  private Knocks() {}
+  private static final long PATIENCE_MILLIS = 10_000;
 
-  /** Runs the action on that loop if the node says yes. Any failure counts as no. */
-  public static void send(EventLoop loop, InetSocketAddress node, Runnable ifWelcome) {
-    ChannelFuture connected =
-        sockets(
-                loop,
-                (socket, unused) -> {
-                  socket.close();
-                  ifWelcome.run();
-                })
-            .connect(node);
-    Channel socket = connected.channel();
-    connected.addListener(done -> {
-      if (connected.isSuccess()) {
-        socket.writeAndFlush(Unpooled.copyLong(KNOCK));
-      }
-    });
-    loop.schedule(
-        () -> {
-          socket.close();
-        },
-        PATIENCE_MILLIS,
-        TimeUnit.MILLISECONDS);
+  /** TCP's own retries would come too late for a lease. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 500;
+
+  private static final int MOST_WAITING = 20_000;
+
+  private final ChannelHandler otherwise;
+  private final Set<Channel> waiting = Collections.synchronizedSet(new LinkedHashSet<>());
+  private final AtomicInteger outside = new AtomicInteger();
+
+  /** Takes what sets up a connection that is no knock. */
+  public Knocks(ChannelHandler otherwise) {
+    this.otherwise = otherwise;
   }
 
-  /**
-   * Answers at that address until the threads end. One of them asks the supplier about each knock.
-   */
-  public static ChannelFuture answer(
-      EventLoopGroup threads, InetSocketAddress address, BooleanSupplier welcomes) {
-    return sockets(
-            threads,
-            (socket, sender) -> {
-              if (welcomes.getAsBoolean()) {
-                socket.writeAndFlush(new DatagramPacket(Unpooled.copyLong(KNOCK), sender));
-              }
-            })
-        .bind(address);
-  }
-
-  private static Bootstrap sockets(
-      EventLoopGroup threads, BiConsumer<Channel, InetSocketAddress> onKnock) {
-    return new Bootstrap()
-        .group(threads)
-        .channel(EpollDatagramChannel.class)
-        .resolver(Lookups.SYSTEM)
+  /** Runs the action on that loop if the node says yes. Close the result to give up the place. */
+  public static Channel send(EventLoop loop, InetSocketAddress node, Runnable ifWelcome) {
+    return AgentLink.client(loop)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(
-            new SimpleChannelInboundHandler<DatagramPacket>() {
+            new SimpleChannelInboundHandler<ByteBuf>() {
               @Override
-              protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-                if (packet.content().readableBytes() == Long.BYTES
-                    && packet.content().readLong() == KNOCK) {
-                  onKnock.accept(context.channel(), packet.sender());
+              public void channelActive(ChannelHandlerContext context) {
+                context.writeAndFlush(knock());
+                closeLater(context);
+              }
+
+              @Override
+              protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
+                context.close();
+                if (answer.isReadable() && answer.readByte() == KNOCK) {
+                  ifWelcome.run();
                 }
               }
 
               @Override
-              public void exceptionCaught(ChannelHandlerContext context, Throwable unreachable) {}
-            });
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+              }
+            })
+        .connect(node)
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .channel();
+  }
+
+  /** The node's handler for each new connection. */
+  public ChannelHandler door() {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.pipeline().addLast(new Visitor());
+      }
+    };
+  }
+
+  /** Answers the oldest knock, and returns whether there was one. Any thread may call. */
+  public boolean welcomeNext() {
+    Channel next;
+    synchronized (waiting) {
+      next = Iterables.getFirst(waiting, null);
+      waiting.remove(next);
+    }
+    if (next != null) {
+      next.writeAndFlush(knock()).addListener(ChannelFutureListener.CLOSE);
+    }
+    return next != null;
+  }
+
+  private static ByteBuf knock() {
+    return Unpooled.wrappedBuffer(new byte[] {KNOCK});
+  }
+
+  private static Future<?> closeLater(ChannelHandlerContext context) {
+    return context
+        .executor()
+        .schedule(
+            () -> {
+              context.close();
+            },
+            PATIENCE_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  /** A connection until its first byte, and after that if it has knocked. */
+  private final class Visitor extends ChannelInboundHandlerAdapter {
+    private @Nullable Future<?> timeout;
+    private boolean knocked;
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+      timeout = closeLater(context);
+      if (outside.incrementAndGet() > MOST_WAITING) {
+        context.close();
+      }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf bytes = (ByteBuf) message;
+      if (knocked) {
+        bytes.release();
+        context.close();
+      } else if (bytes.readableBytes() == 1 && bytes.getByte(bytes.readerIndex()) == KNOCK) {
+        bytes.release();
+        knocked = true;
+        waiting.add(context.channel());
+      } else {
+        context.pipeline().addLast(otherwise).remove(this).fireChannelActive().fireChannelRead(bytes);
+      }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      requireNonNull(timeout).cancel(false);
+      outside.decrementAndGet();
+      waiting.remove(context.channel());
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
   }
 }

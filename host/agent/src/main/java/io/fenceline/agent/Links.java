@@ -58,6 +58,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private final Listener listener;
   private final Redial redial;
   private final @Nullable Link[] links;
+  private final @Nullable Channel[] knocks;
   private final int feeders;
   private Set<String> agreedWithdrawn = Set.of();
   private String lastFailure = "";
@@ -77,6 +78,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     this.listener = listener;
     this.loop = loop;
     links = new Link[addresses.size()];
+    knocks = new Channel[addresses.size()];
     redial =
         new Redial(
             addresses.size(), feeders.size(), fleetFeeders, this, RandomGenerator.getDefault());
@@ -119,7 +121,11 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
 
   @Override
   public void knock(int node) {
-    Knocks.send(
+    Channel earlier = knocks[node];
+    if (earlier != null && earlier.isOpen()) {
+      return;
+    }
+    knocks[node] = Knocks.send(
         loop,
         addresses.get(node),
         () -> {
@@ -127,6 +133,12 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
             redial.welcomed(node, System.nanoTime());
           }
         });
+  }
+
+  @Override
+  public void stopKnocking() {
+    Arrays.stream(knocks).forEach(Channels::hangUp);
+    Arrays.fill(knocks, null);
   }
 
   @Override
@@ -164,6 +176,7 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    stopKnocking();
     open().forEach(Link::end);
   }
 

@@ -50,14 +50,17 @@ final class Redial {
   /** Two heartbeats, and some slack. */
   private static final long FEEDER_STALLED_NANOS = 600 * MILLIS;
 
-  private static final long KNOCK_GAP_NANOS = 100 * MILLIS;
+  private static final long KNOCK_GAP_NANOS = 200 * MILLIS;
 
   /** Opens and closes connections. Either call may report {@link #ended} before it returns. */
   interface Dialler {
     void dial(int node);
 
-    /** May lead to {@link #welcomed}, but not before it returns. */
+    /** Queues at the node, unless it does already. May lead to {@link #welcomed} later. */
     void knock(int node);
+
+    /** Leaves every queue. */
+    void stopKnocking();
 
     void hangUp(int node);
   }
@@ -94,6 +97,7 @@ final class Redial {
   private boolean started;
   private int turn;
   private int knocks;
+  private boolean knocking;
   private int logAttemptsFirst;
   private long tendedNanos;
   private long gapFromNanos;
@@ -156,6 +160,7 @@ final class Redial {
   void welcomed(int node, long nowNanos) {
     if (needsLogNode(nowNanos) && isDue(node, nowNanos)) {
       unservedNanos = nowNanos;
+      stopKnocking();
       postponeFallback(nowNanos);
       hangUp(node);
       probes[node] = false;
@@ -173,9 +178,19 @@ final class Redial {
         fedNanos = sinceNanos[feeder];
       }
     }
-    if (needsLogNode(nowNanos) && nowNanos - knockedNanos >= KNOCK_GAP_NANOS) {
+    if (!needsLogNode(nowNanos)) {
+      stopKnocking();
+    } else if (nowNanos - knockedNanos >= KNOCK_GAP_NANOS) {
+      knocking = true;
       knockedNanos = nowNanos;
       dialler.knock(feeders + Math.floorMod(turn + knocks++, phases.length - feeders));
+    }
+  }
+
+  private void stopKnocking() {
+    if (knocking) {
+      knocking = false;
+      dialler.stopKnocking();
     }
   }
 

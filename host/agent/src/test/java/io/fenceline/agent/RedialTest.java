@@ -85,6 +85,11 @@ class RedialTest {
     }
 
     @Override
+    public void stopKnocking() {
+      knockedAt = -1;
+    }
+
+    @Override
     public void hangUp(int node) {
       answersAtMillis[node] = Long.MAX_VALUE;
       redial.ended(node);

@@ -59,10 +59,10 @@ final class AgentServer implements AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 2 << 20;
   private static final int MAX_CONNECTIONS = 20_000;
 
-  /** So it invites 400 hosts a second whose feeders have failed, and 40 at once. */
-  private static final long WELCOME_SPACING_NANOS = 2_500_000;
+  /** So each thread takes up to 500 hosts a second whose feeders have failed, and fewer if busy. */
+  private static final int WELCOMES_PER_THREAD = 25;
 
-  private static final long WELCOME_BURST_NANOS = 100_000_000;
+  private static final long WELCOME_MILLIS = 50;
 
   /** A link is not read while this many of its messages wait for the core. */
   private static final int MAX_WAITING = 16;
@@ -106,16 +106,16 @@ final class AgentServer implements AutoCloseable {
       String name = kind.name().toLowerCase(Locale.ROOT);
       messages.put(kind, meters.counter("fenceline.agent.messages", "kind", name));
     }
+    Knocks knocks =
+        new Knocks(
+            Framing.pipeline(
+                Tls.server(credential), FromAgent.getDefaultInstance(), MAX_MESSAGE_BYTES, Connection::new));
     ChannelFuture bound =
         AgentLink.server(threads)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 19, 1 << 20))
             .childHandler(
-                Framing.pipeline(
-                    Tls.server(credential),
-                    FromAgent.getDefaultInstance(),
-                    MAX_MESSAGE_BYTES,
-                    Connection::new))
+knocks.door())
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -124,25 +124,18 @@ final class AgentServer implements AutoCloseable {
           "cannot listen for agents on " + address + ": " + bound.cause().getMessage(),
           bound.cause());
     }
-    answerKnocks(address, canServe);
+    answerKnocks(knocks, canServe);
   }
 
-  private void answerKnocks(String address, BooleanSupplier canServe) throws IOException {
-    TokenBucket handshakes = new TokenBucket(WELCOME_BURST_NANOS, System.nanoTime());
-    BooleanSupplier welcomes =
+  private void answerKnocks(Knocks knocks, BooleanSupplier canServe) {
+    Runnable welcome =
         () -> {
-          long now = System.nanoTime();
-          boolean hasRoom = handshakes.isReady(now) && canServe.getAsBoolean();
-          if (hasRoom) {
-            handshakes.spend(WELCOME_SPACING_NANOS, now);
+          int room = canServe.getAsBoolean() ? WELCOMES_PER_THREAD * batches.size() : 0;
+          while (room > 0 && knocks.welcomeNext()) {
+            room--;
           }
-          return hasRoom;
         };
-    if (!Knocks.answer(threads, Addresses.resolve(address), welcomes)
-        .awaitUninterruptibly()
-        .isSuccess()) {
-      LOG.warn("UDP on {} is taken, so hosts whose feeders fail may find this node late", address);
-    }
+    var _ = threads.scheduleWithFixedDelay(welcome, WELCOME_MILLIS, WELCOME_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -22,7 +22,7 @@ class FeederCommandsIT extends OnSite {
   void hostsUseAFeederUntilItIsWithdrawnByName() throws Exception {
     site.run(2, "credential issue f1 --feeder nowhere");
     assertThat(Files.exists(site.file(".fenceline/feeders/f1"))).isFalse();
-    site.ok("credential issue f1 --lifetime 80d --feeder " + listen);
+    site.ok("credential issue f1 --site east --lifetime 80d --feeder " + listen);
     Child feeder =
         site.fenceline(
             "f1", "feeder --config .fenceline/feeders/f1/feeder.json --metrics " + metrics);
@@ -30,7 +30,7 @@ class FeederCommandsIT extends OnSite {
     site.addHost("issued");
     site.ok("credential invite joined");
     site.ok(
-        "credential join joined.join --out .fenceline/hosts/joined --shared %s --feeders %s"
+        "credential join joined.join --out .fenceline/hosts/joined --site east --shared %s --feeders %s"
             .formatted(site.shared("joined"), listen));
     site.startAgent("joined");
     Traffic traffic =
@@ -38,6 +38,7 @@ class FeederCommandsIT extends OnSite {
     Wait.until("two agents", Site.PATIENCE, () -> page().contains("fenceline_feeder_agents 2"));
     traffic.awaitProgress();
     assertThat(page()).contains("fenceline_feeder_in_touch 1");
+    assertThat(site.ok("status").findValuesAsText("site")).contains("east");
     assertThat(site.run(0, "status")).contains("issue this feeder a new credential");
 
     String id = site.ok("credential show f1 --feeder").get("id").asText();

@@ -221,6 +221,10 @@ public final class AgentCore {
 
   /** Parts count from any node: each connection carries a whole table from its first part on. */
   private void onTablePart(int node, TablePart part, long now) throws IOException, BadMessage {
+    // The hold or the revoke that took a lifted hold's place may be in a later part.
+    if (guards.mayHaveLeases(now) && TableFeed.liftsAHold(part, table)) {
+      throw new BadMessage("its table lifts a hold, and must wait for this host's leases to end", false);
+    }
     long before = table.position();
     if (TableFeed.apply(part, table)) {
       guards.scanBlind(before);

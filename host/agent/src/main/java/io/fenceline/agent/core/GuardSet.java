@@ -213,6 +213,12 @@ final class GuardSet {
     wakeAll(nowNanos);
   }
 
+  /** From this agent, or from the one before. */
+  boolean mayHaveLeases(long nowNanos) {
+    long askedNanos = Math.max(lease.askedNanos(), startNanos);
+    return !byId.isEmpty() && nowNanos - askedNanos < lease.terms().leaseNanos();
+  }
+
   /** Whether each member has been seen with nothing that could land, since the last recall. */
   boolean areDrained() {
     return byId.values().stream().allMatch(guard -> guard.isDrained(limits));

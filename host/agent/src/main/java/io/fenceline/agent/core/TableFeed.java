@@ -1,5 +1,11 @@
 package io.fenceline.agent.core;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import io.fenceline.base.CellValues;
+import java.util.function.IntPredicate;
+import com.google.common.primitives.ImmutableIntArray;
 import io.fenceline.agent.shm.TableWriter;
 import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.RunReader;
@@ -14,6 +20,8 @@ import java.util.List;
  * Writes what the log sends into the table. A message is checked whole before any of it is used.
  */
 final class TableFeed {
+  private record Lifts(ImmutableIntArray cells, int value) {}
+
   private TableFeed() {}
 
   /** Applies a feed that starts at or before the table's position; true if the position moved. */
@@ -44,9 +52,8 @@ final class TableFeed {
     raise(runs, table);
     for (int i = 0; i < part.getEpochsCount(); i++) {
       int epoch = part.getEpochs(i);
-      int number = part.getFirst() + i;
       if (epoch != 0) {
-        table.raise(part.getApps() ? TableLayout.appCell(number) : number, epoch);
+        table.raise(cellOf(part, i), epoch);
       }
     }
     if (!part.getLast() || part.getPosition() <= table.position()) {
@@ -56,16 +63,55 @@ final class TableFeed {
     return true;
   }
 
+  /**
+   * Packed cells have lost their order. Lifts go last, or a grant that passed from one hold to
+   * another would be free between the two writes.
+   */
   private static void raise(List<RunReader> runs, TableWriter table) throws IOException {
     if (runs.isEmpty()) {
       return;
     }
     int[] cells = new int[TableWriter.BATCH];
+    List<Lifts> lifts = new ArrayList<>();
     for (RunReader run : runs) {
+      boolean isLift = isLift(run.epoch());
       for (int count = run.read(cells); count > 0; count = run.read(cells)) {
-        table.raise(cells, count, run.epoch());
+        table.raise(cells, count, isLift ? CellValues.count(run.epoch()) : run.epoch());
+        if (isLift) {
+          lifts.add(new Lifts(ImmutableIntArray.copyOf(Arrays.copyOf(cells, count)), run.epoch()));
+        }
       }
     }
+    for (Lifts each : lifts) {
+      table.raise(each.cells().toArray(), each.cells().length(), each.value());
+    }
+  }
+
+  private static boolean isLift(int value) {
+    return CellValues.turns(value) > 0 && !CellValues.isHeld(value);
+  }
+
+  /** Whether the part ends a hold that the table has. */
+  static boolean liftsAHold(TablePart part, TableWriter table) throws BadMessage {
+    check(part);
+    IntPredicate isHeld = cell -> table.inUse(cell) && CellValues.isHeld(table.table().epoch(cell));
+    int[] cells = new int[TableWriter.BATCH];
+    for (RunReader run : unpack(part.getPacked(), part.getGrantCount(), part.getAppCount())) {
+      for (int count; isLift(run.epoch()) && (count = run.read(cells)) > 0; ) {
+        if (Arrays.stream(cells, 0, count).anyMatch(isHeld)) {
+          return true;
+        }
+      }
+    }
+    return IntStream.range(0, part.getEpochsCount())
+        .filter(i -> isLift(part.getEpochs(i)))
+        .map(i -> cellOf(part, i))
+        .anyMatch(isHeld);
+  }
+
+  private static int cellOf(TablePart part, int index) {
+    int number = part.getFirst() + index;
+    return part.getApps() ? TableLayout.appCell(number) : number;
   }
 
   private static List<RunReader> unpack(PackedCells packed, int grants, int apps)

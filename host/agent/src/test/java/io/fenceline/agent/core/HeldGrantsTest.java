@@ -1,5 +1,12 @@
 package io.fenceline.agent.core;
 
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.guard.internal.shm.TableLayout;
+import io.fenceline.protocol.CellPacker;
+import io.fenceline.base.CellValues;
+import io.fenceline.protocol.pb.TablePart;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.protocol.pb.ToAgent;
 import static io.fenceline.agent.FakeLog.Outcome.BLOCKED_AT_HOST;
 import static io.fenceline.agent.FakeLog.Outcome.PENDING;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -63,6 +70,55 @@ class HeldGrantsTest extends OnMemoryHost {
     assertThatThrownBy(() -> component.begin(4)).hasMessageEndingWith("on hold");
     assertThat(component.begin(2)).isNotNull();
     assertThat(component.begin(3)).isNotNull();
+  }
+
+  @Test
+  void aGrantThatPassesToItsAppsHoldIsNeverFreeWhileABlockIsWritten() throws Exception {
+    Component component = enrolled();
+    log.hold(1);
+    run(10);
+    int lifted = CellValues.freed(CellValues.held(0));
+    CellPacker block = new CellPacker();
+    block.add(1, lifted);
+    block.add(appCellOf(1), CellValues.held(lifted));
+    Feed feed =
+        Feed.newBuilder()
+            .setThrough(table.position() + 4)
+            .setGrantCount(GRANTS)
+            .setAppCount(table.table().apps())
+            .setPacked(block.pack())
+            .build();
+    // Stops the writer when it comes to the app.
+    memory.setBytes(TableLayout.offset(appCellOf(1)), new byte[Integer.BYTES]);
+
+    assertThatThrownBy(() -> TableFeed.apply(feed, table)).isInstanceOf(DamagedFileException.class);
+    assertThat(CellValues.isHeld(table.table().epoch(1))).isTrue();
+    assertThat(component.hasLease()).isTrue();
+  }
+
+  @Test
+  void partOfAWholeTableLiftsNoHoldWhileALeaseRuns() throws Exception {
+    Component component = enrolled();
+    log.hold(1);
+    run(10);
+    var part = TablePart.newBuilder().setGrantCount(GRANTS).setFirst(1);
+    part.addEpochs(CellValues.freed(CellValues.held(0)));
+    ToAgent lifting = ToAgent.newBuilder().setTablePart(part).build();
+
+    deliver(0, lifting);
+    run(10);
+    assertThatThrownBy(() -> component.begin(1)).hasMessageEndingWith("on hold");
+
+    outbound = (_, message) -> !message.hasRenew();
+    run(4_000);
+    deliver(0, lifting);
+    run(10);
+    assertThat(component.hasLease()).isFalse();
+    assertThat(CellValues.isHeld(table.table().epoch(1))).isFalse();
+  }
+
+  private int appCellOf(int grant) {
+    return TableLayout.appCell(log.ticket(grant).app());
   }
 
   @Test

@@ -71,7 +71,7 @@ abstract class OnMemoryHost {
   TableWriter table;
   AgentCore agent;
 
-  private final Memory memory = Memory.allocate(TableLayout.bytesFor(GRANTS));
+  final Memory memory = Memory.allocate(TableLayout.bytesFor(GRANTS));
   private final Deque<Map.Entry<Integer, ToAgent>> arriving = new ArrayDeque<>();
   private int discovered;
   private int slotIds;

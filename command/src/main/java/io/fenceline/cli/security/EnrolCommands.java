@@ -1,6 +1,5 @@
 package io.fenceline.cli.security;
 
-import io.fenceline.protocol.Identity;
 import static io.fenceline.client.FencelineClient.await;
 
 import com.google.protobuf.ByteString;
@@ -18,6 +17,7 @@ import io.fenceline.client.Profile;
 import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.DurableFiles;
 import io.fenceline.protocol.HostCertificates;
+import io.fenceline.protocol.Identity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;

@@ -1,26 +1,28 @@
 package io.fenceline.protocol;
 
-import io.netty.channel.ChannelHandlerContext;
-import java.net.InetSocketAddress;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetSocketAddress;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.TimeUnit;
-import io.netty.buffer.Unpooled;
-import java.util.Collections;
-import io.netty.channel.Channel;
-import io.netty.buffer.ByteBuf;
-import org.jspecify.annotations.Nullable;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.EventLoop;
-import io.netty.channel.ChannelFutureListener;
-import com.google.common.collect.Iterables;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A queue at a log node for hosts whose feeders have failed. A handshake costs a node about twenty
  * times as much as a bare connection, and a whole fleet's would cause an election. So such a host
@@ -143,7 +145,12 @@ public final class Knocks {
         knocked = true;
         waiting.add(context.channel());
       } else {
-        context.pipeline().addLast(otherwise).remove(this).fireChannelActive().fireChannelRead(bytes);
+        context
+            .pipeline()
+            .addLast(otherwise)
+            .remove(this)
+            .fireChannelActive()
+            .fireChannelRead(bytes);
       }
     }
 

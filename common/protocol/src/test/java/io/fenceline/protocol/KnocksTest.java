@@ -1,21 +1,23 @@
 package io.fenceline.protocol;
 
-import io.netty.channel.ChannelHandlerContext;
-import java.util.concurrent.BlockingQueue;
-import org.junit.jupiter.api.AfterEach;
-import java.util.concurrent.TimeUnit;
-import java.net.InetSocketAddress;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
-import java.util.concurrent.LinkedBlockingQueue;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.Semaphore;
-import java.net.Socket;
-import java.net.InetAddress;
-import java.nio.charset.StandardCharsets;
+
 @Timeout(120)
 class KnocksTest {
   private final EventLoopGroup threads = AgentLink.threads("knocks", 1);

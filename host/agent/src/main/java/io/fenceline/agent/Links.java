@@ -125,14 +125,15 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     if (earlier != null && earlier.isOpen()) {
       return;
     }
-    knocks[node] = Knocks.send(
-        loop,
-        addresses.get(node),
-        () -> {
-          if (!closed) {
-            redial.welcomed(node, System.nanoTime());
-          }
-        });
+    knocks[node] =
+        Knocks.send(
+            loop,
+            addresses.get(node),
+            () -> {
+              if (!closed) {
+                redial.welcomed(node, System.nanoTime());
+              }
+            });
   }
 
   @Override

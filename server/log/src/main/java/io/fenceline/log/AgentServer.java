@@ -8,7 +8,6 @@ import io.fenceline.log.HostAdmission.Verdict;
 import io.fenceline.log.core.Core;
 import io.fenceline.log.feed.AgentConnection;
 import io.fenceline.log.feed.AgentConnection.Admission;
-import io.fenceline.log.pacing.TokenBucket;
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.CertificateTerms;
 import io.fenceline.protocol.Credential;
@@ -109,13 +108,15 @@ final class AgentServer implements AutoCloseable {
     Knocks knocks =
         new Knocks(
             Framing.pipeline(
-                Tls.server(credential), FromAgent.getDefaultInstance(), MAX_MESSAGE_BYTES, Connection::new));
+                Tls.server(credential),
+                FromAgent.getDefaultInstance(),
+                MAX_MESSAGE_BYTES,
+                Connection::new));
     ChannelFuture bound =
         AgentLink.server(threads)
             .childOption(
                 ChannelOption.WRITE_BUFFER_WATER_MARK, new WriteBufferWaterMark(1 << 19, 1 << 20))
-            .childHandler(
-knocks.door())
+            .childHandler(knocks.door())
             .bind(Addresses.resolve(address))
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -135,7 +136,9 @@ knocks.door())
             room--;
           }
         };
-    var _ = threads.scheduleWithFixedDelay(welcome, WELCOME_MILLIS, WELCOME_MILLIS, TimeUnit.MILLISECONDS);
+    var _ =
+        threads.scheduleWithFixedDelay(
+            welcome, WELCOME_MILLIS, WELCOME_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   @Override

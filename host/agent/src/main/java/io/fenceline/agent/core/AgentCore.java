@@ -223,7 +223,8 @@ public final class AgentCore {
   private void onTablePart(int node, TablePart part, long now) throws IOException, BadMessage {
     // The hold or the revoke that took a lifted hold's place may be in a later part.
     if (guards.mayHaveLeases(now) && TableFeed.liftsAHold(part, table)) {
-      throw new BadMessage("its table lifts a hold, and must wait for this host's leases to end", false);
+      throw new BadMessage(
+          "its table lifts a hold, and must wait for this host's leases to end", false);
     }
     long before = table.position();
     if (TableFeed.apply(part, table)) {

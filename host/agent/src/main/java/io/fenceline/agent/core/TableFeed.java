@@ -1,12 +1,8 @@
 package io.fenceline.agent.core;
 
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import io.fenceline.base.CellValues;
-import java.util.function.IntPredicate;
 import com.google.common.primitives.ImmutableIntArray;
 import io.fenceline.agent.shm.TableWriter;
+import io.fenceline.base.CellValues;
 import io.fenceline.guard.internal.shm.TableLayout;
 import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.ChangeRun;
@@ -14,7 +10,11 @@ import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.PackedCells;
 import io.fenceline.protocol.pb.TablePart;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * Writes what the log sends into the table. A message is checked whole before any of it is used.

@@ -1,18 +1,18 @@
 package io.fenceline.agent.core;
 
-import io.fenceline.protocol.pb.Feed;
-import io.fenceline.guard.internal.shm.TableLayout;
-import io.fenceline.protocol.CellPacker;
-import io.fenceline.base.CellValues;
-import io.fenceline.protocol.pb.TablePart;
-import io.fenceline.guard.internal.shm.DamagedFileException;
-import io.fenceline.protocol.pb.ToAgent;
 import static io.fenceline.agent.FakeLog.Outcome.BLOCKED_AT_HOST;
 import static io.fenceline.agent.FakeLog.Outcome.PENDING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.CellValues;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.shm.DamagedFileException;
+import io.fenceline.guard.internal.shm.TableLayout;
+import io.fenceline.protocol.CellPacker;
+import io.fenceline.protocol.pb.Feed;
+import io.fenceline.protocol.pb.TablePart;
+import io.fenceline.protocol.pb.ToAgent;
 import org.junit.jupiter.api.Test;
 
 /** Holds and lifts on one host. */

@@ -118,6 +118,7 @@ public record AgentConfig(
     return AgentOptions.of(
             directory, logs.stream().map(Addresses::parse).toList(), Credential.load(credential))
         .withPace(pace)
+        .withSite(site)
         .withFeeders(feeders.stream().map(Addresses::parse).toList());
   }
 }

@@ -105,6 +105,7 @@ public final class StatusReport {
             .setLeaseExpired(table.expiredThrough(nowNanos) == Long.MAX_VALUE)
             .setReportedThrough(table.reportedThrough())
             .setTrouble(Ascii.truncate(table.trouble(), TROUBLE_CHARACTERS, "..."))
+            .setSite(table.site())
             .setDeadlineKills(table.deadlineKills());
     if (table.laggards().isEmpty() && table.silent().isEmpty()) {
       return host;

@@ -41,4 +41,9 @@ interface Call {
   default List<Call> parts(@Nullable Problem refusal) {
     return List.of();
   }
+
+  /** Whether each of its attempts goes on the call stream. */
+  default boolean isAlwaysALine() {
+    return false;
+  }
 }

@@ -291,7 +291,8 @@ final class Lane {
       while (budget > 0 && !queue.isEmpty()) {
         if (queue.element().call.finished()) {
           queue.remove();
-        } else if (link != null && link.hasRoom(limits.window())) {
+        } else if (link != null
+            && link.hasRoom(limits.window(), queue.element().call.isAlwaysALine())) {
           send(queue.remove(), link);
           budget--;
         } else {

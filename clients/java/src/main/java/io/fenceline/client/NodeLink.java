@@ -115,9 +115,14 @@ final class NodeLink implements NodeConnection.Listener {
     return readiness != null && readiness.healthy();
   }
 
-  /** Whether it can take a request, with less than its scaled window unanswered, waits aside. */
-  boolean hasRoom(int window) {
-    return connection != null && unanswered < window * scale.get() && connection.hasRoom();
+  /**
+   * Whether it can take a request, with less than its scaled window unanswered, waits aside. A line
+   * of the call stream needs no HTTP/2 stream of its own.
+   */
+  boolean hasRoom(int window, boolean forLine) {
+    return connection != null
+        && unanswered < window * scale.get()
+        && (forLine || connection.hasRoom());
   }
 
   boolean isLeader() {

@@ -30,6 +30,14 @@ final class RevokeGatherer {
    */
   private static final int AWAITED_PER_CAPACITY = 10;
 
+  /**
+   * With so many open, receipts are late, and will come all at once with lists of fenced
+   * components. Each group's cost about the same whatever its size, so it pays to fill the groups.
+   */
+  private static final int LATE_RECEIPTS = 5_000;
+
+  private static final long FILLING_REST_MILLIS = 20;
+
   private final Lane lane;
   private final Scheduler loop;
   private final int capacity;
@@ -104,8 +112,10 @@ final class RevokeGatherer {
       RevokeGroupCall.submit(lane, group);
     }
     boolean backedUp = !group.isEmpty() && lane.isBackedUp();
+    long usualRestMillis =
+        open.get() - unaccepted.get() > LATE_RECEIPTS ? FILLING_REST_MILLIS : REST_MILLIS;
     if ((inBurst || backedUp) && !isFull(group, bytes)) {
-      loop.schedule(backedUp ? BACKED_UP_REST_MILLIS : REST_MILLIS, this::sendGroup);
+      loop.schedule(backedUp ? BACKED_UP_REST_MILLIS : usualRestMillis, this::sendGroup);
       return;
     }
     scheduled.set(false);

@@ -146,6 +146,11 @@ final class RevokeGroupCall implements Call {
   }
 
   @Override
+  public boolean isAlwaysALine() {
+    return true;
+  }
+
+  @Override
   public boolean isUrgent() {
     return true;
   }

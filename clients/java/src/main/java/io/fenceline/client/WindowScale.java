@@ -9,7 +9,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  */
 final class WindowScale {
   private static final long USUAL_ANSWER_NANOS = MILLISECONDS.toNanos(10);
-  private static final int WIDEST = 8;
+
+  /**
+   * A node refuses a client that has twice the usual window open, and each refusal is sent again.
+   */
+  private static final double WIDEST = 1.75;
 
   /** The first answers of a new leader are slow wherever it is. */
   private static final int LEAST_ANSWERS = 100;
@@ -23,9 +27,9 @@ final class WindowScale {
     answers++;
   }
 
-  long get() {
+  double get() {
     return answers < LEAST_ANSWERS
         ? 1
-        : Math.max(1, Math.min(WIDEST, quickestNanos / USUAL_ANSWER_NANOS));
+        : Math.max(1, Math.min(WIDEST, (double) quickestNanos / USUAL_ANSWER_NANOS));
   }
 }

@@ -386,9 +386,9 @@ class ClientFailoverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2, 1", "2, 90, 1", "22, 90, 2"})
+  @CsvSource({"2, 2, 8", "2, 90, 8", "22, 90, 14"})
   void theWindowGrowsWithTheDistanceAndNotWithAQueue(
-      int quickestMillis, int usualMillis, int windows) {
+      int quickestMillis, int usualMillis, int window) {
     Exchange line = Exchange.post("/v1/grants", new byte[1]).asLine("grant");
     Runnable call = () -> lane.submit(new Query<>(line, json -> json), Route.HEALTHY);
     for (int i = 0; i < 100; i++) {
@@ -401,7 +401,7 @@ class ClientFailoverTest {
     IntStream.range(0, CAPACITY).forEach(unused -> call.run());
     time.pass(5);
 
-    assertThat(n2.requests).hasSize(100 + windows * WINDOW);
+    assertThat(n2.requests).hasSize(100 + window);
   }
 
   @Test

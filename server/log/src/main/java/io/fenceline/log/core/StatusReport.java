@@ -99,6 +99,7 @@ public final class StatusReport {
     HostStatus.Builder host =
         HostStatus.newBuilder()
             .setHost(table.row().getHost())
+            .setSite(table.site())
             .setTable(table.row().getNumber())
             .setComponents(table.row().getMembersCount())
             .setMillisSinceRenewal(TimeUnit.NANOSECONDS.toMillis(table.nanosSinceRenewal(nowNanos)))

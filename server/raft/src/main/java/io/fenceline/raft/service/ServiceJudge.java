@@ -286,7 +286,11 @@ public final class ServiceJudge {
       // The mean would outlast one long stall.
       case SLOW ->
           delayMillis.get() > SLOW_MILLIS + 2 * service.roundTripMillis()
-              && steppedMillis - delayedMillis <= 2 * SLOW_MILLIS;
+              && steppedMillis - delayedMillis <= 2 * SLOW_MILLIS
+              // A trial takes processor time, of which a busy machine has none to waste.
+              && service.followers().stream()
+                  .anyMatch(
+                      each -> outpaces(each.member(), delayMillis.get(), 0, new Result(0, 0, 1)));
       case BEHIND -> service.behind();
       case STARVED -> service.pausedPercent() >= STARVED_PERCENT;
       case FAR -> service.roundTripMillis() > FAR_MILLIS;

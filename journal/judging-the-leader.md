@@ -58,6 +58,33 @@ the logs do not show that. Followers also gave up a sound leader once, after the
   with three regions, the lead's return took two terms.
 - **Entries counted as applied once they were handed to the replica,** so a node in a long replay looked 4,096 further on.
 
-## What is left
-A leader whose core is busy keeps the lead, because the load would follow it. That cannot be told from a core thread that
-alone is starved. A leader with bad links stays if every majority needs it. No successor is kept warm.
+## A leader that is slow within itself
+
+Links and timers can be prompt while one thread crawls. A busy core looks the same from outside, and its load would follow the
+lead. Processor time tells them apart. The leader times its proposals, its reads and an empty task on its core, and takes the
+core's share of a processor. A follower works for 15 ms in its trial, and is charged with the leader's work at the speed that it
+got. Only 250 ms of work is charged, since admission allows no more, so a core that spins goes too. If that was load after all, the
+next leader is charged in full for ten minutes, so the mistake is made once.
+
+Handing over on trial, and backing off if nothing improved, was the other design. It was not built, as every overload would begin
+with an election.
+
+Each kind of thread of a real leader was then stopped by `ptrace`, for 3.5 s or for 450 ms of every 452. There were three nodes and
+an agent, and callers asked every node. These are single runs on four cores.
+
+| Threads | Stopped: the longest gap in receipts, s | Crawling |
+| --- | --- | --- |
+| The core | 0.8, and a new leader | 2.0, and a new leader; both followers had just resigned |
+| The library's for applying, or for proposals | 1.5 and 1.6, and a new leader | 0.5 and 0.9, and a new leader |
+| Links to the other nodes; from them | 0.3; 0.1, and a new leader | not tried |
+| The API's, the agents', the history's, the rows' | 0.07, as the other nodes serve | the same |
+| The log's disk, timers, watches, workers | 0.07 | not tried |
+| The library's for reads, or for heartbeats' answers | 0.07, but **no read for 3.5 s** | reads take 1.8 and 0.9 s, and the leader stays |
+
+The stopped runs came first. They led to timing reads, and to halving the second that a leader may commit nothing, unless its
+machine is starved. No host's renewal was more than 1.7 s old.
+
+My first version ran trials whenever the leader was slow, which took 3% of the processors of nodes that were all starved alike.
+It now runs none that even a perfect result would lose.
+
+A leader with bad links stays if every majority needs it, since every commit would cross those links under any leader.

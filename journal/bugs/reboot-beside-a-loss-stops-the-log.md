@@ -24,6 +24,8 @@ that same peer, and a restart without a reboot, which now survives the loss of e
 a power cut there is no mark at all, and [the argument for `node trust`](trust-can-lose-a-revoke.md) applies. Five nodes
 survive one loss during a reboot.
 
+Restarts that overlap after the loss [no longer wait](../bare-majority.md).
+
 ## Test
 
 `aNodeThatDiesDuringAnothersRebootDoesNotStopTheLog` in `RestartMarkTest` is an expected failure. The wait after

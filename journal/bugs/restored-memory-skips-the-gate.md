@@ -20,9 +20,29 @@ accepted. n1 and n2 then have the same memory, disks and clocks as in the first 
 both would let one pause beside one dead node stop the log for good. Going by the length of the pause does not help,
 since a guest's clocks may leave it out.
 
-Only the hypervisor knows. Linux's driver for the virtual machine's generation id, as of 6.13, only reseeds the kernel's
-random numbers, and shows nothing to a process. The newer VMClock device has a counter for this. It needs a kernel and a
-hypervisor that have it, and none was at hand to test with.
+Only the hypervisor knows, so a node now asks it. The VMClock device has a counter that changes before a restored machine
+runs again. The mark in memory carries that counter, and counts as none under another. A running node compares it before
+each write of the mark, which precedes every promise, and in each greeting, which precedes every answer on a new
+connection. The test writes the device's page to a file, by the layout of Linux 7.0's header. No machine at hand has the
+device, so it has never met a real hypervisor. The older generation id only reseeds the kernel and sends an event, which
+comes after the process has run on.
+
+### Why nothing closes the rest
+
+Take any protocol for three nodes that accepts a revoke once two have it, and serves while one is dead and another has been
+paused. In run A, n2 is cut off, n1 is paused at time t, n3 dies, and then n1 and n2 meet. They must serve. Run B is the
+same, but an image of n1 is taken at t, n1 and n3 accept a revoke, n3 dies, and the image is resumed when A's pause ends.
+Messages may be lost, so let every message that n1 or n3 sends to n2 or to a host after t be lost in both. Each running
+machine then has the same state in A and B, and reads the same clocks. So they serve in B too, without the revoke.
+
+One of the three premises must go, and each way was weighed.
+
+| Way out | Why not |
+| --- | --- |
+| An input that differs between A and B | Built, as far as hypervisors offer one |
+| A third copy, at a host or a node, before a revoke is accepted | That is a larger log, for which the same proof holds with one more machine absent |
+| Wait for an operator after any long pause beside a dead node | It turns every such pause into a stop of the whole fleet |
+| Tie the mark to its file's inode or change time | It would pass the test, which copies files, and miss every real image |
 
 It is narrowed where a peer saw the node after the image. The mark counts its writes, probes carry that count, and each new
 connection tells a node what the other last saw of it. A node that is behind empties its mark and stops. A check in the probes
@@ -35,4 +55,5 @@ The rest stays a known issue. Calling it a limit would have needed a new assumpt
 ## Test
 
 `RestartMarkTest.aPeerThatSawItLaterKeepsItFromVoting`, which failed with the check taken out.
+`theHypervisorsWordKeepsItFromVotingThoughNoPeerSawItLater` is the losing run with a counter that changes.
 `aNodeThatIsResumedFromAnOldImageLosesNothing` is an expected failure.

@@ -7,6 +7,7 @@ import io.fenceline.cli.local.LocalCluster;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Profile;
+import io.fenceline.drill.load.ClosedLoop;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +17,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -93,7 +94,7 @@ public final class SizeCommand implements Callable<Integer> {
 
   /** The revoke puts the log past a new host's position, so that the host fetches a whole table. */
   private Nation generate(LocalCluster cluster, Profile profile)
-      throws IOException, InterruptedException, RocksDBException {
+      throws IOException, InterruptedException, ExecutionException {
     GeneratedTables made =
         new GeneratedTables(
             Objects.requireNonNullElse(tables, cluster.files().directory().resolve("tables")),
@@ -116,9 +117,9 @@ public final class SizeCommand implements Callable<Integer> {
       }
     }
     cluster.stop();
-    for (ServerConfig node : cluster.files().configs()) {
-      GeneratedLedger.install(made, node.raft());
-    }
+    List<ServerConfig> configs = cluster.files().configs();
+    ClosedLoop.forCalls(
+        nodes, nodes, (_, node) -> GeneratedLedger.install(made, configs.get((int) node).raft()));
     return made.contents.nation();
   }
 }

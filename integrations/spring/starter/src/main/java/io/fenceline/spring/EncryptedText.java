@@ -37,6 +37,9 @@ public final class EncryptedText implements Serializable {
   /** Hibernate makes a value before its entity, so this is set afterwards. */
   private transient volatile EncryptedColumn.@Nullable Cell cell;
 
+  /** Only for the copy that goes into its own row. No entity that is loaded keeps this. */
+  private transient volatile boolean isForStatement;
+
   private EncryptedText(Ticketed<byte[]> plain) {
     this.plain = plain;
     stored = null;
@@ -125,12 +128,28 @@ public final class EncryptedText implements Serializable {
 
   void isIn(EncryptedColumn.Cell place) {
     cell = place;
+    isForStatement = false;
   }
 
-  byte[] stored() {
+  EncryptedText forStatement() {
+    var copy = new EncryptedText(stored());
+    copy.isForStatement = true;
+    return copy;
+  }
+
+  /** In any other row or column, the bytes would never open again. */
+  byte[] toBind() {
+    if (!isForStatement) {
+      throw new IllegalStateException(
+          "an EncryptedText is bound to its row, so no query can take it: set it on an entity");
+    }
+    return stored();
+  }
+
+  private byte[] stored() {
     if (stored == null) {
       throw new IllegalStateException(
-          "a new EncryptedText is encrypted as its entity is saved, so no query or stream can take it before");
+          "a new EncryptedText is encrypted as its entity is saved, so no stream can take it before");
     }
     return stored;
   }

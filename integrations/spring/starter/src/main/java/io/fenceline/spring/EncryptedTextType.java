@@ -33,7 +33,7 @@ public final class EncryptedTextType extends AbstractClassJavaType<EncryptedText
   @Override
   public <X> @Nullable X unwrap(
       @Nullable EncryptedText value, Class<X> type, WrapperOptions options) {
-    return type.cast(value == null || type != byte[].class ? value : value.stored());
+    return type.cast(value == null || type != byte[].class ? value : value.toBind());
   }
 
   @Override

@@ -81,6 +81,7 @@ record EntityEncryption(
    * An update writes unchanged values too, and must bring back neither a revoked one nor an old
    * key.
    */
+  @SuppressWarnings("ReferenceEquality")
   private void encrypt(
       EntityPersister mapping, Object entity, Object id, @Nullable Object[] state) {
     for (EncryptedColumn column : columns.getOrDefault(mapping, List.of())) {
@@ -90,8 +91,11 @@ record EntityEncryption(
             plain == null
                 ? null
                 : encrypt(plain, new EncryptedColumn.Cell(values, reads, column, id));
-        state[column.position()] = stored;
-        mapping.setValue(entity, column.position(), stored);
+        state[column.position()] = stored == null ? null : stored.forStatement();
+        // An insert has the state from its persist(), and the entity may have been changed since.
+        if (mapping.getValue(entity, column.position()) == value) {
+          mapping.setValue(entity, column.position(), stored);
+        }
       }
     }
   }

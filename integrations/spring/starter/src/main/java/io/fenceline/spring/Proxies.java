@@ -1,7 +1,6 @@
 package io.fenceline.spring;
 
 import java.lang.reflect.Modifier;
-import java.util.Arrays;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.Advisor;
@@ -31,13 +30,13 @@ final class Proxies {
   }
 
   static <T extends MethodInterceptor> @Nullable T adviceOf(Object object, Class<T> type) {
-    return object instanceof Advised proxy
-        ? Arrays.stream(proxy.getAdvisors())
-            .map(Advisor::getAdvice)
-            .filter(type::isInstance)
-            .map(type::cast)
-            .findFirst()
-            .orElse(null)
-        : null;
+    if (object instanceof Advised proxy) {
+      for (Advisor advisor : proxy.getAdvisors()) {
+        if (type.isInstance(advisor.getAdvice())) {
+          return type.cast(advisor.getAdvice());
+        }
+      }
+    }
+    return null;
   }
 }

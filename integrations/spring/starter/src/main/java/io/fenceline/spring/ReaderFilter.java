@@ -26,6 +26,16 @@ final class ReaderFilter extends HttpFilter {
       Pattern.compile(
           "org\\.springframework\\.(security|session|web\\.context\\.request\\.async)\\.");
 
+  private static final ClassValue<Boolean> MAY_BUFFER =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> wrapper) {
+          Class<?> maker = ClassUtils.getMethod(wrapper, "getOutputStream").getDeclaringClass();
+          return maker != ServletResponseWrapper.class
+              && !PASSING.matcher(maker.getName()).lookingAt();
+        }
+      };
+
   private final Guard guard;
   private final ReaderResolver readers;
 
@@ -105,10 +115,7 @@ final class ReaderFilter extends HttpFilter {
         || !(response instanceof ServletResponseWrapper wrapper)) {
       return false;
     }
-    Class<?> maker =
-        ClassUtils.getMethod(wrapper.getClass(), "getOutputStream").getDeclaringClass();
-    return (maker != ServletResponseWrapper.class && !PASSING.matcher(maker.getName()).lookingAt())
-        || mayBuffer(wrapper.getResponse());
+    return MAY_BUFFER.get(wrapper.getClass()) || mayBuffer(wrapper.getResponse());
   }
 
   private static boolean hasToken(HttpServletRequest request) {

@@ -156,6 +156,20 @@ class EncryptedColumnsIT {
     assertThat(count(id, "true")).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void anEditBeforeTheInsertCountsAndNoQueryMovesAValue(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patient();
+    assertThat(count(app.post("/withdrawn", patient.ticket()).body(), "body IS NULL")).isOne();
+    String id = add(app, patient);
+    assertThat(
+            app.post("/letters/" + id + "/overwrite?from=" + add(app, patient), patient.ticket())
+                .statusCode())
+        .isEqualTo(500);
+    assertThat(app.get("/letters/" + id, patient.ticket()).body()).contains(SECRET);
+  }
+
   @Test
   void instancesShareAnEntryThatShowsNothingAndEndsWithItsGrant() throws Exception {
     App first = site.app(Boot.BOOT3);

@@ -25,6 +25,8 @@ import org.springframework.cache.annotation.EnableCaching;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Import;
 import org.springframework.data.jpa.repository.JpaRepository;
+import org.springframework.data.jpa.repository.Modifying;
+import org.springframework.data.jpa.repository.Query;
 import org.springframework.data.jpa.repository.config.EnableJpaRepositories;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -40,7 +42,11 @@ import redis.clients.jedis.Jedis;
 @Import(Security.class)
 @RestController
 public class Vault {
-  interface Letters extends JpaRepository<Letter, UUID> {}
+  interface Letters extends JpaRepository<Letter, UUID> {
+    @Modifying
+    @Query("UPDATE Letter SET body = :body WHERE id = :id")
+    void put(UUID id, EncryptedText body);
+  }
 
   private final Letters letters;
   private final EncryptedColumns columns;
@@ -86,6 +92,22 @@ public class Vault {
     var letter = new Letter();
     letter.body = read(id).body;
     return letters.save(letter).id.toString();
+  }
+
+  @PostMapping("/letters/{id}/overwrite")
+  @Transactional
+  void overwrite(@PathVariable UUID id, UUID from) {
+    letters.put(id, read(from).body);
+  }
+
+  @PostMapping("/withdrawn")
+  @Transactional
+  String addAndEmpty() {
+    var letter = new Letter();
+    letter.setBody("draft");
+    letters.save(letter).setBody(null);
+    letters.flush();
+    return letter.id.toString();
   }
 
   /** The request has no ticket, and the value's is revoked between the flush and the commit. */

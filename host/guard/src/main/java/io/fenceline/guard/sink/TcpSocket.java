@@ -159,12 +159,21 @@ public final class TcpSocket implements AutoCloseable {
     return info().get(0) == TCP_CLOSE;
   }
 
-  /** Where the bytes written so far end. An acknowledgement during the call makes it later. */
-  synchronized long endOffset() throws IOException {
-    return unacknowledgedBytes() + acknowledgedBytes();
+  /** Two readings of the kernel's, in this order. */
+  record Queue(int unacknowledged, long acknowledged, boolean hasEnded) {
+    /** Where the bytes written so far end. An acknowledgement between the two makes it later. */
+    long endOffset() {
+      return unacknowledged + acknowledged;
+    }
   }
 
-  /** The same. An acknowledgement during the call makes it earlier. */
+  synchronized Queue queue() throws IOException {
+    int unacknowledged = unacknowledgedBytes();
+    ByteBuffer info = info();
+    return new Queue(unacknowledged, info.getLong(TCPI_BYTES_ACKED), info.get(0) == TCP_CLOSE);
+  }
+
+  /** Where the bytes written so far end. An acknowledgement during the call makes it earlier. */
   synchronized long leastEndOffset() throws IOException {
     return acknowledgedBytes() + unacknowledgedBytes();
   }

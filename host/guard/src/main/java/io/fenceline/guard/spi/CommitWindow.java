@@ -2,12 +2,15 @@ package io.fenceline.guard.spi;
 
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.internal.intercept.CommitHooks;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,22 +119,7 @@ public final class CommitWindow {
    */
   public static void sendWhole(Statement statement, String sql) throws SQLException {
     try {
-      Class<?> command = driverClass(statement, "SqlCommand");
-      Class<?> executors = driverClass(statement, "QueryExecutor");
-      Class<?> cached = driverClass(statement, "CachedQuery");
-      Object text =
-          driverClass(statement, "NativeQuery")
-              .getConstructor(String.class, command)
-              .newInstance(sql, command.getField("BLANK").get(null));
-      Object executor = CommitHooks.executorOf(statement.getConnection());
-      Object whole = executors.getMethod("wrap", List.class).invoke(executor, List.of(text));
-      Object query =
-          cached
-              .getConstructor(Object.class, driverClass(statement, "Query"), boolean.class)
-              .newInstance(sql, whole, false);
-      driverClass(statement, "BaseStatement")
-          .getMethod("executeWithFlags", cached, int.class)
-          .invoke(statement, query, executors.getField("QUERY_EXECUTE_AS_SIMPLE").get(null));
+      WholeText.of(statement).send(statement, sql);
     } catch (ReflectiveOperationException e) {
       if (e.getCause() instanceof SQLException failure) {
         throw failure;
@@ -139,6 +127,49 @@ public final class CommitWindow {
         throw failure;
       }
       throw new LinkageError("the guard does not know this PostgreSQL driver", e);
+    }
+  }
+
+  /** The driver's means to send one text in one message. */
+  private record WholeText(
+      Object command,
+      Constructor<?> text,
+      Method wrap,
+      Constructor<?> query,
+      Method execute,
+      Object flags) {
+    private static final ClassValue<AtomicReference<@Nullable WholeText>> FOUND =
+        new ClassValue<>() {
+          @Override
+          protected AtomicReference<@Nullable WholeText> computeValue(Class<?> statements) {
+            return new AtomicReference<>();
+          }
+        };
+
+    static WholeText of(Statement statement) throws ReflectiveOperationException {
+      WholeText found = FOUND.get(statement.getClass()).get();
+      if (found == null) {
+        Class<?> command = driverClass(statement, "SqlCommand");
+        Class<?> executors = driverClass(statement, "QueryExecutor");
+        Class<?> cached = driverClass(statement, "CachedQuery");
+        found =
+            new WholeText(
+                command.getField("BLANK").get(null),
+                driverClass(statement, "NativeQuery").getConstructor(String.class, command),
+                executors.getMethod("wrap", List.class),
+                cached.getConstructor(Object.class, driverClass(statement, "Query"), boolean.class),
+                driverClass(statement, "BaseStatement")
+                    .getMethod("executeWithFlags", cached, int.class),
+                executors.getField("QUERY_EXECUTE_AS_SIMPLE").get(null));
+        FOUND.get(statement.getClass()).set(found);
+      }
+      return found;
+    }
+
+    void send(Statement statement, String sql) throws ReflectiveOperationException, SQLException {
+      Object executor = CommitHooks.executorOf(statement.getConnection());
+      Object whole = wrap.invoke(executor, List.of(text.newInstance(sql, command)));
+      execute.invoke(statement, query.newInstance(sql, whole, false), flags);
     }
   }
 

@@ -38,6 +38,7 @@ final class Copier implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Duration WITHOUT_RIGHTS = Duration.ofMinutes(5);
   private static final int ROUNDS_PER_DELETION = 15;
 
   private final Guard guard;
@@ -126,16 +127,18 @@ final class Copier implements AutoCloseable {
               "kept jobs have no spare copy yet, so retention can remove them: " + trouble);
         }
         lastTrouble = trouble;
-        backOff(failure.getCause() instanceof AuthorizationException ? 150 : 5);
+        if (failure.getCause() instanceof AuthorizationException) {
+          awaitRights();
+        }
       } catch (InterruptedException stopped) {
         return;
       }
     }
   }
 
-  private void backOff(int pauses) {
+  private void awaitRights() {
     try {
-      var unused = closed.await(pauses * PAUSE.toMillis(), TimeUnit.MILLISECONDS);
+      var unused = closed.await(WITHOUT_RIGHTS.toMillis(), TimeUnit.MILLISECONDS);
     } catch (InterruptedException stopped) {
       Thread.currentThread().interrupt();
     }

@@ -403,17 +403,19 @@ public final class KeptJobs<K, V> {
   private long retainedFrom(TopicPartition partition, long offset) {
     long earliest =
         consumer.beginningOffsets(Set.of(partition), PATIENCE).getOrDefault(partition, 0L);
-    if (earliest > offset
-        && removed != null
-        && removed.fill(copiesOf(partition), offset, earliest)) {
+    if (earliest <= offset) {
       return offset;
-    } else if (earliest > offset) {
-      LOG.log(
-          Level.ERROR,
-          "retention has removed offsets %d to %d of %s, and any kept jobs among them are lost"
-              .formatted(offset, earliest - 1, partition));
     }
-    return Math.max(earliest, offset);
+    boolean hasCopies = removed != null && removed.fill(copiesOf(partition), offset, earliest);
+    LOG.log(
+        Level.ERROR,
+        "retention has removed offsets %d to %d of %s, and any kept jobs among them are lost%s"
+            .formatted(
+                offset,
+                earliest - 1,
+                partition,
+                hasCopies ? " unless they have spare copies" : ""));
+    return hasCopies ? offset : earliest;
   }
 
   private void count() {

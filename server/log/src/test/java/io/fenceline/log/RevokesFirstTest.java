@@ -13,6 +13,7 @@ import io.fenceline.protocol.pb.Target;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,6 +65,20 @@ class RevokesFirstTest extends OnOneNode {
     node.core.step();
 
     assertThat(node.entries).hasSize(before + ahead);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 5000", "100, 2500"})
+  void aSlowNodeLetsOnlyAQuarterOfASecondOfSingleRevokesAheadOfARenewal(
+      int microsPerRevoke, int ahead) {
+    node.nanosPerRevoke = microsPerRevoke * 1_000L;
+    Supplier<CompletableFuture<Reply>> single = () -> node.offer(revoking("", OTHER));
+    List<CompletableFuture<Reply>> timed = Stream.generate(single).limit(100).toList();
+    node.pass(50);
+    assertThat(timed).allMatch(reply -> reply.resultNow().hasAnswer());
+
+    assertThat(Stream.generate(single).limit(5_000).filter(reply -> !reply.isDone()).count())
+        .isEqualTo(ahead);
   }
 
   @Test

@@ -167,6 +167,8 @@ final class Leader {
     Consumer<@Nullable Answer> then =
         answer -> {
           intake.settled(pending, answer == null || Requests.isRead(request) ? 0 : applyNanos);
+          // Other requests may share the entry.
+          applyNanos = 0;
           pending
               .reply()
               .accept(

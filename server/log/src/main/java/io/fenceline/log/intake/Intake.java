@@ -48,6 +48,9 @@ public final class Intake {
    */
   private static final long BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Small requests are limited by that time too, but never to less than one client's window. */
+  private static final int LEAST_SMALL_BUDGET = 16_000;
+
   /** Large grants and lookups count apart. This keeps the network, disks and ledger all busy. */
   private static final int BULK_BUDGET = 45_000;
 
@@ -108,7 +111,9 @@ public final class Intake {
   private final Hosts hosts;
   private final Deque<PendingRequest> largeRevokes = new ArrayDeque<>();
   private final Deque<PendingRequest> bulk = new ArrayDeque<>();
+  private final SmallRequestCost smallCost = new SmallRequestCost();
   private int inFlight;
+  private int smallInFlight;
   private int bulkInFlight;
   private int effortInFlight;
   private int largeInFlight;
@@ -151,7 +156,10 @@ public final class Intake {
     }
   }
 
-  /** Takes how long the core's thread took to apply it, or 0 if it was no entry. */
+  /**
+   * Takes how long the core's thread took to apply it, or 0 if it was no entry or that was counted
+   * already.
+   */
   public void settled(PendingRequest pending, long applyNanos) {
     if (!batchTimed && applyNanos > 0) {
       // A small request errs on the slow side, which suits the first batches: they run cold code.
@@ -159,6 +167,9 @@ public final class Intake {
       batchTimed = pending.isLarge();
     } else if (pending.isLarge() && applyNanos > 0) {
       nanosPerItem += (applyNanos / pending.weight() - nanosPerItem) / 4;
+    }
+    if (!pending.isLarge() && !Requests.isRead(pending.request())) {
+      smallCost.applied(pending.weight(), applyNanos);
     }
     count(pending, -1);
     checkState(inFlight >= 0 && bulkInFlight >= 0, "a request was settled twice");
@@ -183,6 +194,7 @@ public final class Intake {
 
   private void count(PendingRequest pending, int sign) {
     effortInFlight += sign * pending.effort();
+    smallInFlight += pending.isLarge() ? 0 : sign * pending.weight();
     largeInFlight += pending.isLarge() ? sign * pending.weight() : 0;
     smallGrantsInFlight += pending.isSmallGrant() ? sign * pending.weight() : 0;
     if (pending.isBulk()) {
@@ -222,6 +234,13 @@ public final class Intake {
     }
     if (pending.isSmallGrant() && smallGrantsInFlight + pending.weight() <= SMALL_GRANTS_SHARE) {
       return true;
+    }
+    boolean mayFlood =
+        pending.isSmallGrant() || (!pending.isLarge() && Requests.isFed(pending.request()));
+    if (mayFlood
+        && smallInFlight > LEAST_SMALL_BUDGET
+        && smallCost.nanosFor(smallInFlight + pending.weight()) > BACKLOG_NANOS) {
+      return false;
     }
     int after = inFlight + pending.weight();
     if (pending.yieldsToRevokes()) {

@@ -46,4 +46,9 @@ interface Call {
   default boolean isAlwaysALine() {
     return false;
   }
+
+  /** Whether it only waits for a receipt by now, which takes nothing of a node's window. */
+  default boolean onlyWaits() {
+    return false;
+  }
 }

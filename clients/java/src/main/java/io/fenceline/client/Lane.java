@@ -78,6 +78,9 @@ final class Lane {
 
   private final Map<Route, Queue<Open>> queues = new HashMap<>();
 
+  /** Waits for receipts. They go last, but a window that stays full must not keep them back. */
+  private final Map<Route, Queue<Open>> waits = new HashMap<>();
+
   /** Calls that back off because a node had no leader. They are retried as soon as one is found. */
   private final Set<Open> awaitingLeader = new HashSet<>();
 
@@ -217,8 +220,10 @@ final class Lane {
       }
     }
     // While no node answers, only a queue's head is looked at, and that may always be a live call.
-    queues.values().forEach(queue -> queue.removeIf(entry -> entry.call.finished()));
-    queues.values().removeIf(Queue::isEmpty);
+    for (Map<Route, Queue<Open>> each : List.of(queues, waits)) {
+      each.values().forEach(queue -> queue.removeIf(entry -> entry.call.finished()));
+      each.values().removeIf(Queue::isEmpty);
+    }
   }
 
   private boolean shouldMove(Open entry) {
@@ -271,7 +276,9 @@ final class Lane {
   private void enqueue(Open entry) {
     entry.urgent = entry.call.isUrgent();
     entry.current = null;
-    queues.computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byPriority)).add(entry);
+    (entry.call.onlyWaits() ? waits : queues)
+        .computeIfAbsent(entry.route, unused -> new PriorityQueue<>(Lane::byPriority))
+        .add(entry);
   }
 
   private static int byPriority(Open one, Open other) {
@@ -284,15 +291,22 @@ final class Lane {
     if (pumpDue || closed) {
       return;
     }
-    int budget = BURST;
-    for (Map.Entry<Route, Queue<Open>> each : List.copyOf(queues.entrySet())) {
+    int left = sendFrom(queues, limits.window(), BURST);
+    if (sendFrom(waits, Integer.MAX_VALUE, left) == 0) {
+      pumpSoon();
+    }
+  }
+
+  /** Sends at most so many calls, and returns how many fewer it has sent. */
+  private int sendFrom(Map<Route, Queue<Open>> byRoute, int window, int most) {
+    int budget = most;
+    for (Map.Entry<Route, Queue<Open>> each : List.copyOf(byRoute.entrySet())) {
       NodeLink link = links.pick(each.getKey());
       Queue<Open> queue = each.getValue();
       while (budget > 0 && !queue.isEmpty()) {
         if (queue.element().call.finished()) {
           queue.remove();
-        } else if (link != null
-            && link.hasRoom(limits.window(), queue.element().call.isAlwaysALine())) {
+        } else if (link != null && link.hasRoom(window, queue.element().call.isAlwaysALine())) {
           send(queue.remove(), link);
           budget--;
         } else {
@@ -300,9 +314,7 @@ final class Lane {
         }
       }
     }
-    if (budget == 0) {
-      pumpSoon();
-    }
+    return budget;
   }
 
   private void pumpSoon() {

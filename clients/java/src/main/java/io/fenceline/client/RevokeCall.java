@@ -51,6 +51,11 @@ record RevokeCall<T>(
   }
 
   @Override
+  public boolean onlyWaits() {
+    return !isUrgent();
+  }
+
+  @Override
   public int bodyBytes() {
     return request.body().length();
   }

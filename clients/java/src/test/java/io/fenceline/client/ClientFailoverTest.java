@@ -291,6 +291,20 @@ class ClientFailoverTest {
   }
 
   @Test
+  void aWindowThatIsFullOfRevokesKeepsNoWaitForAReceiptBack() {
+    lane.submit(revoke("accepted").alone(), Route.HEALTHY);
+    time.pass(0);
+    n2.last().line(accepted(41));
+    time.pass(1);
+    IntStream.range(0, WINDOW + 1)
+        .forEach(i -> lane.submit(revoke("key-" + i).alone(), Route.HEALTHY));
+    failOverToN3();
+
+    assertThat(n3.requests).hasSize(WINDOW + 1);
+    assertThat(n3.last().exchange).isEqualTo(Exchange.receiptWait(41));
+  }
+
+  @Test
   void revokesGoAheadOfOlderCallsThatWaitForTheWindow() {
     IntStream.range(0, WINDOW + 3).forEach(unused -> submit());
     lane.submit(revoke("key-1").alone(), Route.HEALTHY);

@@ -51,20 +51,7 @@ final class Trip extends ResultHandlerBase implements AutoCloseable {
   record Result(List<Field> fields, List<Tuple> rows, long count) {
     /** The fields are the query's own, whose next run may change their format. */
     Field[] copyOfFields() {
-      Field[] copies = new Field[fields.size()];
-      for (int i = 0; i < copies.length; i++) {
-        Field own = fields.get(i);
-        copies[i] =
-            new Field(
-                own.getColumnLabel(),
-                own.getOID(),
-                own.getLength(),
-                own.getMod(),
-                own.getTableOid(),
-                own.getPositionInTable());
-        copies[i].setFormat(own.getFormat());
-      }
-      return copies;
+      return fields.stream().map(Fields::copyOf).toArray(Field[]::new);
     }
 
     /** A column of the first row, from 0, which must be of a type that comes as text. */

@@ -294,9 +294,22 @@ final class Nemesis {
       Client.Job job = world.client.jobs.getLast();
       worker.program.run(() -> worker.keepBusy(job));
       worker.program.run(worker::askForLane);
+      time.after(time.span(300 * MILLIS, SECONDS), () -> loseLane(worker, nanos));
       putBack(worker.host, slot.memory(), time.chance(0.5) ? 0 : time.span(1, 20 * MILLIS));
       worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
       worker.program.pause(time.chance(0.5) ? nanos : 0);
+      world.client.revoke(List.of(job.grant()));
+    }
+  }
+
+  /** The next agent does not get the side lane in which a frozen guard has an effect. */
+  private void loseLane(Worker worker, long nanos) {
+    if (worker.program.awake() && worker.host.lanes.remove(worker.slot())) {
+      Client.Job job = world.client.jobs.getLast();
+      worker.host.damaged();
+      worker.program.run(() -> worker.attempt(List.of(job), Effect.Kind.STUBBORN, nanos));
+      worker.program.pause(nanos);
+      worker.host.restartAgentAfter(MILLIS);
       world.client.revoke(List.of(job.grant()));
     }
   }

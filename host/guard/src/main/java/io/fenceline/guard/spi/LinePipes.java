@@ -14,7 +14,7 @@ public final class LinePipes implements AutoCloseable {
   private static final int POLLIN = 1;
 
   /** Waking a thread takes longer than all else in an exchange, so it stays awake for this long. */
-  private static final long SPIN_NANOS = Long.getLong("spin", 30_000);
+  private static final long SPIN_NANOS = 30_000;
 
   private final Descriptor lines;
   private final Descriptor answers;

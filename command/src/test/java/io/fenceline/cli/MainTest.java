@@ -102,7 +102,8 @@ class MainTest {
   void aKeyRingIsPrivateAndOnlyGrows() throws IOException {
     Path ring = directory.resolve("ring");
     assertThat(run("keyring add DIR/ring --permanent")).isEqualTo(2);
-    assertThat(run("keyring create DIR/ring --dir DIR")).as("without a cluster").isEqualTo(2);
+    assertThat(run("keyring create DIR/ring --dir DIR")).isEqualTo(2);
+    assertThat(err.toString()).contains("found no cluster");
     assertThat(run("keyring create DIR/ring --permanent")).isZero();
     String first = Files.readString(ring);
     assertThat(run("keyring create DIR/ring --permanent")).isEqualTo(2);

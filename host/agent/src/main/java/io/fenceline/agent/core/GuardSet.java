@@ -310,7 +310,7 @@ final class GuardSet {
   private void noteExit(GuardState guard) {
     // Read again, since the exit may have come after the poll began.
     long nowNanos = clock.bootNanos();
-    if (guard.isAtDeadline(nowNanos)) {
+    if (guard.isAtDeadline(nowNanos, lease.terms().leaseNanos())) {
       deadlineKills++;
       lastKillNanos = nowNanos;
       guard.work().killed(nowNanos);

@@ -249,8 +249,12 @@ final class GuardState {
   }
 
   /** Whether an exit by now is put down to its timer. */
-  boolean isAtDeadline(long nowNanos) {
-    return killDeadline.hasCome(nowNanos);
+  boolean isAtDeadline(long nowNanos, long leaseNanos) {
+    if (found != null && found.slot().showsTimes()) {
+      return killDeadline.hasCome(nowNanos);
+    }
+    // Its deadline trails the agent's own by an unknown time.
+    return anyOpen && holds.oldestLeaseAskedNanos(leaseAskedNanos) <= nowNanos - leaseNanos * 4 / 5;
   }
 
   /** Whether it has just become fit for a lease, and so should be told to ask under that serial. */

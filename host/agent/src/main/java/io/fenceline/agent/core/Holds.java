@@ -293,6 +293,11 @@ final class Holds {
     return revokes;
   }
 
+  /** The oldest lease that an open effect may depend on, given the guard's newest. */
+  long oldestLeaseAskedNanos(long newestNanos) {
+    return holds.stream().mapToLong(Hold::leaseAskedNanos).min().orElse(newestNanos);
+  }
+
   /**
    * What is held now.
    *

@@ -30,8 +30,10 @@ final class KillDeadline {
   private long originNanos = NEVER;
 
   void read(AgentSlot slot) throws DamagedFileException {
-    askedAtMillis = slot.askedAtMillis();
-    killAtMillis = slot.killAtMillis();
+    if (slot.showsTimes()) {
+      askedAtMillis = slot.askedAtMillis();
+      killAtMillis = slot.killAtMillis();
+    }
   }
 
   /** The clock must have been read after {@link #read}. */

@@ -28,6 +28,7 @@ public final class AgentSlot {
   private final AgentEntries first;
   private final long id;
   private final List<String> texts;
+  private final boolean isRevised;
   private final boolean knowsHolds;
   private AgentEntries[] sides = {};
 
@@ -39,13 +40,11 @@ public final class AgentSlot {
       throws IOException {
     SlotLayout.FORMAT.check(memory);
     long revision = CheckedWords.read(memory, SlotLayout.REVISION, id, Integer.MAX_VALUE);
-    if (revision < 1) {
-      throw CheckedWords.get(memory, SlotLayout.REVISION) == 0
-          ? new IOException("its guard is from before release 0.4.0")
-          : new DamagedFileException("the slot's revision is damaged");
-    }
+    isRevised = revision >= 1;
     knowsHolds = revision >= 2;
-    first = new AgentEntries(memory, length, id, SlotLayout.MAX_ENTRIES);
+    first =
+        new AgentEntries(
+            memory, length, id, isRevised ? SlotLayout.MAX_ENTRIES : SlotLayout.MAX_OPEN_TICKETS);
     this.memory = memory;
     this.id = id;
     byte[] raw = SlotLayout.rawTexts(memory);
@@ -147,6 +146,11 @@ public final class AgentSlot {
   /** One of 0.4.0 does not, and goes on starting effects inside those that are open. */
   public boolean heedsFinalRecalls() {
     return knowsHolds;
+  }
+
+  /** Whether it has {@link #askedAtMillis} and {@link #killAtMillis}. One of 0.4.0 has not. */
+  public boolean showsTimes() {
+    return isRevised;
   }
 
   /** The guard's clock at its latest request, from an origin of its own, or 0 if it made none. */

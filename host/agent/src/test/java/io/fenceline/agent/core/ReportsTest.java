@@ -498,9 +498,11 @@ class ReportsTest extends OnMemoryHost {
     }
   }
 
-  @Test
-  void butItKeepsTheLeaseIfThatGuardKnowsNoFinalRecall() throws Exception {
-    guardsRevision = 1;
+  /** A guard of release 0.4.0 has revision 0. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void butItKeepsTheLeaseIfThatGuardKnowsNoFinalRecall(int revision) throws Exception {
+    guardsRevision = revision;
     Component component = enrolled();
     try (Permit _ = component.begin(1)) {
       agent.stop(() -> false);

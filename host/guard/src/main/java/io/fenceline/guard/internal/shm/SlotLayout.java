@@ -111,7 +111,7 @@ public final class SlotLayout {
   /** That origin is a multiple of this on the guard's clock. */
   public static final long ORIGIN_STEP_NANOS = 3_600_000_000_000L;
 
-  /** Zeroes mean revision 0. */
+  /** Zeroes mean revision 0, which guards of release 0.4.0 have. */
   public static final long REVISION = 984;
 
   public static final long NO_SUSPECT = 1L << 32;

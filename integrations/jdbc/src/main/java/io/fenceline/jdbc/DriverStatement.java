@@ -59,11 +59,6 @@ final class DriverStatement {
   private static final Field ROW = field("jdbc.PgResultSet", "thisRow");
   private static final Field CURSOR = field("jdbc.PgResultSet", "cursor");
 
-  /** Whether {@link #setResult} works. The first drivers of 42.7 make their results otherwise. */
-  static final boolean TAKES_RESULTS =
-      Stream.of(ResultWrapper.class.getConstructors())
-          .anyMatch(maker -> maker.getParameterCount() == 1);
-
   /** One statement of a batch. It has no parameters if it was added as text. */
   record Entry(Query query, @Nullable ParameterList parameters) {}
 

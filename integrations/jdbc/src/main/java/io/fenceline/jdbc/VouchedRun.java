@@ -72,10 +72,7 @@ final class VouchedRun {
       List<DriverStatement.Entry> batch,
       Call call)
       throws SQLException {
-    if (call.wanted() == Call.Wanted.OTHER
-        || !DriverStatement.TAKES_RESULTS
-        || !driver.keepsPlans()
-        || !session.allowsVerdicts()) {
+    if (call.wanted() == Call.Wanted.OTHER || !driver.keepsPlans() || !session.allowsVerdicts()) {
       return null;
     }
     ParameterList own = driver.parameters();

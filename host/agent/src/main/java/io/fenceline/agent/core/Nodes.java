@@ -32,6 +32,9 @@ final class Nodes {
   /** The followers of a lost leader all find that out within this long of each other. */
   private static final long ELECTION_NANOS = 300 * MILLIS;
 
+  /** Healthy nodes all tell of a new leader within this long of each other. */
+  private static final long NEWS_NANOS = 80 * MILLIS;
+
   /** A node that failed as the primary is chosen last for this long, doubled at each repeat. */
   private static final long BACK_OFF_NANOS = 10_000 * MILLIS;
 
@@ -112,6 +115,11 @@ final class Nodes {
   private long chosenNanos = LONG_AGO;
   private long progressNanos = LONG_AGO;
   private boolean loadingTable;
+
+  /** The highest term in which a connected node has a leader, and when that was first heard. */
+  private long newestTerm;
+
+  private long newestTermNanos;
   private long target;
   private long targetSeenNanos;
   private long unansweredSinceNanos = NEVER;
@@ -197,9 +205,22 @@ final class Nodes {
       unansweredSinceNanos = NEVER;
     }
     nodes.get(node).said(state);
+    if (state.getInTouch() && state.getTerm() > newestTerm) {
+      newestTermNanos = speaker.heardNanos;
+    }
+    countTerms();
     if (state.getCluster() != furthest.getCluster()
         || state.getAppliedIndex() > furthest.getAppliedIndex()) {
       furthest = state;
+    }
+  }
+
+  private void countTerms() {
+    newestTerm = 0;
+    for (Node node : nodes) {
+      newestTerm =
+          Math.max(
+              newestTerm, node.introduced && node.state.getInTouch() ? node.state.getTerm() : 0);
     }
   }
 
@@ -223,6 +244,7 @@ final class Nodes {
   void lost(int node) {
     nodes.get(node).introduced = false;
     nodes.get(node).rejected = false;
+    countTerms();
     if (node == primary()) {
       primary = null;
     }
@@ -366,9 +388,23 @@ final class Nodes {
     }
     boolean lags = node.state.getPosition() < target && nowNanos - targetSeenNanos > LAG_NANOS;
     return !node.speaks(nowNanos)
-        || (!node.state.getInTouch() && isLeftOut(node, nowNanos))
+        || (node.state.getInTouch()
+            ? hasMissedAnElection(node, nowNanos)
+            : isLeftOut(node, nowNanos))
         || (position < target && (lags || stalled))
         || nowNanos - unansweredSinceNanos > timeoutNanos;
+  }
+
+  /**
+   * A leader that has been paused never says that it has lost the lead. Only a move to a later term
+   * helps.
+   */
+  private boolean hasMissedAnElection(Node node, long nowNanos) {
+    if (node.state.getTerm() >= newestTerm || nowNanos - newestTermNanos <= NEWS_NANOS) {
+      return false;
+    }
+    Node next = bestOther(true, nowNanos);
+    return next != null && next.state.getTerm() > node.state.getTerm();
   }
 
   /** Whether others have a leader that this node lacks, and are not just late to miss theirs. */

@@ -67,6 +67,33 @@ class FallbackTest {
     assertThat(direct.primary()).isOne();
   }
 
+  @Test
+  void aPausedLeaderIsLeftSoonAfterAnotherNodeTellsOfItsSuccessor() {
+    Nodes direct = new Nodes(2, 0, new Stagger(0));
+    direct.heard(0, 0);
+    direct.introduced(0, NodeState.newBuilder().setInTouch(true).setTerm(1).build(), 0);
+    direct.choose(0, 0);
+    direct.heard(1, 200 * MILLIS);
+    direct.introduced(1, NodeState.newBuilder().setInTouch(true).setTerm(2).build(), 0);
+
+    assertThat(direct.choose(250 * MILLIS, 0)).as("while the news may be on its way").isFalse();
+    assertThat(direct.choose(290 * MILLIS, 0)).isTrue();
+    assertThat(direct.primary()).isOne();
+  }
+
+  @Test
+  void aHostDoesNotGoToAndFroAmongNodesThatHaveAllMissedAnElection() {
+    Nodes direct = new Nodes(3, 0, new Stagger(0));
+    direct.heard(2, 0);
+    direct.introduced(2, NodeState.newBuilder().setInTouch(true).setTerm(2).build(), 0);
+    for (int node = 0; node < 2; node++) {
+      direct.heard(node, 2_000 * MILLIS);
+      direct.introduced(node, NodeState.newBuilder().setInTouch(true).setTerm(1).build(), 0);
+    }
+    assertThat(direct.choose(2_000 * MILLIS, 0)).isTrue();
+    assertThat(direct.choose(2_001 * MILLIS, 0)).isFalse();
+  }
+
   private void hear(int node, boolean inTouch, long millis) {
     nodes.heard(node, millis * MILLIS);
     nodes.introduced(node, NodeState.newBuilder().setInTouch(inTouch).build(), 0);

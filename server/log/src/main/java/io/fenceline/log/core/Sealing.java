@@ -15,11 +15,15 @@ import io.fenceline.protocol.pb.Sealed;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * When a leader looks for seals and roll calls, and which of them are on their way into the log.
  */
 final class Sealing {
+  private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
+
   /**
    * With a whole fleet cut off, each revoke could be sealed at once, and each seal would list every
    * table. So large seals are spaced, and cover many revokes.
@@ -100,6 +104,11 @@ final class Sealing {
     Runnable committed = stages.startSeal(seals);
     long through = seals.getLast().getLast();
     if (through > proposedThrough) {
+      if (proposedThrough == 0) {
+        LOG.info(
+            "the term's first seal comes {} ms after it began",
+            (nowNanos - electedNanos) / 1_000_000);
+      }
       proposedThrough = through;
       fleet.gathered(through, stages.nanosOpen(through, nowNanos));
     }

@@ -48,6 +48,9 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [heap-growth](heap-growth.md): A node sets a soft heap limit from its number of grants.
 - [starved-nodes](starved-nodes.md): What keeps a node serving when it is short of CPU.
 - [damaged-disks](damaged-disks.md): Damage is found before it is copied, and the history is mended record by record from peers.
+- [bare-majority](bare-majority.md): The nodes that a lost region leaves may all reboot at once.
+- [ready-successor](ready-successor.md): An election takes three round trips, and followers rehearse the lead.
+- [A billion grants](a-billion-grants.md): what grew with the size of the state, and what a start, a new host and midnight cost now.
 
 ## The API, the client and the command
 
@@ -79,6 +82,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [cheap-bursts](cheap-bursts.md): What each saving on a burst was worth, and why half the time was not reached.
 - [real-bursts](real-bursts.md): A slow caller and refused grants cost a burst more than its log entries did.
 - [doubts](doubts.md): Asking the hosts during the first commit was built, did not pay, and was removed.
+- [one-sync](one-sync.md): How an append came to take one sync and still survive rot, and which hand-offs left the commit.
+- [cached-blocks](cached-blocks.md): Where a single revoke's CPU goes, and how the peak rate was won back.
 
 ## Large fleets
 
@@ -145,6 +150,9 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [timing-a-withdrawal](timing-a-withdrawal.md): A Consent's `lastUpdated` dates what that version changes, and nothing that it repeats.
 - [late-revokes](late-revokes.md): A revoke that rests on something old names the one ticket that it may end.
 - [who-may-grant-in-keycloak](who-may-grant-in-keycloak.md): A Yes grants only the scopes that the user was shown, in the epochs that stood then.
+- [deferred-sends](deferred-sends.md): A listener's sends share requests, and hold up only the commits that must follow them.
+- [spare-copies](spare-copies.md): An encrypted job that waits has a copy which outlasts its topic's retention.
+- [short-paths](short-paths.md): The plan cache tells the server when a remembered verdict must be checked again, so ordinary statements need no reports.
 
 ## Receipts and history
 

@@ -39,7 +39,7 @@ still comes from one place. The view's filters are folded away by the planner, f
 | A page | The rows before the offset are fetched too, and the client cuts the page from the live ones. After a revoked row it fetches four times as many. |
 | A count | It is grouped by tickets, and the client adds up the live groups. |
 | An insert | If it stores its row, it has met no other. The tickets are read from the driver's own copy of the parameter. |
-| An update | Its `tickets = ?` is rewritten to fail at a row that has any others. |
+| An update | Its `tickets = ?` is rewritten to fail at a row that has any others. A trigger fails it if it changes a foreign key. |
 
 ## What each change gave
 `TableBench` gives the share of the plain rate. The first two columns are the ranges of three alternating runs on a quiet

@@ -111,7 +111,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
   -- These conditions call none of our functions, since a short write would spend most of its time in them.
   checked text := $c$current_setting('fenceline.mode', true) = ANY ('{early,late,quiet}')$c$;
-  unvouched text := $c$starts_with(current_query(), nullif(current_setting('fenceline.vouched', true), '')) IS NOT TRUE$c$;
+  vouched text := $c$starts_with(current_query(), nullif(current_setting('fenceline.vouched', true), ''))$c$;
   handler text;
   owner regrole;
   key_changed text;
@@ -120,7 +120,7 @@ BEGIN
       FOR EACH STATEMENT WHEN (%3$s) EXECUTE FUNCTION fenceline_guard.open_write();
     CREATE OR REPLACE TRIGGER "~fenceline_sets" BEFORE UPDATE OF tickets ON %1$s
       FOR EACH STATEMENT WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.open_write('tickets')$t$,
-    part, checked, concat(unvouched, ' AND NOT ' || nullif(exempt, 'false')));
+    part, checked, concat(vouched, ' IS NOT TRUE', ' AND NOT ' || nullif(exempt, 'false')));
   -- A partition takes its row triggers from its parent.
   SELECT format('%s.%I', relnamespace::regnamespace, left(relname, 50) || '_make_room'), relowner INTO handler, owner
   FROM pg_class WHERE oid = part AND NOT relispartition;
@@ -137,6 +137,10 @@ BEGIN
       before text := coalesce(current_setting('fenceline.making_room', true), '');
       done text;
     BEGIN
+      -- A short update must not give a row another parent, which may be revoked.
+      IF TG_OP = 'UPDATE' AND NOT fenceline_guard.is_checked() THEN
+        done := fenceline_guard.refuse_verdict();
+      END IF;
       -- A foreign key's action can reach a revoked row, which needs no room. A protected parent's own
       -- trigger sees to its revoked rows.
       IF TG_OP = 'UPDATE' AND TG_NARGS = 0 OR TG_NARGS > 0 AND fenceline_guard.is_protected(TG_RELID) THEN
@@ -184,8 +188,9 @@ BEGIN
     CREATE OR REPLACE TRIGGER "~fenceline_tickets" BEFORE INSERT OR UPDATE ON %1$s
       FOR EACH ROW WHEN (%2$s) EXECUTE FUNCTION fenceline_guard.write_tickets(%5$s);
     CREATE OR REPLACE TRIGGER "~fenceline_update" BEFORE UPDATE ON %1$s
-      FOR EACH ROW WHEN (%2$s AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'),
-    (SELECT '''partitioned''' FROM pg_class WHERE oid = part AND relkind = 'p'));
+      FOR EACH ROW WHEN ((%2$s%6$s) AND (%4$s)) EXECUTE FUNCTION %3$s()$t$, part, checked, handler, coalesce(key_changed, 'false'),
+    (SELECT '''partitioned''' FROM pg_class WHERE oid = part AND relkind = 'p'),
+    (SELECT ' OR ' || vouched FROM pg_constraint WHERE conrelid = part AND contype = 'f' LIMIT 1));
   PERFORM fenceline_guard.add_parents_triggers(part);
 END $$;
 

@@ -186,6 +186,8 @@ BEGIN
   draws := basis.draws;
   may_offset := statement COLLATE "C" ~* 'offset';
   is_linked := EXISTS (SELECT FROM pg_constraint WHERE conrelid = ANY (basis.targets) AND contype = 'f'
-    AND (confrelid = ANY (basis.targets) OR fenceline_guard.is_protected(confrelid)));
+    AND (confrelid = ANY (basis.targets) OR fenceline_guard.is_protected(confrelid))
+    AND NOT (strpos(plan, '<Operation>Update') > 0 AND EXISTS (SELECT FROM pg_trigger t
+      WHERE (tgrelid, tgname) = (conrelid, '~fenceline_update') AND strpos(pg_get_triggerdef(t.oid), 'fenceline.vouched') > 0)));
   RETURN NEXT;
 END $$;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param width how many columns the result has
  * @param ticketsPlace the column {@code tickets}, from 1, of the table that it writes, or 0
  * @param draws whether it may make up a value, as {@code nextval} does
- * @param isLinked whether the table that it writes refers to a protected one, or to itself
+ * @param isLinked whether the table that it writes refers to a protected one or to itself, unless
+ *     it is an update that a trigger keeps from changing such a key
  * @param mayOffset whether its text has the word. No plan shows an offset, but SQL has no other way
  *     to spell one. It calls no function that could, and a view's rows never show their origin.
  * @param skips whether to leave a revoked row out of its result is to delete that row

@@ -61,7 +61,7 @@ record Page(String query, String limit, String offset, boolean isOffsetFirst) {
     long first = valueOf(isOffsetFirst ? offset : limit, parameters, last.equals("?") ? 2 : 1);
     long from = isOffsetFirst ? first : second;
     long to = first + second;
-    return first < 0 || second < 0 || from > MAX_OFFSET
+    return first < 0 || second < 0 || (spares ? to : from) > MAX_OFFSET
         ? null
         : new Cut(from, to, spares ? to * 4 + 16 : to);
   }

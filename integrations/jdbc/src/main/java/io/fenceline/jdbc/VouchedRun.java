@@ -166,10 +166,11 @@ final class VouchedRun {
   /** A page that has met a revoked row is fetched with rows to spare, now and for a while. */
   private @Nullable Lineage read() throws SQLException {
     Set<Ticket> hidden = session.transaction().hidden;
-    boolean spares = known.takeSparing();
+    boolean canSpare = verdict.page() != null && cut(true) != null;
+    boolean spares = canSpare && known.takeSparing();
     int before = hidden.size();
     Lineage lineage = read(spares);
-    if (verdict.page() == null || hidden.isEmpty()) {
+    if (!canSpare || hidden.isEmpty()) {
       return lineage;
     } else if (lineage == null || hidden.size() > before) {
       known.noteRevokedRow();

@@ -43,7 +43,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Draws schemas, rows, revokes and statements from a seed. Each statement must give what it gives
  * on plain tables from which the revoked rows have been deleted, and leave the same rows under the
- * same tickets. The variables {@code STATEMENTS} and {@code SEED} choose another run.
+ * same tickets. The variables {@code STATEMENTS}, {@code REPEATS} and {@code SEED} choose another
+ * run.
  */
 class GeneratedStatementsIT {
   private static final int STATEMENTS = setting("STATEMENTS", 1_000);
@@ -53,7 +54,7 @@ class GeneratedStatementsIT {
   private static final List<Form> WITH_LATER =
       Stream.concat(Forms.ALL.stream(), Forms.LATER.stream()).toList();
   private static final int TEXTS_PER_SCHEMA = 30;
-  private static final int REPEATS_PER_SCHEMA = 250;
+  private static final int REPEATS_PER_SCHEMA = setting("REPEATS", 250);
   private static final Pattern PARAMETER = Pattern.compile("\\?|#(\\d+)");
   private static final int GRANTS = 400;
   private static final String REFUSED = "failed with " + SqlStates.UNCHECKED;
@@ -263,7 +264,7 @@ class GeneratedStatementsIT {
       } else if (i == 3 * fifth) {
         cluster.revoke(round, "labs");
         purge(oracle, List.of(ofRound));
-      } else if (random.nextInt(40) == 0) {
+      } else if (random.nextInt(REPEATS_PER_SCHEMA * 4 / 25) == 0) {
         migrate(postgres, Forms.CHANGES.get(random.nextInt(Forms.CHANGES.size())));
         sinceMigration.addAll(paths);
       }

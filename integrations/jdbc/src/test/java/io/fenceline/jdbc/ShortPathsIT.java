@@ -218,6 +218,17 @@ class ShortPathsIT extends Patients {
   }
 
   @Test
+  void norDoesAnUpdateWhichIsShortWhileItKeepsItsParent() throws Exception {
+    create(
+        "CREATE TABLE child (parent int REFERENCES t_stored, tickets text[] NOT NULL); INSERT INTO child VALUES (2, $BOB)",
+        "child");
+    String update = "UPDATE child SET parent = ?, tickets = ? WHERE true";
+    assertThat(askBy(Path.UPDATE, update, 2, bob)).containsExactly("count 1");
+    assertThatThrownBy(() -> ask(update, 1, bob)).hasMessageContaining("23503");
+    assertThat(askBy(Path.REPORTED, update, 3, bob)).containsExactly("count 1");
+  }
+
+  @Test
   void aTextThatIsCopiedFromTheServerIsNotUnchecked() throws Exception {
     askBy(Path.ROWS, "TABLE t");
     String sent =

@@ -7,7 +7,9 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -15,6 +17,8 @@ import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import javax.sql.DataSource;
@@ -146,6 +150,7 @@ final class TableBench {
     time("1 insert", 10_000, (c, t, i) -> insert(c, t, ROWS + i, 1));
     time("10,000 inserts, batched", 16, (c, t, i) -> insert(c, t, 2 * ROWS + i * 10_000, 10_000));
     time("1 update", 5_000, this::update);
+    timeBesideWriter();
     time(
         "update of 10,000 rows",
         12,
@@ -177,6 +182,26 @@ final class TableBench {
         });
   }
 
+  /** A reader must wait for each guarded commit that it may have seen. */
+  private void timeBesideWriter() throws Exception {
+    var isOver = new AtomicBoolean();
+    var writer =
+        new FutureTask<>(() -> {
+          int id = 10 * ROWS;
+          while (!isOver.get()) {
+            var unused = time(guarded, "guarded", id++, (c, t, i) -> insert(c, t, i, 1));
+          }
+          return id;
+        });
+    new Thread(writer).start();
+    time(
+        "a read beside a writer",
+        10_000,
+        (c, t, i) -> read(c, "SELECT * FROM " + t + " WHERE id = ?", i, 0));
+    isOver.set(true);
+    writer.get();
+  }
+
   private void time(String name, int turns, Work work) throws Exception {
     if (!cases.matcher(name).find()) {
       return;
@@ -196,8 +221,30 @@ final class TableBench {
     double plain = median(Arrays.copyOf(millis[0], done));
     double checked = median(Arrays.copyOf(millis[1], done));
     System.out.printf(
-        "%-24s plain %8.3f  protected %8.3f %4.0f%%%n",
-        name, plain, checked, 100 * plain / checked);
+        "%-26s plain %8.3f (%s)  protected %8.3f (%s) %4.0f%%%n",
+        name,
+        plain,
+        calls(pool, "plain", done, work),
+        checked,
+        calls(guarded, "guarded", done, work),
+        100 * plain / checked);
+  }
+
+  /** The system calls by which one more turn writes and reads. A small trip makes one of each. */
+  private static String calls(DataSource source, String table, int turn, Work work)
+      throws Exception {
+    long[] first = calls();
+    long[] before = calls();
+    var unused = time(source, table, turn, work);
+    long[] after = calls();
+    return (after[1] - before[1]) + " w, " + (after[0] - 2 * before[0] + first[0]) + " r";
+  }
+
+  private static long[] calls() throws IOException {
+    return Files.readAllLines(Path.of("/proc/thread-self/io")).stream()
+        .filter(line -> line.startsWith("sysc"))
+        .mapToLong(line -> Long.parseLong(line.substring("syscr: ".length())))
+        .toArray();
   }
 
   private static double time(DataSource source, String table, int turn, Work work)

@@ -21,8 +21,9 @@ would win by more. One sync for both the data and the note was ruled out on pape
 pass for damage, on every node at once.
 
 ## Fitting it in
-RocksDB stays as it was, with all of its checks. The *tail* is in front of it, and hands it up to 255 appends in one ordinary write. So one
-append in 256 is as slow as before, and so is any of over 64 KiB.
+RocksDB stays as it was, with all of its checks. The *tail* is in front of it, and hands it 128 to 255 appends in one ordinary write. That
+append is slower than before, and any of over 64 KiB is as slow. The count was fixed at first, so every node did this for the same entry, and nearly one
+receipt in a hundred waited for it. Each node now draws its own.
 
 - **Which records count after a crash?** RocksDB's sequence number would say, but a silent rise of it would drop
   acknowledged entries. A counter in the database would make every table span all keys. Instead the file is emptied before

@@ -11,6 +11,7 @@ import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
@@ -45,6 +46,11 @@ final class FencelineSingles implements Callable<Integer> {
       description = "The time between bursts. With 0, they are sent as fast as receipts come.")
   double everyMillis = 250;
 
+  @Option(
+      names = "--warmup-every-ms",
+      description = "The same in the warm-up, so that a slow pace too can meet compiled code.")
+  @Nullable Double warmupEveryMillis;
+
   @Option(names = "--open", description = "The most revokes that may await their receipts.")
   int open = 4_000;
 
@@ -71,9 +77,13 @@ final class FencelineSingles implements Callable<Integer> {
       Population population = Population.of(grants, 1_000);
       population.load(bed.client);
       List<Ticket> sample = population.tickets(bed.client, SAMPLE);
-      var _ = run(population, schedule.warmupSeconds);
+      var _ =
+          run(
+              population,
+              schedule.warmupSeconds,
+              Objects.requireNonNullElse(warmupEveryMillis, everyMillis));
       long startNanos = System.nanoTime();
-      Times times = run(population, schedule.seconds);
+      Times times = run(population, schedule.seconds, everyMillis);
       long perSecond =
           Report.perSecond(times.complete.getTotalCount(), System.nanoTime() - startNanos);
       if (failure.get() != null) {
@@ -91,15 +101,16 @@ final class FencelineSingles implements Callable<Integer> {
     }
   }
 
-  private Times run(Population population, int seconds) throws InterruptedException {
+  private Times run(Population population, int seconds, double gapMillis)
+      throws InterruptedException {
     Times times = new Times(new ConcurrentHistogram(3), new ConcurrentHistogram(3));
     Semaphore permits = new Semaphore(Math.max(open, burst));
-    OpenLoop bursts = new OpenLoop(1_000 / everyMillis);
+    OpenLoop bursts = new OpenLoop(1_000 / gapMillis);
     for (long n = 1; System.nanoTime() - bursts.startNanos() < seconds * 1e9; n++) {
       List<Target> targets = nextBurst(population);
       long scheduledNanos = bursts.await(n);
       permits.acquire(burst);
-      long dueNanos = everyMillis == 0 ? System.nanoTime() : scheduledNanos;
+      long dueNanos = gapMillis == 0 ? System.nanoTime() : scheduledNanos;
       FencelineClient client = clients.get((int) (n % clientCount));
       targets.forEach(target -> revoke(client, target, dueNanos, times, permits));
     }

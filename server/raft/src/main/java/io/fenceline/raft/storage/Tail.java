@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ final class Tail implements Closeable {
   private final long tag = new SecureRandom().nextLong();
   private final FileChannel channel;
   private int next = PAGE_BYTES;
+  private int limit = drawLimit();
 
   /** Makes an empty one, in the place of any that is there. */
   Tail(Path file) throws IOException {
@@ -72,7 +74,7 @@ final class Tail implements Closeable {
   /** Writes all or none, and syncs. False if there is no room. */
   boolean append(List<byte[]> items) throws IOException {
     byte[] pages = record(items);
-    if (next + pages.length > HALF_BYTES) {
+    if (next + pages.length > limit) {
       return false;
     }
     for (long at = next; at < 2 * HALF_BYTES; at += HALF_BYTES) {
@@ -88,6 +90,14 @@ final class Tail implements Closeable {
   /** Lets later records take the place of all so far. */
   void rewind() {
     next = PAGE_BYTES;
+    limit = drawLimit();
+  }
+
+  /**
+   * All nodes get the same appends, and a majority should seldom run out of room at the same one.
+   */
+  private static int drawLimit() {
+    return ThreadLocalRandom.current().nextInt(HALF_BYTES / 2, HALF_BYTES);
   }
 
   @Override

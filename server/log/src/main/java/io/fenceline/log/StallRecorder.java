@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
  * Saves what a node was doing when it has answered none of its requests for a second. Such stalls
  * are rare, and are over before anyone can look. Any thread may call.
  *
- * <p>A flight recording in memory shows what led up to it. Starting that takes a core for most of a
- * second, which a node's start cannot spare. So it begins half a minute later.
+ * <p>A flight recording in memory shows what led up to it. Starting one redefines classes, which
+ * pauses the whole JVM for about 70 ms. So it begins only half a minute after a first stall.
  */
 final class StallRecorder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StallRecorder.class);
@@ -76,17 +76,19 @@ final class StallRecorder implements AutoCloseable {
     wellNanos = nowNanos;
     failingUntilNanos = nowNanos;
     readyNanos = nowNanos;
+    timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
   }
 
   void start() {
     var _ =
         timer.scheduleWithFixedDelay(
             () -> look(System.nanoTime()), LOOK_MILLIS, LOOK_MILLIS, TimeUnit.MILLISECONDS);
-    timer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
-    var _ = timer.schedule(this::startRecording, RECORDING_AFTER_SECONDS, TimeUnit.SECONDS);
   }
 
   void startRecording() {
+    if (recording != null) {
+      return;
+    }
     Recording started = new Recording();
     SLOW_EVENTS.forEach(event ->
         started.enable("jdk." + event).withThreshold(Duration.ofMillis(20)).withStackTrace());
@@ -120,6 +122,7 @@ final class StallRecorder implements AutoCloseable {
     } else if (nowNanos - wellNanos >= STALL_NANOS && nowNanos - readyNanos >= 0) {
       readyNanos = nowNanos + SPACING_NANOS;
       save();
+      var _ = timer.schedule(this::startRecording, RECORDING_AFTER_SECONDS, TimeUnit.SECONDS);
     }
     answeredBefore = answers;
     failedBefore = failures;

@@ -85,4 +85,7 @@ So a batch shares one receipt, which counts its grants and does not name them.
 Ten seconds of a profile showed half of the command's time, and more of the leader's than any other part, in the JDK's
 parser of times. `UtcTimes` now reads the plain form itself. One more run with it, from a backup of the same size and on
 4 cores of an overloaded machine, took 35, 11, 4 and 347 s, or 397 s in all. The two runs do not show how much it saves.
+A profile then showed the command's one thread busy for 5.6 µs a row, of which a quarter went on patterns and on asking whether each row was another header.
+Both now have a quick test first, and the nodes read a confirmation's rows ahead. At 69f5044d, on four cores at a load average of 140, the steps took 26, 8, 2 and 225 s, or **261 s.**
+That build also has a cache of the ledger's blocks, and the gains were not measured apart. The export has no end dates, which cost one more pass over the file, and used to cost two.
 Nobody has run this with a machine for each node.

@@ -41,7 +41,7 @@ was 2.2 s and one gap followed. The upgrade cost no work, every request was read
 ## No disk on the core's thread
 Grants now read their patients ahead, as revokes did, and a lookup has another thread touch its rows first. The core
 still reads large patients' rows, holds, Consents' records, early revokes and the queue of free numbers itself. The run with a
-dropped page cache was not repeated.
+dropped page cache was not repeated. [Later work](a-billion-grants.md) did both.
 
 ## What it costs at the highest rates
 Release 0.4.0 and ba28850b ran in turn on 32 cores, with `bench fenceline-peak` on 10 million grants and `bench fenceline-singles --every-ms 0 --clients 2`. The second build has many

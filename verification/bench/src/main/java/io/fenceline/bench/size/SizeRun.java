@@ -155,6 +155,9 @@ final class SizeRun implements AutoCloseable {
     report
         .put("ledger_mb", bytes / 1_000_000)
         .put("memory_mb", nodes.residentBytes(node) / 1_000_000);
+    long sinceNanos = System.nanoTime();
+    await(client.compact(node));
+    report.put("snapshot_s", seconds(System.nanoTime() - sinceNanos));
   }
 
   private void newHosts(long count, ObjectNode report) throws IOException, InterruptedException {

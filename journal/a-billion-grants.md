@@ -74,7 +74,7 @@ An index from patients to eras would need at least four bytes on each node for e
 A search still steps through the eras, but it reads a few local records for each, and opens about one file in a hundred in vain. It has not been timed over thousands of eras.
 
 ## The flight recording
-A node starts one in memory, 30 s after its own start. It has only events that cannot hold a name or a secret. The JDK makes an empty temporary directory for it, which a killed node leaves behind. I found no supported way to learn its name before the first dump.
+A node keeps one in memory. I first began it 30 s after every start, and took that to cost only processor time. It also stops the JVM for 72 to 90 ms, which showed in another benchmark. So it now begins after a first stall, of which there are only the stacks. It has only events that cannot hold a name or a secret. The JDK makes an empty temporary directory for it, which a killed node leaves behind. I found no supported way to learn its name before the first dump.
 
 ## What only more machines can answer
 Whether a ledger five times the memory is still served in time by a real SSD, since this machine's virtual disk may be cached by its host. And how long a node takes to copy 51 GB, or to replay ten minutes of the peak, over a real link.

@@ -231,8 +231,11 @@ final class SizeRun implements AutoCloseable {
   private void loadMass(long count, ObjectNode report)
       throws InterruptedException, ExecutionException {
     Instant end =
-        Instant.now().plusSeconds(5 + count / SLOWEST_LOAD).truncatedTo(ChronoUnit.SECONDS);
+        Instant.now().plusSeconds(10 + count / SLOWEST_LOAD).truncatedTo(ChronoUnit.SECONDS);
     report.put("per_s", load(FIRST_OF_MASSES + inMasses, count, i -> nation.grant(i).until(end)));
+    if (Instant.now().isAfter(end)) {
+      throw new IllegalStateException("the mass took too long to load, and its end has passed");
+    }
     midnight = end;
     inMasses += count;
     ending = FIRST_OF_MASSES + inMasses;

@@ -139,8 +139,10 @@ final class Incarnation implements Links.Listener, AutoCloseable {
       if (onDisk != null) {
         onDisk.advanced(resources.table.writer.position(), message.getFeed());
       }
-      // A clock's answer is worth less for every moment that it waits.
-      links.flush();
+      if (message.hasClockQuestion()) {
+        // Its answer is worth less for every moment that it waits.
+        links.flush();
+      }
     });
   }
 

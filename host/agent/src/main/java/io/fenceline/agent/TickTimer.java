@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Ticks a core on its event loop, no later than it last asked. */
 final class TickTimer {
+  private static final long SLACK_NANOS = 2_000_000;
+
   private final EventLoop loop;
   private final Runnable tick;
   private @Nullable Future<?> timer;
@@ -17,9 +19,10 @@ final class TickTimer {
     this.tick = tick;
   }
 
-  /** A timer that is due sooner is left alone: an early tick costs less than a new timer. */
+  /** A timer that is due a little sooner is left alone, or every tick would set a new one. */
   void dueIn(long nowNanos, long delayNanos) {
-    if (timer != null && timerNanos - nowNanos <= delayNanos) {
+    long earlyNanos = delayNanos - (timerNanos - nowNanos);
+    if (timer != null && earlyNanos >= 0 && earlyNanos <= SLACK_NANOS) {
       return;
     }
     if (timer != null) {

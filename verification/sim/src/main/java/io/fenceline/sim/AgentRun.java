@@ -58,11 +58,11 @@ final class AgentRun implements Slots, Outbox, Connection.Child {
             table,
             this,
             this,
-            world.feeders.size(),
+            world.parentsOf(host).size() - world.consensus.nodes.size(),
             world.consensus.nodes.size(),
             program,
             Pace.DEFAULT,
-            "");
+            world.siteOf(host.machine));
     connections = new Connections(world, this, world.parentsOf(host));
   }
 

@@ -69,6 +69,10 @@ final class Connection implements AgentConnection, FeederCore.Child {
     parent.opened(this);
   }
 
+  boolean crossesSites() {
+    return !world.siteOf(child.program().machine).equals(world.siteOf(parent.program().machine));
+  }
+
   boolean open() {
     return !childClosed;
   }
@@ -112,6 +116,7 @@ final class Connection implements AgentConnection, FeederCore.Child {
   @Override
   public void send(ToAgent message) {
     if (!parentClosed) {
+      world.onSent.accept(this, message);
       down.send(() -> arrive(message));
     }
   }

@@ -23,7 +23,11 @@ final class FeederRun implements Connection.Parent, Connection.Child {
     toNodes = new Connections(world, this, world.logNodes());
     core =
         new FeederCore(
-            toNodes, world.consensus.nodes.size(), world.time.random.nextLong(), "", program);
+            toNodes,
+            world.consensus.nodes.size(),
+            world.time.random.nextLong(),
+            world.siteOf(machine),
+            program);
   }
 
   void kill() {

@@ -289,7 +289,14 @@ final class NodeRun implements ReplicatedLog, Connection.Parent {
   @Override
   public List<NodeView> nodes() {
     return world.consensus.nodes.stream()
-        .map(each -> new NodeView(each.toString(), each.toString(), true, null))
+        .map(each ->
+            new NodeView(
+                each.toString(),
+                each.toString(),
+                true,
+                null,
+                List.of(),
+                world.siteOf(each.machine)))
         .toList();
   }
 

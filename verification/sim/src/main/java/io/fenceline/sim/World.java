@@ -2,9 +2,11 @@ package io.fenceline.sim;
 
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.protocol.pb.ToAgent;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -24,7 +26,19 @@ final class World {
       LeaseTerms terms,
       int recentRevokes,
       long hangUpNanos,
-      int feeders) {
+      int feeders,
+      int sites) {
+    Shape(
+        int nodes,
+        int hosts,
+        int workersEach,
+        LeaseTerms terms,
+        int recentRevokes,
+        long hangUpNanos,
+        int feeders) {
+      this(nodes, hosts, workersEach, terms, recentRevokes, hangUpNanos, feeders, 0);
+    }
+
     Shape(
         int nodes,
         int hosts,
@@ -48,6 +62,11 @@ final class World {
   final List<Feeder> feeders = new ArrayList<>();
   final List<Host> hosts = new ArrayList<>();
 
+  /** Sees all that a log node or a feeder sends down. */
+  BiConsumer<Connection, ToAgent> onSent = (_, _) -> {};
+
+  private final int sites;
+
   /** Replaced only when the log is made to go back. */
   Receipts receipts = new Receipts();
 
@@ -58,6 +77,7 @@ final class World {
   World(Timeline time, Shape shape, int idleNumbers) {
     this.time = time;
     terms = shape.terms;
+    sites = shape.sites;
     retention = new Ledger.Retention(shape.recentRevokes, 1_000_000, idleNumbers);
     hangUpNanos = shape.hangUpNanos;
     network = new Network(time);
@@ -85,6 +105,11 @@ final class World {
     return host;
   }
 
+  /** Machines of each kind are dealt round the sites, by the numbers in their names. */
+  String siteOf(Machine machine) {
+    return sites == 0 ? "" : "s" + (Integer.parseInt(machine.name.substring(1)) - 1) % sites;
+  }
+
   Node node(String name) {
     return consensus.nodes.get(Integer.parseInt(name.substring(1)) - 1);
   }
@@ -93,10 +118,12 @@ final class World {
     return consensus.nodes.stream().<Supplier<Connection.Parent>>map(node -> node::run).toList();
   }
 
-  /** The feeders, in an order of the host's own, and then the log's nodes. */
+  /** The feeders of its site, in an order of the host's own, and then the log's nodes. */
   List<Supplier<Connection.Parent>> parentsOf(Host host) {
     List<Supplier<Connection.Parent>> parents = new ArrayList<>();
-    feeders.forEach(feeder -> parents.add(feeder::run));
+    feeders.stream()
+        .filter(feeder -> siteOf(feeder.machine).equals(siteOf(host.machine)))
+        .forEach(feeder -> parents.add(feeder::run));
     Collections.rotate(parents, host.machine.name.hashCode());
     parents.addAll(logNodes());
     return parents;

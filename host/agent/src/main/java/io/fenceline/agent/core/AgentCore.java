@@ -40,6 +40,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AgentCore {
   private static final long CHORES_NANOS = 50 * MILLIS;
+
+  /** A tick that a feed has caused does the chores this much early, which saves a wake-up. */
+  private static final long EARLY_CHORES_NANOS = 15 * MILLIS;
+
+  /** Feeds alone change nothing about the parents that cannot wait for this long. */
+  private static final long PARENTS_NANOS = 20 * MILLIS;
+
   private static final long RESEND_NANOS = 500 * MILLIS;
   private static final long REFUSED_NANOS = 2_000 * MILLIS;
 
@@ -61,6 +68,7 @@ public final class AgentCore {
 
   private long amendAtNanos = LONG_AGO;
   private long choresAtNanos = LONG_AGO;
+  private long parentsAtNanos = LONG_AGO;
   private long subscribedNanos = LONG_AGO;
   private long avoidAtNanos = LONG_AGO;
   private long catchUpTo;
@@ -107,6 +115,7 @@ public final class AgentCore {
   }
 
   public void disconnected(int node) {
+    parentsAtNanos = LONG_AGO;
     nodes.lost(node);
   }
 
@@ -120,6 +129,7 @@ public final class AgentCore {
       outbox.send(node, FromAgent.newBuilder().setClockAnswer(answer).build());
       return;
     }
+    parentsAtNanos = message.hasFeed() ? parentsAtNanos : LONG_AGO;
     if (message.hasStartOver()) {
       nodes.lost(node);
       outbox.send(node, hello());
@@ -144,6 +154,7 @@ public final class AgentCore {
       nodes.setOtherHistory(node, bad.otherHistory || nodes.hasOtherHistory(node));
       // What follows may build on this message, as a table's last part does on all before it.
       nodes.reject(node, now + REFUSED_NANOS);
+      parentsAtNanos = LONG_AGO;
       outbox.hangUp(node);
     }
   }
@@ -279,7 +290,10 @@ public final class AgentCore {
       guards.offerLeases(renewed, now);
     }
     guards.poll();
-    chooseParents(now);
+    if (renewed || now >= parentsAtNanos) {
+      parentsAtNanos = now + PARENTS_NANOS;
+      chooseParents(now);
+    }
     boolean inTouch = nodes.primaryState().getInTouch();
     long due = leaving == null ? Times.NEVER : stepLeaving(leaving, now, inTouch);
     if (isJoined() && !hasStopped()) {
@@ -344,8 +358,8 @@ public final class AgentCore {
 
   /** Returns when there will be more to do. */
   private long doChores(long now) throws IOException {
-    if (now >= choresAtNanos) {
-      choresAtNanos = now + CHORES_NANOS;
+    if (now + EARLY_CHORES_NANOS >= choresAtNanos) {
+      choresAtNanos = Math.max(now, choresAtNanos) + CHORES_NANOS;
       tableChores.beginRound();
       if (guards.discover()) {
         return now;

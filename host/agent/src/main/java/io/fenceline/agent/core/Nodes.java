@@ -40,6 +40,9 @@ final class Nodes {
 
   private static final long MAX_BACK_OFF_NANOS = 32 * BACK_OFF_NANOS;
 
+  /** The same for one that was only cut off. Its hosts would meanwhile be fed from another site. */
+  private static final long RECOVERY_NANOS = 1_500 * MILLIS;
+
   /** After an outage, this gives a host's feeders the time to return before it goes to the log. */
   private static final long FALLBACK_NANOS = 500 * MILLIS;
 
@@ -67,7 +70,8 @@ final class Nodes {
 
     void backOff(long nowNanos) {
       boolean again = nowNanos - avoidUntilNanos < BACK_OFF_NANOS;
-      backOffNanos = again ? Math.min(2 * backOffNanos, MAX_BACK_OFF_NANOS) : BACK_OFF_NANOS;
+      backOffNanos =
+          again ? Math.clamp(2 * backOffNanos, BACK_OFF_NANOS, MAX_BACK_OFF_NANOS) : BACK_OFF_NANOS;
       avoidUntilNanos = nowNanos + backOffNanos;
     }
 
@@ -293,7 +297,9 @@ final class Nodes {
     if (best == null || !(failing || isTimeToJoin(best, nowNanos))) {
       return false;
     }
-    if (current != null && failing) {
+    if (current != null && failing && isRecovering(current, nowNanos)) {
+      current.avoidUntilNanos = Math.max(current.avoidUntilNanos, nowNanos + RECOVERY_NANOS);
+    } else if (current != null && failing) {
       current.backOff(nowNanos);
     }
     if (nowNanos - unansweredSinceNanos > timeoutNanos && ++unansweredNodes >= nodes.size()) {
@@ -356,6 +362,12 @@ final class Nodes {
   }
 
   private boolean isPreferred(Node node, long nowNanos) {
+    // A feeder that was once asked to avoid the site's only node brings the feed from afar.
+    for (Node feeder : nodes.subList(0, feeders)) {
+      if (feeder.state.getPreferred() && feeder.inTouch(nowNanos)) {
+        return node.equals(feeder);
+      }
+    }
     Node first = firstFeederInTouch(null, nowNanos);
     return first == null ? node.state.getPreferred() : node.equals(first);
   }
@@ -378,6 +390,15 @@ final class Nodes {
     for (Node node : nodes) {
       target = Math.max(target, node.inTouch(nowNanos) ? node.state.getPosition() : 0);
     }
+  }
+
+  /** Whether it says itself that it lacks the leader, or is catching up after having done so. */
+  private boolean isRecovering(Node node, long nowNanos) {
+    return node.speaks(nowNanos)
+        && (!node.state.getInTouch()
+            || node.state.getTerm() < newestTerm
+            || (node.state.getPosition() < target
+                && nowNanos - node.changedNanos < BACK_OFF_NANOS));
   }
 
   private boolean isFailing(Node node, long nowNanos, long position) {

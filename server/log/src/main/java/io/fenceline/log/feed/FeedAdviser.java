@@ -31,8 +31,20 @@ import java.util.stream.Stream;
  * revokes' digest, so a follower's own stalls cannot choose them.
  */
 public final class FeedAdviser {
-  /** The leader feeds the hosts that it can reach in the time of the detour, and this much more. */
+  /**
+   * Below this round trip, threads set a round's time and the link does not. On a slower network,
+   * Raft's packets queue behind the leader's feeds, and two commits lose what the detour would.
+   */
+  private static final long FAST_LINK_NANOS = 600_000;
+
+  /** On a fast link, the leader feeds the hosts that it can reach in this time. */
   private static final long LEADER_ROUND_NANOS = MILLISECONDS.toNanos(4);
+
+  /** On any other, it feeds one for each such part of the detour, or fewer if it is slow. */
+  private static final long DETOUR_PER_HOST_NANOS = 100_000;
+
+  /** Once it has given hosts up, it takes no more for this long. */
+  private static final long STAY_LOW_NANOS = MILLISECONDS.toNanos(60_000);
 
   /** Each large batch crosses the leader's link once for each of them. */
   private static final int MOST_LEADER_HOSTS = 300;
@@ -92,10 +104,12 @@ public final class FeedAdviser {
   private final GatherMeters meters;
   private final Map<String, Follower> followers = new TreeMap<>();
   private long markedNanos;
+  private long loweredNanos;
   private long followerFedNanos;
 
   public FeedAdviser(String self, FanOutProbe probe, GatherMeters meters, long nowNanos) {
     this.probe = probe;
+    loweredNanos = nowNanos - STAY_LOW_NANOS;
     followerFedNanos = nowNanos;
     this.self = self;
     this.meters = meters;
@@ -127,8 +141,14 @@ public final class FeedAdviser {
 
   /** The leader has applied a mark. */
   public void marked(long position, long nowNanos) {
+    boolean afresh = nowNanos - markedNanos >= PROBATION_NANOS;
     markedNanos = nowNanos;
     for (Follower follower : followers.values()) {
+      if (afresh) {
+        // Or each lone revoke would bring the verdict of the last storm back.
+        follower.detourNanos = 0;
+        follower.unreached.clear();
+      }
       if (follower.reached >= position) {
         follower.add(0);
       } else {
@@ -168,15 +188,17 @@ public final class FeedAdviser {
         among(placement, ownSite::equals).mapToLong(each -> each.distanceNanos).min().orElse(0);
     FeedAdvice before = placement.advice();
     OptionalLong nanosPerHost = probe.nanosPerHost();
-    long direct =
-        nanosPerHost.isEmpty()
-            ? before.getLeaderHosts()
-            : Math.min(
-                (detourNanos + LEADER_ROUND_NANOS) / nanosPerHost.getAsLong(), MOST_LEADER_HOSTS);
+    int direct = before.getLeaderHosts();
+    if (nanosPerHost.isPresent() && detourNanos > 0) {
+      int measured = steadied(hostsFor(detourNanos, nanosPerHost.getAsLong()), direct);
+      loweredNanos =
+          measured < placement.hosts() && direct >= placement.hosts() ? nowNanos : loweredNanos;
+      direct = nowNanos - loweredNanos < STAY_LOW_NANOS ? Math.min(direct, measured) : measured;
+    }
     long fed = Math.min(detourNanos / DETOUR_PER_FED_HOST_NANOS, MOST_LEADER_FED_HOSTS);
     return FeedAdvice.newBuilder()
         .addAllSlow(Maps.filterValues(followers, each -> each.slow).keySet())
-        .setLeaderHosts(steadied(direct, before.getLeaderHosts()))
+        .setLeaderHosts(direct)
         .setLeaderHostsBehindFeeders(steadied(fed, before.getLeaderHostsBehindFeeders()))
         .setFollowersFeed(followersFeed(nowNanos))
         .build();
@@ -187,6 +209,14 @@ public final class FeedAdviser {
    */
   private static int steadied(long measured, int before) {
     return measured > before || measured < before / 2 ? (int) measured : before;
+  }
+
+  private static long hostsFor(long detourNanos, long nanosPerHost) {
+    return Math.min(
+        MOST_LEADER_HOSTS,
+        detourNanos < FAST_LINK_NANOS
+            ? LEADER_ROUND_NANOS / nanosPerHost
+            : detourNanos / Math.max(DETOUR_PER_HOST_NANOS, 2 * nanosPerHost));
   }
 
   /** The better half of a site's followers always feed. */

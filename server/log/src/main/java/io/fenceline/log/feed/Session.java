@@ -63,10 +63,11 @@ final class Session {
     }
   }
 
-  /** An agent behind feeders chooses among them by itself. */
+  /** An agent behind feeders is told only whether this path stays within its site. */
   Placement.Role roleOf(String node, Placement placement, BooleanSupplier hasLease) {
     if (link instanceof ChildLink) {
-      return Placement.Role.NONE;
+      boolean near = !site.isEmpty() && site.equals(placement.sites().get(node));
+      return near ? Placement.Role.PRIMARY : Placement.Role.NONE;
     }
     int share = placement.leaderShare(link.isFeeder(), hasLease.getAsBoolean());
     if (!placement.equals(placedBy) || share != placedWithShare) {

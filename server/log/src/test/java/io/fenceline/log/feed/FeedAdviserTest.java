@@ -67,6 +67,15 @@ class FeedAdviserTest {
   }
 
   @Test
+  void aVerdictDoesNotOutlastItsStorm() {
+    marks(100, node -> node.equals("n3") ? 8 * MILLIS : MILLIS);
+    nanos += 10_000 * MILLIS;
+    advice = adviser.advise(placement(), nanos);
+    marks(1, _ -> MILLIS);
+    assertThat(advice.getSlowList()).isEmpty();
+  }
+
+  @Test
   void halfOfTheFollowersAlwaysFeed() {
     marks(100, node -> (1 + 2L * FOLLOWERS.indexOf(node)) * MILLIS);
     assertThat(advice.getSlowList()).containsExactly("n4", "n5");
@@ -84,8 +93,14 @@ class FeedAdviserTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"200, 10, true", "2500, 50, false", "29000, 50, true"})
-  void theLeaderFeedsTwoHundredHostsIfItIsQuickOrTheDetourIsLong(
+  @CsvSource({
+    "200, 10, true",
+    "200, 50, false",
+    "2500, 10, false",
+    "2500, 50, false",
+    "29000, 50, true"
+  })
+  void theLeaderFeedsTwoHundredHostsIfItAndItsLinkAreQuickOrTheDetourIsLong(
       long roundTripMicros, long microsPerHost, boolean feeds) {
     timeRoundTrips(_ -> roundTripMicros * MICROS);
     List<ToAgent> asked = new ArrayList<>();

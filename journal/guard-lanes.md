@@ -1,6 +1,6 @@
 # A guard for eight threads
 
-Side lanes were later [removed](rolled-back-slots.md); the last commit with them is f9850ad6.
+Side lanes were later [removed](rolled-back-slots.md); the last commit with them is f9850ad6. They [came back](side-lanes.md) with a count each.
 
 ## The problem
 An effect took one lock and two system calls. The targets were 0.25 µs, and six times one thread's rate on eight. A process with nothing open

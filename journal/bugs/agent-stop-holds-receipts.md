@@ -9,10 +9,11 @@ With no standby, the receipt of an unrelated grant waited until the host's lease
 ## Cause
 The host cannot leave the registry while an effect is open, and no agent is left to say which grants that has.
 
-## Why it is open
-No fix was built. Aborting the effect would fail valid work at every restart ([leaving-hosts](../leaving-hosts.md)). The
-exact fix is for the host to leave with a list of its open grants, which needs a new log entry and a new rule for seals.
-The wait is within the bound.
+## Why it is open in part
+The host now leaves with a list of its open grants. That list is one log entry, so it has at most 80,000 cells, and a guard
+of release 0.4.0 does not keep to it. Aborting the effects would fail valid work at every restart
+([leaving-hosts](../leaving-hosts.md)). The wait is within the bound.
 
 ## Test
-`ReportsTest.agentThatStopsDuringALongEffectHoldsNoOtherGrantsReceipt` is an expected failure.
+`ReportsTest.agentThatStopsDuringALongEffectHoldsNoOtherGrantsReceipt` passes, and the same beside work on very many grants is
+an expected failure.

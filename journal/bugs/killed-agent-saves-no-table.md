@@ -13,7 +13,7 @@ stopped in order during an outage. The file goes to the host directory, which is
 
 ## Designs
 
-These were weighed on paper, and none was built.
+These were weighed on paper, and the last was built.
 
 | Design | Obstacle |
 | --- | --- |
@@ -22,9 +22,18 @@ These were weighed on paper, and none was built.
 | Save the table every few minutes | A survivor's gap is the last few seconds, which no such copy has. |
 | Append each feed to a file on a disk, which only `recover apply` reads | It covers the whole kind, but for what a power cut leaves unsynced. Agents have no disk today, so the unit and the manifests need one. A stalled or full disk must not delay a report. The file must reach back to the oldest backup, so it needs folding into a saved table. |
 
-The last is the one to build, and feeders are the cheapest place for it, since they are few and see every revoke. Such a file
-can only take access away, so an old copy of it lets nothing out.
+Such a file can only take access away, so an old copy of it lets nothing out. It is the agent's, as `--evidence-dir`, since a
+small fleet has no feeder. One file holds a whole table and the feeds since, so `recover apply` needs no new input. A thread
+appends and syncs five times a second, and writes the file anew after any gap, or when it has doubled.
+
+At a billion grants that rewrite took 27 s of one core, in one run of `LargeHostBench`, and no job waited over 25 ms meanwhile.
+Reading the old code for this showed that it built the whole file in memory, which at that size cannot fit in the agent's heap.
+It is now a stream. An agent that follows a recovery still saves on its own loop, and so returns that much later.
+
+What is left is an agent that is given no disk, and the last 0.2 s, or the length of a rewrite. Closing that needs a sync before
+each report, which would put every host's disk into every receipt. The host directory is no place for a default, since the file
+would be memory there, and would break the target of 1.25 bytes a grant.
 
 ## Test
 
-`SavedTableIT.soDoesOneThatIsKilled` is the expected failure. The test beside it shows that an orderly stop saves the revoke.
+`SavedTableIT.soDoesOneThatIsKilled` is the expected failure. The tests beside it show that an orderly stop saves the revoke, and so does a disk.

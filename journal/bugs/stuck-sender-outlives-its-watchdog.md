@@ -25,6 +25,7 @@ These were thought through, and not built.
 | option | what it leaves |
 | --- | --- |
 | The sender drops incoming packets with a socket filter while it has no watchdog | A sender that is stuck first, which is the usual order |
+| The ring's own polling thread (`SQPOLL`) makes the reset | It stops and dies with its process, and needs `io_uring` too |
 | `TCP_USER_TIMEOUT` | A reader that reads at all |
 | The next watchdog takes the sockets with `pidfd_getfd` | Components in another container or of another user, and it needs their deadlines |
 

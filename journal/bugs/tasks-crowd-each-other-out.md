@@ -24,3 +24,6 @@ room of its own.
 
 `OffsetsIT.aCommitOrASendNeedsNoRoomBesideItsJob` failed without the fix, under both versions of Boot.
 `GuardCoreTest.commitInAFullGuardSharesTheEntriesOfTheEffectAroundIt` checks that a shared entry stays shown.
+
+`GuardCoreTest.commitInAFullGuardHasRoomForTheTicketOfARowThatItsJobHasRead` is the expected failure. Such a commit could show one
+entry for every grant, but that entry would have to be kept free, and every receipt would wait for it. That was not built.

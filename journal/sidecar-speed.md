@@ -36,3 +36,7 @@ BENCH
 Tickets must be known before the first byte goes on, so the caller names them. Having the service name them in a `100 Continue` would
 send the head unchecked, and few frameworks can do it. Services have relied on the 405, so writes are off unless asked for. A write is
 never sent twice, and once it has been sent, a refusal of the answer keeps the service's status, since a 503 would invite a second try.
+
+## The gateway
+Nimbus verifies a token off the event loop, and the result serves for a minute, so later requests take the quick path. Its tickets are checked
+for every request and every write all the same. It was tested with tokens of Keycloak's form that the test signs, and not yet before HAPI with Keycloak itself.

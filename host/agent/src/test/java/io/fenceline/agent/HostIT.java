@@ -359,6 +359,7 @@ class HostIT extends OnLiveHost {
     // With no spacing, guards are woken as often as they can be.
     try (LiveHost fast = new LiveHost(scratch.resolve("fast"), 1, new Pace(Duration.ZERO))) {
       List<Worker> workers = List.of(fast.worker("a"), fast.worker("b"), fast.worker("c"));
+      assertThat(workers.getFirst().leased().ask("lanes")).isEqualTo("ok");
       for (Worker worker : workers) {
         worker.leased().tell("stress " + file);
       }

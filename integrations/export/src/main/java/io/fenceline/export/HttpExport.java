@@ -149,7 +149,7 @@ public final class HttpExport extends Export {
   }
 
   private HttpResponse whole(byte[] body) {
-    if (!headOnly || !head.headers().contains(CONTENT_LENGTH)) {
+    boolean isOfAnotherBody = head.status().equals(HttpResponseStatus.NOT_MODIFIED) || (headOnly && head.headers().contains(CONTENT_LENGTH)); if (!isOfAnotherBody) {
       head.headers().set(CONTENT_LENGTH, body.length);
     }
     var response =

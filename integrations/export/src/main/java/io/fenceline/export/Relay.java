@@ -15,6 +15,8 @@ public interface Relay extends ExportServer.Handler {
    */
   record Reply(ExportServer.Handler handler, boolean isQuick) {}
 
-  /** Runs on the event loop. Null leaves the request to {@link #handle}. */
-  @Nullable CompletionStage<Reply> prepare(Request request);
+  /** Runs on the event loop. */
+CompletionStage<Reply> prepare(Request request);
+
+@Override default void handle(Request request, HttpExport response) throws Exception { prepare(request).toCompletableFuture().get().handler().handle(request, response); }
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GuardingProxy implements Relay {
   /** The header's value on a response that holds nothing that a grant covers. */
-  private static final String NO_TICKETS = "none";
+  static final String NO_TICKETS = "none";
 
   /** Its first word when each line of the body names its own tickets. */
   private static final String PER_LINE = "per-line";
@@ -95,10 +95,18 @@ final class GuardingProxy implements Relay {
   }
 
   @Override
-  public @Nullable CompletionStage<Reply> prepare(Request request) {
+  public CompletionStage<Reply> prepare(Request request) { return prepare(request, ""); }
+
+  /**
+   * The same for a gateway.
+   *
+   * @param vouched the tickets that the request and its answer need, whatever else either names, or {@link #NO_TICKETS}
+   */
+  CompletionStage<Reply> prepare(Request request, String vouched) {
     try {
-      return isRead(request) ? fetch(request).handle(this::replyTo) : null;
-    } catch (IllegalArgumentException e) {
+      return isRead(request) ? fetch(request).handle((answer, _) -> replyTo(request, answer, vouched))
+        : CompletableFuture.completedFuture(new Reply((_, response) -> passWrite(request, vouched, response), false));
+} catch (IllegalArgumentException e) {
       return CompletableFuture.completedFuture(
           failure(400, "invalid", "the request's path or headers cannot be passed on"));
     }
@@ -117,19 +125,18 @@ final class GuardingProxy implements Relay {
         });
   }
 
-  private Reply replyTo(@Nullable Answer answer, @Nullable Throwable failure) {
+  private Reply replyTo(Request request, @Nullable Answer answer, String vouched) {
     if (answer == null) {
       return failure(502, "service", "no answer from the service at " + origin);
     }
-    return new Reply((request, response) -> relay(request, answer, response, 502), isQuick(answer));
+    String named = label(answer.headers(), vouched); int ifWithheld = request.method().equals("OPTIONS") ? answer.status() : 502; return new Reply((_, response) -> relay(request, answer, named, response, ifWithheld), isQuick(answer, named));
   }
 
-  private static Reply failure(int status, String type, String detail) {
+  static Reply failure(int status, String type, String detail) {
     return new Reply((_, response) -> response.fail(status, type, detail), true);
   }
 
-  private boolean isQuick(Answer answer) {
-    String named = label(answer.headers());
+  private boolean isQuick(Answer answer, String named) {
     try {
       return answer.isWhole()
           && !isPerLine(answer.headers())
@@ -141,17 +148,18 @@ final class GuardingProxy implements Relay {
     }
   }
 
-  private static String label(Headers headers) {
-    return String.join(",", headers.getAll(Tickets.HEADER));
+  private static String label(Headers headers, String vouched) {
+    String own = String.join(",", headers.getAll(Tickets.HEADER));
+    if (vouched.isEmpty() || (vouched.equals(NO_TICKETS) && !own.isEmpty())) { return own; }
+    return own.isEmpty() || own.equals(NO_TICKETS) ? vouched : own + "," + vouched;
   }
 
-  /** Passes a write on. Once the service may have it, no refusal may invite a second try. */
-  @Override
-  public void handle(Request request, HttpExport response) throws Refused, IOException {
-    Answer answer = write(request, response);
+/** Passes a write on. Once the service may have it, no refusal may invite a second try. */
+  private void passWrite(Request request, String vouched, HttpExport response) throws Refused, IOException {
+    Answer answer = write(request, vouched, response);
     if (answer != null) {
       try {
-        relay(request, answer, response, answer.status());
+        relay(request, answer, label(answer.headers(), vouched), response, answer.status());
       } catch (Refused | IOException why) {
         response.fail(
             answer.status(),
@@ -162,7 +170,7 @@ final class GuardingProxy implements Relay {
   }
 
   /** Null if it has failed the response. */
-  private @Nullable Answer write(Request request, HttpExport response) throws Refused {
+  private @Nullable Answer write(Request request, String vouched, HttpExport response) throws Refused {
     if (!passesWrites) {
       response.fail(
           405,
@@ -172,7 +180,7 @@ final class GuardingProxy implements Relay {
       return null;
     }
     try {
-      String named = label(request.headers());
+      String named = label(request.headers(), vouched);
       if (named.isEmpty()) {
         throw new IllegalArgumentException("a write needs the header " + Tickets.HEADER);
       }
@@ -193,15 +201,15 @@ final class GuardingProxy implements Relay {
   }
 
   /** The status is that of a response which has to be withheld. */
-  private void relay(Request request, Answer answer, HttpExport response, int ifWithheld)
+  private void relay(Request request, Answer answer, String named, HttpExport response, int ifWithheld)
       throws Refused, IOException {
     try (InputStream body = answer.body();
         Permit.Scope watching =
             answer.isWhole() ? null : response.onDisconnect(() -> abandon(body))) {
-      if (label(answer.headers()).isEmpty()) {
+      if (named.isEmpty()) {
         withhold(answer, response, ifWithheld);
       } else {
-        relayLabelled(answer, request.method().equals("HEAD"), response, ifWithheld);
+        relayLabelled(answer, named, request.method().equals("HEAD"), response, ifWithheld);
       }
     } catch (IllegalArgumentException e) {
       response.fail(
@@ -227,11 +235,10 @@ final class GuardingProxy implements Relay {
         || (request.method().equals("POST") && searches.matcher(request.path()).matches());
   }
 
-  private void relayLabelled(Answer answer, boolean headOnly, HttpExport response, int ifWithheld)
+  private void relayLabelled(Answer answer, String named, boolean headOnly, HttpExport response, int ifWithheld)
       throws Refused, IOException {
     Headers headers = answer.headers();
     InputStream body = answer.body();
-    String named = label(headers);
     String[] words = named.split(",", 2);
     boolean perLine = isPerLine(headers);
     if (perLine && answer.status() == PARTIAL_CONTENT) {

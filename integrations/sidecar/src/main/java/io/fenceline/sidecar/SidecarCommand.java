@@ -1,5 +1,7 @@
 package io.fenceline.sidecar;
 
+import io.fenceline.export.Relay;
+import java.net.URI;
 import io.fenceline.export.ExportServer;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
@@ -137,6 +139,21 @@ public final class SidecarCommand implements Callable<Integer> {
 
     @ArgGroup(exclusive = false)
     @Nullable Tls tls;
+
+    @ArgGroup(exclusive = false) @Nullable Issuer issuer; }
+
+  static final class Issuer {
+    @Option(names = "--issuer", paramLabel = "URL", required = true, description = "Be a gateway, which takes the tickets from this issuer's access tokens.")
+    String name;
+
+    @Option(names = "--jwks", paramLabel = "URL", required = true, description = "Where the issuer's keys are.")
+    URI keys;
+
+    @Option(names = "--audience", paramLabel = "NAME", required = true, description = "The audience that a token must name.")
+    String audience;
+
+    @Option(names = "--open-path", paramLabel = "PATH", description = "A path that holds no patient's data, and needs no token for a GET. Repeatable.")
+    Set<String> openPaths = new HashSet<>();
   }
 
   static final class Tls {
@@ -206,8 +223,10 @@ public final class SidecarCommand implements Callable<Integer> {
   }
 
   private static ExportServer serve(Guard guard, Proxy proxy) throws IOException {
-    var relay = new GuardingProxy(guard, proxy.servicePort, proxy.searches, proxy.passesWrites);
-    Tls tls = proxy.tls;
+    var plain = new GuardingProxy(guard, proxy.servicePort, proxy.searches, proxy.passesWrites);
+    Issuer issuer = proxy.issuer;
+    Relay relay = issuer == null ? plain : new Gateway(guard, plain, new AccessTokens(issuer.keys, issuer.name, issuer.audience), issuer.openPaths);
+Tls tls = proxy.tls;
     if (tls == null) {
       return ExportServer.onLoopback(guard, proxy.port, relay);
     }

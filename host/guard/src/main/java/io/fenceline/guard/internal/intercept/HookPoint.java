@@ -174,7 +174,10 @@ record HookPoint(
           at(
                   List.of("java/net/Socket", "java/nio/channels/spi/AbstractInterruptibleChannel"),
                   "close")
-              .afterwards(HeldSocket::closed),
+              .afterwards(socket -> {
+                UnreadBytes.closed(socket);
+                HeldSocket.closed(socket);
+              }),
           at(TlsCloses.OWNERS, "close").onEnter(TlsCloses::entering).onExit(TlsCloses::leaving),
           at(SOCKET, "implRead").onEnter(SocketHooks::reading).onExit(SocketHooks::returned),
           at(HTTP + "HttpClientImpl", "send")

@@ -14,6 +14,7 @@ import io.fenceline.guard.internal.linux.LocalQueue;
 import io.fenceline.guard.spi.Daemons;
 import java.io.FileDescriptor;
 import java.io.IOException;
+import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,9 @@ public final class UnreadBytes {
   private static final long FIRST_POLL_NANOS = 1_000_000;
   private static final long LAST_POLL_NANOS = 20_000_000;
 
+  /** For an effect that goes on after its write, and whose wait must be renewed in time. */
+  private static final long LATE_POLL_NANOS = 400_000_000;
+
   /** In tickets. Readers that have stalled must leave most of a guard to other work. */
   private static final Semaphore ROOM = new Semaphore(1_024);
 
@@ -60,7 +64,10 @@ public final class UnreadBytes {
   /** The permits whose bytes may be yet to arrive, and when the last write of each began. */
   private final Map<Permit, Long> writers = new HashMap<>();
 
-  private @Nullable LocalQueue queue;
+  private volatile @Nullable LocalQueue queue;
+  private volatile @Nullable Object watchedStream;
+  private boolean isPolling;
+  private volatile boolean isLatePollDue;
 
   private UnreadBytes() {}
 
@@ -110,11 +117,20 @@ public final class UnreadBytes {
         return;
       }
       queue = copy;
+      watchedStream = stream;
       WATCHED.add(this);
-      lookAfter(stream, copy, FIRST_POLL_NANOS);
     }
     Owner owner = new Owner(writer.guard(), writer.tickets());
-    writers.put(writer, System.nanoTime());
+    boolean isNewWriter = writers.put(writer, System.nanoTime()) == null;
+    if (!(stream instanceof SocketChannel
+        && writer instanceof OpenEffect effect
+        && effect.isInProgressHere())) {
+      poll();
+    } else if (isNewWriter) {
+      // A request has been read once it is answered, and then no other thread need wake for it.
+      effect.atEnd(() -> ended(effect));
+      pollLate();
+    }
     if (!waits.containsKey(owner) && ROOM.tryAcquire(owner.tickets.size())) {
       Permit wait = begin(owner);
       if (wait == null) {
@@ -133,23 +149,66 @@ public final class UnreadBytes {
     }
   }
 
-  private void lookAfter(@Nullable Object stream, LocalQueue copy, long nanos) {
-    Daemons.schedule(() -> LOOKS.execute(() -> look(stream, copy, nanos)), nanos);
+  /** The reader sees the end only once the copy is closed too. */
+  static void closed(@Nullable Object stream) {
+    if (stream instanceof SocketChannel) {
+      WATCHED.stream().filter(each -> stream.equals(each.watchedStream)).forEach(UnreadBytes::poll);
+    }
   }
 
-  private synchronized void look(@Nullable Object stream, LocalQueue copy, long pauseNanos) {
-    // The reader sees the end only once the copy is closed too.
-    if (Descriptors.beneath(stream) == null) {
+  private synchronized void ended(Permit writer) {
+    writers.remove(writer);
+    endWaits(false);
+    if (!finishIfDone()) {
+      poll();
+    }
+  }
+
+  private void pollLate() {
+    if (!isLatePollDue) {
+      isLatePollDue = true;
+      Daemons.schedule(
+          () -> {
+            isLatePollDue = false;
+            if (queue != null) {
+              LOOKS.execute(this::poll);
+            }
+          },
+          LATE_POLL_NANOS);
+    }
+  }
+
+  private synchronized void poll() {
+    if (!isPolling) {
+      isPolling = true;
+      lookAfter(FIRST_POLL_NANOS);
+    }
+  }
+
+  private void lookAfter(long nanos) {
+    Daemons.schedule(() -> LOOKS.execute(() -> look(nanos)), nanos);
+  }
+
+  private synchronized void look(long pauseNanos) {
+    if (Descriptors.beneath(watchedStream) == null) {
       writers.clear();
     }
     endWaits(true);
-    if (waits.isEmpty() && writers.isEmpty()) {
+    isPolling = !finishIfDone();
+    if (isPolling) {
+      lookAfter(Math.min(2 * pauseNanos, LAST_POLL_NANOS));
+    }
+  }
+
+  private boolean finishIfDone() {
+    LocalQueue copy = queue;
+    if (copy != null && waits.isEmpty() && writers.isEmpty()) {
       copy.close();
       queue = null;
+      watchedStream = null;
       WATCHED.remove(this);
-    } else {
-      lookAfter(stream, copy, Math.min(2 * pauseNanos, LAST_POLL_NANOS));
     }
+    return queue == null;
   }
 
   private synchronized void endWaits(boolean renewsOthers) {

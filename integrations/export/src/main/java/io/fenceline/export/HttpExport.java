@@ -149,7 +149,10 @@ public final class HttpExport extends Export {
   }
 
   private HttpResponse whole(byte[] body) {
-    boolean isOfAnotherBody = head.status().equals(HttpResponseStatus.NOT_MODIFIED) || (headOnly && head.headers().contains(CONTENT_LENGTH)); if (!isOfAnotherBody) {
+    boolean isOfAnotherBody =
+        head.status().equals(HttpResponseStatus.NOT_MODIFIED)
+            || (headOnly && head.headers().contains(CONTENT_LENGTH));
+    if (!isOfAnotherBody) {
       head.headers().set(CONTENT_LENGTH, body.length);
     }
     var response =

@@ -1,7 +1,6 @@
 package io.fenceline.export;
 
 import java.util.concurrent.CompletionStage;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A handler that first waits for a {@link Service}, with no thread of its own. It is the sidecar's,
@@ -16,7 +15,10 @@ public interface Relay extends ExportServer.Handler {
   record Reply(ExportServer.Handler handler, boolean isQuick) {}
 
   /** Runs on the event loop. */
-CompletionStage<Reply> prepare(Request request);
+  CompletionStage<Reply> prepare(Request request);
 
-@Override default void handle(Request request, HttpExport response) throws Exception { prepare(request).toCompletableFuture().get().handler().handle(request, response); }
+  @Override
+  default void handle(Request request, HttpExport response) throws Exception {
+    prepare(request).toCompletableFuture().get().handler().handle(request, response);
+  }
 }

@@ -68,7 +68,9 @@ public final class Service {
    */
   public CompletableFuture<Answer> read(Request request, Predicate<String> passes) {
     FullHttpRequest message = copyOf(request, passes);
-    return (request.loop.inEventLoop() ? link(request.loop, USABLE) : linkFromAfar(request.loop, USABLE))
+    return (request.loop.inEventLoop()
+            ? link(request.loop, USABLE)
+            : linkFromAfar(request.loop, USABLE))
         .thenCompose(link ->
             link.ask(message)
                 .exceptionallyCompose(failure ->
@@ -85,7 +87,8 @@ public final class Service {
     guard.check(tickets);
     ServiceLink link;
     try {
-      link = linkFromAfar(request.loop, FRESH).join();} catch (CompletionException unreached) {
+      link = linkFromAfar(request.loop, FRESH).join();
+    } catch (CompletionException unreached) {
       throw new IOException(unreached.getCause());
     }
     try {
@@ -95,9 +98,12 @@ public final class Service {
     }
   }
 
-  private CompletableFuture<ServiceLink> linkFromAfar(EventLoop loop, Duration mostIdle) { return CompletableFuture.completedFuture(loop).thenComposeAsync(own -> link(own, mostIdle), loop); }
+  private CompletableFuture<ServiceLink> linkFromAfar(EventLoop loop, Duration mostIdle) {
+    return CompletableFuture.completedFuture(loop)
+        .thenComposeAsync(own -> link(own, mostIdle), loop);
+  }
 
-private CompletableFuture<ServiceLink> link(EventLoop loop, Duration mostIdle) {
+  private CompletableFuture<ServiceLink> link(EventLoop loop, Duration mostIdle) {
     Deque<ServiceLink> own = idle.computeIfAbsent(loop, unused -> new ArrayDeque<>());
     ServiceLink last = own.peekFirst();
     return last != null && last.idleNanos() < mostIdle.toNanos()

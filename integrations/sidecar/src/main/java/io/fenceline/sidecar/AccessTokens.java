@@ -42,23 +42,39 @@ final class AccessTokens {
 
   /** The token is not the issuer's, has expired, or is meant for another server. */
   static final class Invalid extends Exception {
-    Invalid(Exception why) { super(why.getMessage(), why); }
+    Invalid(Exception why) {
+      super(why.getMessage(), why);
+    }
   }
 
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final Map<String, Verified> known = new ConcurrentHashMap<>();
 
   AccessTokens(URI keys, String issuer, String audience) throws IOException {
-    boolean isLocal = "http".equals(keys.getScheme()) && Set.of("localhost", "127.0.0.1").contains(String.valueOf(keys.getHost()));
+    boolean isLocal =
+        "http".equals(keys.getScheme())
+            && Set.of("localhost", "127.0.0.1").contains(String.valueOf(keys.getHost()));
     if (!isLocal && !"https".equals(keys.getScheme())) {
-      throw new IllegalArgumentException("the issuer's keys must come by https, or from loopback, unlike " + keys);
+      throw new IllegalArgumentException(
+          "the issuer's keys must come by https, or from loopback, unlike " + keys);
     }
     var web = new DefaultResourceRetriever(FETCH_MILLIS, FETCH_MILLIS, MAX_KEY_SET_BYTES);
-    ResourceRetriever exempt = url -> { try (Permit.Scope _ = Gate.exempt()) { return web.retrieveResource(url); } };
-    var source = JWKSourceBuilder.<SecurityContext>create(keys.toURL(), exempt).outageTolerant(true).build();
-    processor.setJWSKeySelector(new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, source));
-    processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-    processor.setJWTClaimsSetVerifier(new DefaultJWTClaimsVerifier<>(audience, new JWTClaimsSet.Builder().issuer(issuer).build(), Set.of("exp")));
+    ResourceRetriever exempt =
+        url -> {
+          try (Permit.Scope _ = Gate.exempt()) {
+            return web.retrieveResource(url);
+          }
+        };
+    var source =
+        JWKSourceBuilder.<SecurityContext>create(keys.toURL(), exempt).outageTolerant(true).build();
+    processor.setJWSKeySelector(
+        new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, source));
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
+    processor.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(
+            audience, new JWTClaimsSet.Builder().issuer(issuer).build(), Set.of("exp")));
   }
 
   /** The tickets of a token that has been verified lately, or null. It never waits. */
@@ -67,15 +83,26 @@ final class AccessTokens {
     return verified != null && Instant.now().isBefore(verified.until) ? verified.tickets : null;
   }
 
-  /** Throws an {@code IOException} if the issuer's keys cannot be had, which says nothing of the token. */
+  /**
+   * Throws an {@code IOException} if the issuer's keys cannot be had, which says nothing of the
+   * token.
+   */
   List<Ticket> verify(String token) throws Invalid, IOException {
     try {
       JWTClaimsSet claims = processor.process(token, null);
       Map<String, Object> byScope = claims.getJSONObjectClaim(CLAIM);
-      List<Ticket> tickets = byScope == null ? List.of() : byScope.values().stream().map(text -> Ticket.parse(String.valueOf(text))).distinct().toList();
+      List<Ticket> tickets =
+          byScope == null
+              ? List.of()
+              : byScope.values().stream()
+                  .map(text -> Ticket.parse(String.valueOf(text)))
+                  .distinct()
+                  .toList();
       Instant expiry = claims.getExpirationTime().toInstant();
       Instant soon = Instant.now().plus(REMEMBERED);
-      if (known.size() >= MAX_KNOWN) { known.clear(); }
+      if (known.size() >= MAX_KNOWN) {
+        known.clear();
+      }
       known.put(token, new Verified(tickets, expiry.isBefore(soon) ? expiry : soon));
       return tickets;
     } catch (KeySourceException e) {

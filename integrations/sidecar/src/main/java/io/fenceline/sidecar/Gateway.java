@@ -50,8 +50,11 @@ final class Gateway implements Relay {
     }
     String token = given.getFirst().substring(BEARER.length()).strip();
     List<Ticket> known = tokens.remembered(token);
-    if (known != null && QuickCheck.passes(guard, known)) { return pass(request, known); }
-    return CompletableFuture.completedFuture(token).thenComposeAsync(own -> verifyAndPass(request, own), Thread::startVirtualThread);
+    if (known != null && QuickCheck.passes(guard, known)) {
+      return pass(request, known);
+    }
+    return CompletableFuture.completedFuture(token)
+        .thenComposeAsync(own -> verifyAndPass(request, own), Thread::startVirtualThread);
   }
 
   private CompletionStage<Reply> verifyAndPass(Request request, String token) {
@@ -60,22 +63,37 @@ final class Gateway implements Relay {
       guard.check(tickets);
       return pass(request, tickets);
     } catch (AccessTokens.Invalid why) {
-      return challenge(401, "Bearer error=\"invalid_token\"", "the access token is not valid: " + why.getMessage());
+      return challenge(
+          401,
+          "Bearer error=\"invalid_token\"",
+          "the access token is not valid: " + why.getMessage());
     } catch (IOException why) {
-      return CompletableFuture.completedFuture(GuardingProxy.failure(503, "issuer", "the issuer's keys cannot be had: " + why.getMessage()));
+      return CompletableFuture.completedFuture(
+          GuardingProxy.failure(
+              503, "issuer", "the issuer's keys cannot be had: " + why.getMessage()));
     } catch (Refused why) {
       return why.ticket() != null
-          ? challenge(401, "Bearer error=\"invalid_token\"", "the access token's grant has been revoked")
-          : CompletableFuture.completedFuture(new Reply((_, _) -> { throw why; }, true));
+          ? challenge(
+              401, "Bearer error=\"invalid_token\"", "the access token's grant has been revoked")
+          : CompletableFuture.completedFuture(
+              new Reply(
+                  (_, _) -> {
+                    throw why;
+                  },
+                  true));
     }
   }
 
   private CompletionStage<Reply> pass(Request request, List<Ticket> tickets) {
-    return tickets.isEmpty() ? challenge(403, "Bearer error=\"insufficient_scope\"", "the access token has no tickets") : proxy.prepare(request, Tickets.format(tickets));
+    return tickets.isEmpty()
+        ? challenge(403, "Bearer error=\"insufficient_scope\"", "the access token has no tickets")
+        : proxy.prepare(request, Tickets.format(tickets));
   }
 
   private static CompletionStage<Reply> challenge(int status, String challenge, String detail) {
     var headers = Map.of("www-authenticate", List.of(challenge));
-    return CompletableFuture.completedFuture(new Reply((_, response) -> response.fail(status, "unauthenticated", detail, headers), true));
+    return CompletableFuture.completedFuture(
+        new Reply(
+            (_, response) -> response.fail(status, "unauthenticated", detail, headers), true));
   }
 }

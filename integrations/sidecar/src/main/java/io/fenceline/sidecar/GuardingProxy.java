@@ -95,18 +95,23 @@ final class GuardingProxy implements Relay {
   }
 
   @Override
-  public CompletionStage<Reply> prepare(Request request) { return prepare(request, ""); }
+  public CompletionStage<Reply> prepare(Request request) {
+    return prepare(request, "");
+  }
 
   /**
    * The same for a gateway.
    *
-   * @param vouched the tickets that the request and its answer need, whatever else either names, or {@link #NO_TICKETS}
+   * @param vouched the tickets that the request and its answer need, whatever else either names, or
+   *     {@link #NO_TICKETS}
    */
   CompletionStage<Reply> prepare(Request request, String vouched) {
     try {
-      return isRead(request) ? fetch(request).handle((answer, _) -> replyTo(request, answer, vouched))
-        : CompletableFuture.completedFuture(new Reply((_, response) -> passWrite(request, vouched, response), false));
-} catch (IllegalArgumentException e) {
+      return isRead(request)
+          ? fetch(request).handle((answer, _) -> replyTo(request, answer, vouched))
+          : CompletableFuture.completedFuture(
+              new Reply((_, response) -> passWrite(request, vouched, response), false));
+    } catch (IllegalArgumentException e) {
       return CompletableFuture.completedFuture(
           failure(400, "invalid", "the request's path or headers cannot be passed on"));
     }
@@ -129,7 +134,11 @@ final class GuardingProxy implements Relay {
     if (answer == null) {
       return failure(502, "service", "no answer from the service at " + origin);
     }
-    String named = label(answer.headers(), vouched); int ifWithheld = request.method().equals("OPTIONS") ? answer.status() : 502; return new Reply((_, response) -> relay(request, answer, named, response, ifWithheld), isQuick(answer, named));
+    String named = label(answer.headers(), vouched);
+    int ifWithheld = request.method().equals("OPTIONS") ? answer.status() : 502;
+    return new Reply(
+        (_, response) -> relay(request, answer, named, response, ifWithheld),
+        isQuick(answer, named));
   }
 
   static Reply failure(int status, String type, String detail) {
@@ -150,12 +159,15 @@ final class GuardingProxy implements Relay {
 
   private static String label(Headers headers, String vouched) {
     String own = String.join(",", headers.getAll(Tickets.HEADER));
-    if (vouched.isEmpty() || (vouched.equals(NO_TICKETS) && !own.isEmpty())) { return own; }
+    if (vouched.isEmpty() || (vouched.equals(NO_TICKETS) && !own.isEmpty())) {
+      return own;
+    }
     return own.isEmpty() || own.equals(NO_TICKETS) ? vouched : own + "," + vouched;
   }
 
-/** Passes a write on. Once the service may have it, no refusal may invite a second try. */
-  private void passWrite(Request request, String vouched, HttpExport response) throws Refused, IOException {
+  /** Passes a write on. Once the service may have it, no refusal may invite a second try. */
+  private void passWrite(Request request, String vouched, HttpExport response)
+      throws Refused, IOException {
     Answer answer = write(request, vouched, response);
     if (answer != null) {
       try {
@@ -170,7 +182,8 @@ final class GuardingProxy implements Relay {
   }
 
   /** Null if it has failed the response. */
-  private @Nullable Answer write(Request request, String vouched, HttpExport response) throws Refused {
+  private @Nullable Answer write(Request request, String vouched, HttpExport response)
+      throws Refused {
     if (!passesWrites) {
       response.fail(
           405,
@@ -201,7 +214,8 @@ final class GuardingProxy implements Relay {
   }
 
   /** The status is that of a response which has to be withheld. */
-  private void relay(Request request, Answer answer, String named, HttpExport response, int ifWithheld)
+  private void relay(
+      Request request, Answer answer, String named, HttpExport response, int ifWithheld)
       throws Refused, IOException {
     try (InputStream body = answer.body();
         Permit.Scope watching =
@@ -235,7 +249,8 @@ final class GuardingProxy implements Relay {
         || (request.method().equals("POST") && searches.matcher(request.path()).matches());
   }
 
-  private void relayLabelled(Answer answer, String named, boolean headOnly, HttpExport response, int ifWithheld)
+  private void relayLabelled(
+      Answer answer, String named, boolean headOnly, HttpExport response, int ifWithheld)
       throws Refused, IOException {
     Headers headers = answer.headers();
     InputStream body = answer.body();

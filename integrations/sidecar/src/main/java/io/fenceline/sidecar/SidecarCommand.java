@@ -1,8 +1,7 @@
 package io.fenceline.sidecar;
 
-import io.fenceline.export.Relay;
-import java.net.URI;
 import io.fenceline.export.ExportServer;
+import io.fenceline.export.Relay;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
@@ -12,6 +11,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -140,19 +140,37 @@ public final class SidecarCommand implements Callable<Integer> {
     @ArgGroup(exclusive = false)
     @Nullable Tls tls;
 
-    @ArgGroup(exclusive = false) @Nullable Issuer issuer; }
+    @ArgGroup(exclusive = false)
+    @Nullable Issuer issuer;
+  }
 
   static final class Issuer {
-    @Option(names = "--issuer", paramLabel = "URL", required = true, description = "Be a gateway, which takes the tickets from this issuer's access tokens.")
+    @Option(
+        names = "--issuer",
+        paramLabel = "URL",
+        required = true,
+        description = "Be a gateway, which takes the tickets from this issuer's access tokens.")
     String name;
 
-    @Option(names = "--jwks", paramLabel = "URL", required = true, description = "Where the issuer's keys are.")
+    @Option(
+        names = "--jwks",
+        paramLabel = "URL",
+        required = true,
+        description = "Where the issuer's keys are.")
     URI keys;
 
-    @Option(names = "--audience", paramLabel = "NAME", required = true, description = "The audience that a token must name.")
+    @Option(
+        names = "--audience",
+        paramLabel = "NAME",
+        required = true,
+        description = "The audience that a token must name.")
     String audience;
 
-    @Option(names = "--open-path", paramLabel = "PATH", description = "A path that holds no patient's data, and needs no token for a GET. Repeatable.")
+    @Option(
+        names = "--open-path",
+        paramLabel = "PATH",
+        description =
+            "A path that holds no patient's data, and needs no token for a GET. Repeatable.")
     Set<String> openPaths = new HashSet<>();
   }
 
@@ -225,8 +243,15 @@ public final class SidecarCommand implements Callable<Integer> {
   private static ExportServer serve(Guard guard, Proxy proxy) throws IOException {
     var plain = new GuardingProxy(guard, proxy.servicePort, proxy.searches, proxy.passesWrites);
     Issuer issuer = proxy.issuer;
-    Relay relay = issuer == null ? plain : new Gateway(guard, plain, new AccessTokens(issuer.keys, issuer.name, issuer.audience), issuer.openPaths);
-Tls tls = proxy.tls;
+    Relay relay =
+        issuer == null
+            ? plain
+            : new Gateway(
+                guard,
+                plain,
+                new AccessTokens(issuer.keys, issuer.name, issuer.audience),
+                issuer.openPaths);
+    Tls tls = proxy.tls;
     if (tls == null) {
       return ExportServer.onLoopback(guard, proxy.port, relay);
     }

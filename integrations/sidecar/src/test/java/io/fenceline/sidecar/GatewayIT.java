@@ -59,48 +59,80 @@ class GatewayIT {
     service.start();
     port = FreePorts.one();
     int behind = service.getAddress().getPort();
-    sidecar = Child.java(directory.resolve("sidecar.log"), SidecarCommand.class.getName(), "--host-dir=" + cluster.addHost("host").directory(),
-            "--name=gateway", "--owner=tests", "--service-port=" + behind, "--port=" + port, "--pass-writes",
-            "--issuer=https://login", "--audience=fhir", "--jwks=http://127.0.0.1:" + behind + "/keys", "--open-path=/metadata");
+    sidecar =
+        Child.java(
+            directory.resolve("sidecar.log"),
+            SidecarCommand.class.getName(),
+            "--host-dir=" + cluster.addHost("host").directory(),
+            "--name=gateway",
+            "--owner=tests",
+            "--service-port=" + behind,
+            "--port=" + port,
+            "--pass-writes",
+            "--issuer=https://login",
+            "--audience=fhir",
+            "--jwks=http://127.0.0.1:" + behind + "/keys",
+            "--open-path=/metadata");
     sidecar.awaitOutput("holds a lease");
   }
 
   @AfterAll
-  static void stop() throws Exception { sidecar.close(); service.stop(0); cluster.close(); }
+  static void stop() throws Exception {
+    sidecar.close();
+    service.stop(0);
+    cluster.close();
+  }
 
   private static void answer(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getRawPath();
     ASKED.add(path);
     try (exchange) {
       exchange.sendResponseHeaders(200, 0);
-      exchange.getResponseBody().write((path.equals("/keys") ? new JWKSet(key).toString() : "secret").getBytes(UTF_8));
-      for (int i = 0; path.equals("/download") && i < 10_000; i++) { exchange.getResponseBody().write(new byte[65_536]); }
+      exchange
+          .getResponseBody()
+          .write((path.equals("/keys") ? new JWKSet(key).toString() : "secret").getBytes(UTF_8));
+      for (int i = 0; path.equals("/download") && i < 10_000; i++) {
+        exchange.getResponseBody().write(new byte[65_536]);
+      }
     }
   }
 
   @Test
   void aTokenReadsAndWritesUntilItsGrantIsRevoked() throws Exception {
     String token = signed(claims("ann"), key);
-    for (String method : List.of("GET", "GET", "PUT")) { assertThat(send(method, "/Patient/1", token)).isEqualTo("200 secret"); }
-    try (InputStream download = HTTP.send(request("GET", "/download", token), BodyHandlers.ofInputStream()).body()) {
+    for (String method : List.of("GET", "GET", "PUT")) {
+      assertThat(send(method, "/Patient/1", token)).isEqualTo("200 secret");
+    }
+    try (InputStream download =
+        HTTP.send(request("GET", "/download", token), BodyHandlers.ofInputStream()).body()) {
       assertThat(download.readNBytes(6)).asString(UTF_8).isEqualTo("secret");
       cluster.revoke("ann", "labs");
-      assertThatIOException().isThrownBy(() -> download.transferTo(OutputStream.nullOutputStream()));
+      assertThatIOException()
+          .isThrownBy(() -> download.transferTo(OutputStream.nullOutputStream()));
     }
-    for (String method : List.of("GET", "PUT")) { assertThat(send(method, "/late", token)).startsWith("401").contains("revoked"); }
+    for (String method : List.of("GET", "PUT")) {
+      assertThat(send(method, "/late", token)).startsWith("401").contains("revoked");
+    }
     assertThat(ASKED).doesNotContain("/late");
   }
 
   @Test
   void noOtherTokenReachesTheService() throws Exception {
-    for (String token : List.of("", "garbage", new PlainJWT(claims("bob").build()).serialize(),
+    for (String token :
+        List.of(
+            "",
+            "garbage",
+            new PlainJWT(claims("bob").build()).serialize(),
             signed(claims("bob"), new RSAKeyGenerator(2_048).generate()),
-            signed(claims("bob").issuer("https://other"), key), signed(claims("bob").audience("other"), key),
-            signed(claims("bob").claim("exp", 1), key), signed(claims("bob").claim("exp", null), key),
+            signed(claims("bob").issuer("https://other"), key),
+            signed(claims("bob").audience("other"), key),
+            signed(claims("bob").claim("exp", 1), key),
+            signed(claims("bob").claim("exp", null), key),
             signed(claims("bob").claim("fenceline_tickets", Map.of("labs", "none")), key))) {
       assertThat(send("GET", "/closed", token)).startsWith("401");
     }
-    assertThat(send("GET", "/closed", signed(claims("bob").claim("fenceline_tickets", null), key))).startsWith("403");
+    assertThat(send("GET", "/closed", signed(claims("bob").claim("fenceline_tickets", null), key)))
+        .startsWith("403");
     assertThat(ASKED).doesNotContain("/closed");
   }
 
@@ -113,18 +145,24 @@ class GatewayIT {
   }
 
   private static JWTClaimsSet.Builder claims(String patient) {
-    return new JWTClaimsSet.Builder().issuer("https://login").audience("fhir").claim("exp", Instant.now().plusSeconds(3_600).getEpochSecond())
+    return new JWTClaimsSet.Builder()
+        .issuer("https://login")
+        .audience("fhir")
+        .claim("exp", Instant.now().plusSeconds(3_600).getEpochSecond())
         .claim("fenceline_tickets", Map.of("labs", cluster.grant(patient, "labs").toString()));
   }
 
   private static String signed(JWTClaimsSet.Builder claims, RSAKey by) throws Exception {
-    var token = new SignedJWT(new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("k").build(), claims.build());
+    var token =
+        new SignedJWT(new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("k").build(), claims.build());
     token.sign(new RSASSASigner(by));
     return token.serialize();
   }
 
   private static HttpRequest request(String method, String path, String token) {
-    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).method(method, HttpRequest.BodyPublishers.noBody());
+    var request =
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .method(method, HttpRequest.BodyPublishers.noBody());
     return (token.isEmpty() ? request : request.header("authorization", "Bearer " + token)).build();
   }
 

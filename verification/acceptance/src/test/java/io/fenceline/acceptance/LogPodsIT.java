@@ -3,6 +3,7 @@ package io.fenceline.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.api.ServerConfig;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.DocExamples;
@@ -27,6 +28,8 @@ class LogPodsIT {
   private static final String KUBECTL =
       """
       kubectl() {
+        [ "$3 $4" != "get pod" ] || echo "machine-${5##*-}"
+        [ "$1 $2" != "get node" ] || echo "zone-$((${3##*-} / 2))"
         [ "$3" = exec ] || return 0
         volume=$PWD/$5; shift 8
         env -C "$volume" setpriv --reuid=7400 --regid=7400 --clear-groups "${@//\\/var\\/lib\\/fenceline-log/.}"
@@ -58,6 +61,7 @@ class LogPodsIT {
     }
     awaitReady(0, 1, 2, 3, 4);
     fenceline("grant --patient ada --app sleep --scope labs");
+    assertThat(ServerConfig.read(volume(4).resolve("node.json")).site()).isEqualTo("zone-2");
 
     nodes.subList(0, 2).forEach(Child::close);
     fenceline("revoke --patient ada --app sleep --scope labs");

@@ -46,7 +46,6 @@ final class NodeLink implements NodeConnection.Listener {
   private long silentNanos;
 
   private int unanswered;
-  private WindowScale scale = new WindowScale();
   private boolean leads;
   private long leadsSinceNanos;
 
@@ -116,13 +115,11 @@ final class NodeLink implements NodeConnection.Listener {
   }
 
   /**
-   * Whether it can take a request, with less than its scaled window unanswered, waits aside. A line
+   * Whether it can take a request, with fewer than {@code window} unanswered, waits aside. A line
    * of the call stream needs no HTTP/2 stream of its own.
    */
   boolean hasRoom(int window, boolean forLine) {
-    return connection != null
-        && unanswered < window * scale.get()
-        && (forLine || connection.hasRoom());
+    return connection != null && unanswered < window && (forLine || connection.hasRoom());
   }
 
   boolean isLeader() {
@@ -153,7 +150,6 @@ final class NodeLink implements NodeConnection.Listener {
   Future<Void> send(Exchange exchange, Runnable answered, Consumer<byte[]> reader) {
     int weight = exchange.weight();
     unanswered += weight;
-    long sentNanos = loop.nanoTime();
     return requireNonNull(connection)
         .send(
             exchange,
@@ -162,12 +158,7 @@ final class NodeLink implements NodeConnection.Listener {
               assert unanswered >= 0 : "a request was answered twice";
               answered.run();
             },
-            document -> {
-              if (weight > 0 && exchange.line() != null) {
-                scale.answered(loop.nanoTime() - sentNanos);
-              }
-              reader.accept(document);
-            });
+            reader);
   }
 
   @Override
@@ -179,7 +170,6 @@ final class NodeLink implements NodeConnection.Listener {
   public void leads(boolean leadsNow) {
     if (leadsNow && !leads) {
       leadsSinceNanos = loop.nanoTime();
-      scale = new WindowScale();
     }
     leads = leadsNow;
   }

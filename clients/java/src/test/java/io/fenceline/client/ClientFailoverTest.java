@@ -13,8 +13,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** The real lane, links and calls, on a simulated clock and three fake nodes. At first n2 leads. */
 class ClientFailoverTest {
@@ -397,25 +395,6 @@ class ClientFailoverTest {
     SingleRevoke beyond = revoke("beyond");
     gatherer.submit(beyond);
     assertThat(problem(beyond.revocation().accepted()).is(OVERLOADED)).isTrue();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, 2, 8", "2, 90, 8", "22, 90, 14"})
-  void theWindowGrowsWithTheDistanceAndNotWithAQueue(
-      int quickestMillis, int usualMillis, int window) {
-    Exchange line = Exchange.post("/v1/grants", new byte[1]).asLine("grant");
-    Runnable call = () -> lane.submit(new Query<>(line, json -> json), Route.HEALTHY);
-    for (int i = 0; i < 100; i++) {
-      call.run();
-      time.pass(i == 50 ? quickestMillis : usualMillis);
-      n2.last().answer(7);
-      time.pass(2);
-    }
-
-    IntStream.range(0, CAPACITY).forEach(unused -> call.run());
-    time.pass(5);
-
-    assertThat(n2.requests).hasSize(100 + window);
   }
 
   @Test

@@ -5,15 +5,17 @@ import io.fenceline.base.Addresses;
 import io.fenceline.log.CredentialRecord;
 import io.fenceline.log.CredentialRecords;
 import io.fenceline.protocol.Credential;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.KeyCertOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.Optional;
+import javax.net.ssl.KeyManagerFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,7 +25,7 @@ final class OwnCertificate {
 
   private final ServerConfig config;
   private final CredentialRecords records;
-  private final Buffer key;
+
   private Credential credential;
   private byte[] lastRead;
   private volatile KeyCertOptions forTls;
@@ -33,7 +35,7 @@ final class OwnCertificate {
     this.config = config;
     this.credential = credential;
     this.records = records;
-    key = Buffer.buffer(Files.readAllBytes(config.keys().resolve(Credential.KEY_FILE)));
+
     lastRead = Files.readAllBytes(file());
     forTls = options();
   }
@@ -85,8 +87,21 @@ final class OwnCertificate {
     return Addresses.format(InetSocketAddress.createUnresolved(reached, listen.getPort()));
   }
 
+  /** From PEM, Vert.x would make a PKCS12 store, and encrypting that delays every start. */
   private KeyCertOptions options() {
-    return new PemKeyCertOptions().setKeyValue(key).setCertValue(Buffer.buffer(lastRead));
+    try {
+      char[] noPassword = {};
+      KeyStore inMemory = KeyStore.getInstance("JKS");
+      inMemory.load(null, null);
+      inMemory.setKeyEntry(
+          "node", credential.key(), noPassword, credential.chain().toArray(X509Certificate[]::new));
+      KeyManagerFactory keys =
+          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keys.init(inMemory, noPassword);
+      return KeyCertOptions.wrap(keys);
+    } catch (GeneralSecurityException | IOException e) {
+      throw new IllegalStateException("cannot set up TLS for " + credential.name(), e);
+    }
   }
 
   private Path file() {

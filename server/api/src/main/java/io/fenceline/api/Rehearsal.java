@@ -33,8 +33,11 @@ public final class Rehearsal {
 
   private static final long LEAST_HEAP_BYTES = 2L << 30;
 
-  private static final int ROUNDS = 8;
-  private static final int REVOKES_PER_ROUND = 32;
+  /** A few hundred revokes link the code. Thousands also compile it, which takes seconds more. */
+  private static final boolean CORES_TO_SPARE = Runtime.getRuntime().availableProcessors() >= 16;
+
+  private static final int ROUNDS = CORES_TO_SPARE ? 40 : 8;
+  private static final int REVOKES_PER_ROUND = CORES_TO_SPARE ? 128 : 32;
 
   private Rehearsal() {}
 

@@ -54,5 +54,6 @@ which ten cores never are.
 | 7 | quiet | 27.9 min | 4,944 | None. The same jobs took 28,000 core-seconds against 23,000 in run 6, and the build took a third longer, so the machine itself was probably slower |
 | 8 | quiet | 29.0 min | 4,960 | None, in 29,000 core-seconds |
 | 9, the code of run 8 | another | 25.3 min | | None |
+| 10 | quiet | 28.3 min | 5,203 | `LogPodsIT`, where a manifest gave a node an empty site |
 
 Outside these runs, `StuckExporterIT` once got no reset in time, and a new case of `FileExportIT` lost its lease. Both ran in the idle class on busy cores, and passed without it.

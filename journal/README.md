@@ -82,6 +82,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [cheap-bursts](cheap-bursts.md): What each saving on a burst was worth, and why half the time was not reached.
 - [real-bursts](real-bursts.md): A slow caller and refused grants cost a burst more than its log entries did.
 - [doubts](doubts.md): Asking the hosts during the first commit was built, did not pay, and was removed.
+- [commit-roofline](commit-roofline.md): The targets that the commit still misses, a pause that spoiled its tail, and what would close the gap.
 - [one-sync](one-sync.md): How an append came to take one sync and still survive rot, and which hand-offs left the commit.
 - [cached-blocks](cached-blocks.md): Where a single revoke's CPU goes, and how the peak rate was won back.
 
@@ -119,6 +120,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [java-17](java-17.md): The libraries run on Java 17, and reach the kernel through jffi.
 - [shared-buffers](shared-buffers.md): The guard lists who has bytes above each descriptor, and fails them all if those are lost.
 - [closing-sockets](closing-sockets.md): A close waits until the peer has what effects wrote.
+- [side-lanes](side-lanes.md): A contended guard's threads get a lock, a timer and a count in the kernel each.
+- [large-host](large-host.md): A host's start, memory, CPU and upgrade at a billion grants.
 
 ## Integrations
 
@@ -150,6 +153,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [timing-a-withdrawal](timing-a-withdrawal.md): A Consent's `lastUpdated` dates what that version changes, and nothing that it repeats.
 - [late-revokes](late-revokes.md): A revoke that rests on something old names the one ticket that it may end.
 - [who-may-grant-in-keycloak](who-may-grant-in-keycloak.md): A Yes grants only the scopes that the user was shown, in the epochs that stood then.
+- [sidecar-speed](sidecar-speed.md): Reads on one event loop, permits through pipes, and writes through the proxy.
 - [deferred-sends](deferred-sends.md): A listener's sends share requests, and hold up only the commits that must follow them.
 - [spare-copies](spare-copies.md): An encrypted job that waits has a copy which outlasts its topic's retention.
 - [short-paths](short-paths.md): The plan cache tells the server when a remembered verdict must be checked again, so ordinary statements need no reports.

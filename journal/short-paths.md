@@ -83,3 +83,14 @@ These are single runs on three cores of a busy machine.
 `StatementCheck` called the server from many places, and told its state from counts of pages. It now turns each reply
 into the next step, so the sidecar no longer parks a thread for each statement. The plan and the names of volatile
 functions are each fetched once, by `Study`.
+
+## Checks, and what is left
+`GeneratedStatementsIT` runs each text many times, with and without verdicts, through a hold, a revoke and changes of schema.
+Seeds 11 to 13 with `STATEMENTS=2500` judged 11,661 statements on 15 and 18, of which 807 failed on the hold, and none was
+wrong. That was before updates of a child table became short. A run of 100,000 was cut off on a starved machine, and showed
+nothing. It needs about 50 core-minutes.
+
+- Python's paths have not been timed. `clients/python/tests/timing.py` is written for that.
+- A short read waits for any guarded commit that is under way in its database, at a cost that has not been measured. A
+  commit that only inserts could share a lock for its tickets instead, which most readers would not need.
+- An insert whose parent is protected, an upsert and a delete still need reports.

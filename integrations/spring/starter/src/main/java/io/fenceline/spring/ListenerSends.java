@@ -135,7 +135,7 @@ final class ListenerSends {
               : Refused.leaseExpired("a send failed with " + why.getClass().getName());
       call.failure = refusal;
       hasFailed = true;
-      work.refused(refusal);
+      work.sendRefused(refusal);
     }
 
     @Override

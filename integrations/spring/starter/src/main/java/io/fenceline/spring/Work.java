@@ -548,6 +548,15 @@ public final class Work {
     }
   }
 
+  /** As {@link #refused}. A part that has ended can no longer pass its refusal on to the job. */
+  void sendRefused(Refused why) {
+    refused(why);
+    Ticket revoked = why.ticket();
+    if (revoked != null && tickets().contains(revoked)) {
+      outermost().spoil(why);
+    }
+  }
+
   /** What its commits must show their database, if it is part of a job. */
   Tenures.@Nullable Claim claim() {
     return isPartOfJob() ? outermost().tasks.claim() : null;

@@ -1,5 +1,7 @@
 package io.fenceline.spring.clinic;
 
+import io.fenceline.guard.Guard;
+import io.fenceline.spring.Work;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -12,15 +14,18 @@ import org.springframework.stereotype.Component;
 @Component
 @ConditionalOnProperty("topic")
 class Announcements {
+  private final Guard guard;
   private final Charts charts;
   private final KafkaTemplate<String, String> kafka;
 
-  Announcements(Charts charts, KafkaTemplate<String, String> kafka) {
+  Announcements(Guard guard, Charts charts, KafkaTemplate<String, String> kafka) {
+    this.guard = guard;
     this.charts = charts;
     this.kafka = kafka;
   }
 
   @KafkaListener(id = "${topic}-rescues", topics = "${topic}-rescues", autoStartup = "false")
+  @KafkaListener(id = "${topic}-quotes", topics = "${topic}-quotes", autoStartup = "false")
   @KafkaListener(id = "${topic}-ahead", topics = "${topic}-ahead", autoStartup = "false")
   @KafkaListener(id = "${topic}-marks", topics = "${topic}-marks", autoStartup = "false")
   @KafkaListener(id = "${topic}-follows", topics = "${topic}-follows", autoStartup = "false")
@@ -39,6 +44,12 @@ class Announcements {
         case "send" ->
             sent = kafka.send(job.topic() + "-out", job.key(), "%05d".formatted(job.offset()));
         case "large" -> sent = kafka.send(job.topic() + "-out", job.key(), "x".repeat(30_000));
+        case "quote" -> {
+          try (var part = Work.begin(guard)) {
+            var unused = charts.findById(job.key());
+            sent = kafka.send(job.topic() + "-out", job.key(), "%05d".formatted(job.offset()));
+          }
+        }
         case "join" -> CompletableFuture.allOf(sent).join();
         case "save" -> charts.save(new Chart(name, ""));
         case "wait" -> Clinic.awaitTest(name);

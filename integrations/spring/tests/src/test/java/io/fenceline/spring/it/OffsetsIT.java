@@ -170,18 +170,23 @@ class OffsetsIT extends ClinicWithBroker {
     String marks = announce(boot, "marks", live, "send", "wait send save");
     String follows = announce(boot, "follows", live, "send", "wait send passed", "save");
     String joins = announce(boot, "joins", revoked, "send", "wait send passed join");
-    List<String> topics = List.of(ahead, marks, follows, joins);
+    Patient quoted = site.patientWithChart();
+    String quotes =
+        announce(
+            boot, "quotes", new Patient(quoted.id(), live.ticket()), "quote", "wait quote passed");
+    List<String> topics = List.of(ahead, marks, follows, joins, quotes);
     for (String topic : topics) {
       app.awaitSaid("at " + topic + 1);
     }
     broker.signal("STOP");
     try {
-      for (String topic : List.of(ahead, follows, joins)) {
+      for (String topic : List.of(ahead, follows, joins, quotes)) {
         site.open(topic + 1);
         app.awaitSaid("passed " + topic + 1);
       }
       site.open(marks + 1);
       site.revoke(revoked);
+      site.revoke(quoted);
       app.child.awaitOutput(joins + "-0@1 revoked");
       Thread.sleep(500);
       assertThat(site.rows("chart", marks)).as("rows before their own job's send").isZero();

@@ -57,3 +57,12 @@ Nothing was changed. [The SQL alone](postgres-commit.md#what-a-row-a-commit-cost
 ## A standby that gave up
 A standby exited when the host's files were removed or its table zeroed. The running agent lets go of its lock to repair those, the standby took the
 free lock for a stop, lost the race, and treated that as fatal. It now waits again.
+
+## A request over a Unix socket
+On `full-wide`, the 4,000 components used 27 cores at 5bf4fec2, and 16 in release 0.4.0, which is 0.4 ms more for a job. The likely cause was
+found by reading. Each job writes to a Unix socket, and a receipt now waits until such bytes are read. To see that, the guard woke its timer, which
+woke a pool's thread. It now looks on the effect's own thread as the effect ends, and polls only if bytes are left or the effect goes on for 0.4 s.
+Those two threads then took 0.3 ms a second in a component of a small drill.
+
+The gain was not measured, and it may not be the whole gap. In that drill the compiler's thread took 10 ms a second, against 4.4 in release 0.4.0.
+But both samples were from the warm-up, under different loads.

@@ -18,12 +18,25 @@ These are single runs on four cores of a busy machine.
 
 The agent had 104 to 113 MiB beside its table throughout.
 
-BENCH
+Each commit ran `LargeHostBench 1000000000` three times, in turn, on eight cores of a quiet 32-core machine whose other cores ran two more
+benchmarks. Its log is a fake. The agents are replaced under 10,000 revokes a second.
+
+| | e7a649c2 | Now | Target |
+| --- | --- | --- | --- |
+| A new host serves | 11.2 to 13.6 s | 9.4, 10.4 and 10.4 s | 10 s, **missed in two runs** |
+| The agent's memory beside a table of 1,089 MiB, at most | 110 MiB | 110 MiB | 128 MB |
+| The longest job in an upgrade, of which none was refused | 353 to 625 ms | 1 ms, its own length | no lost work |
+| The slowest report in that upgrade | 338 to 602 ms, for which no receipt waited | 130 to 218 ms | |
+| A restart with no standby refuses jobs for | over 5 s | 0.3 to 0.6 s | |
+| The agent's share of a core: with no revokes; at 667 feeds a second | 8 to 10%; 14 to 19% | 2.2%; 8 to 9% | |
+| One worker's 1 ms effects, as a share of its and the agent's CPU: likewise | 90 to 91%; 83 to 86% | 96.3 to 96.6%; 89 to 92% | 97%, **missed** |
+
+The last two rows leave out an agent's first 10 s, in which that share is 71 to 75%.
 
 ## The check of the table
 An idle agent spent most of its time checking every cell once in 100 s, and the rest on the 1,200 turns of its loop a second that
 this took. The bulk copy matters because the agent's options limit inlining, so each word was two calls. The same code runs before an
-agent without a standby serves, which now ends inside the guards' leases.
+agent without a standby serves, which now takes about as long as the guards' leases last.
 
 ## The upgrade
 A killed agent cost its host's jobs 2 ms, and one that stopped in order 400, because it recalled their leases first. That spares the

@@ -28,7 +28,16 @@ It has one page. Large effects, and all effects of a guard that is half full, ta
 `lanes.pml` has the first two, and the simulator catches `missing-lane-overlooked` at seed 247.
 
 ## Measured
-BENCH
+`EffectsBench` runs empty effects on one grant. Each commit ran three times, in turn, on six cores of a quiet 32-core machine whose other cores
+ran two more benchmarks. Threads that only read the clock scaled by 3.9 to 4.0.
+
+| | e7a649c2: one thread | Four threads, against one | With lanes: one thread | Four threads |
+| --- | --- | --- | --- | --- |
+| A direct effect | 2.7 to 3.8 µs | 0.69, 0.59, 0.58 | 2.9 to 3.0 µs | 3.82, 3.41, 3.56 |
+| The same while another is open | 1.5 to 1.7 µs | 0.63, 0.44, 0.66 | 1.4 to 1.5 µs | 4.03, 3.51, 3.49 |
+| A receiver-enforced one | 1.3 to 1.7 µs | 0.67, 0.60, 0.58 | 1.4 µs | 3.85, 3.86, 4.15 |
+
+The median meets the target of 3.5, and the worst run misses it.
 
 On real processes, a guard of 0.4.0 and one with four lanes ran while the agent was replaced by one of 0.4.0, and that by a new one. The
 upgrade refused nothing. Going back, which the manual does not offer, made the guard with lanes register again, and it was refused once on each thread.

@@ -30,7 +30,19 @@ After the reads, the sidecar had 604 MiB with ZGC, 225 with G1 and 165 with the 
 a whole collection of a large export's million tickets, so it has G1.
 
 ## Measured
-BENCH
+Each commit ran `integrations/sidecar/bench` three times, in turn, on twelve cores of a quiet 32-core machine whose other cores ran two more
+benchmarks. The table has each run's last two rounds.
+
+| | e7a649c2 | Now |
+| --- | --- | --- |
+| Reads a second on 32 connections | 6,900 to 13,100 | 19,800 to 22,600 |
+| The same as a share of the Node service alone | 37 to 63% | 85 to 93% |
+| Reads a second on one connection | about 1,050 | 2,600 to 2,800 |
+| The sidecar's memory, against a target of 256 MB | 719 to 734 MiB | 228, 245 and 264 MiB |
+
+That machine had neither nginx nor Go. On four busy cores, which the service, the reader and the proxy shared, the sidecar had 47 to 61% of
+nginx's rate in eight of nine rounds, and so **misses** 70% where processors are the limit. There, one Go thread made 33,000 to 57,000 guarded writes
+a second, each under the next of 10,000 tickets, against a target of 20,000.
 
 ## Writes through the proxy
 Tickets must be known before the first byte goes on, so the caller names them. Having the service name them in a `100 Continue` would

@@ -53,6 +53,11 @@ These are wall times from async-profiler, one start each.
 What is left is replay, which has to wait for a leader, and so cannot overlap with the rest. Snapshots twice as often would halve it, but a node keeps only the entries since its previous snapshot. A node that
 was down for 8 s would then need the whole 2.4 GB sent to it, so that was not built. Nodes that are killed again before their first snapshot replay more each time: starts that were 16 s apart took up to 6.4 s.
 
+## Work that no start needs
+
+Three small nodes on four cores took 4.0 to 4.6 s. A log of class loads showed 0.45 s in encrypting the API's key for a store that never
+leaves memory, and 0.35 s in verifying Bouncy Castle's signed jar. The first is gone, and the second runs on another thread. The gain was not measured.
+
 ## Did dating the grants slow it?
 [The last check](missing-data.md#the-final-round) had a cold start of 12 s, where its first round had none so slow. The log's only change between them was that it dates each grant.
 So eba5713f and 9a598b6f took turns on one 32-core machine. The workload was `medium-cold-start` with 3 million grants, 500 new ones a second, and 30% of the revoked granted again. All six runs held.

@@ -17,6 +17,9 @@ four batches in cold code, so a small request's time now stands in until a batch
 One request can still go through 500,000 grants. Splitting it between entries would break the promise that a batch is applied whole, with
 consecutive receipts. That is what is left of `heavy-load-costs-leases`, and no design for it was built.
 
+Small requests are now timed too, and refused past 250 ms of work, though never below one client's window. Callers also have their own queue
+on the core's thread, which gets 20 ms at a turn. Up to 100,000 of them could stand before a renewal. Each has a test, and neither was timed.
+
 ## Stalls
 A node saves its stacks when it has answered nothing for a second. It caught the first load above, and the wait at an upgrade. It starts no flight
 recording by itself, since the unexplained stalls came at cold starts, which that would slow further. No unexplained stall came in this work.

@@ -1,5 +1,7 @@
 # How far the feed is from its floor, and what each part gains
 
+[A later entry](answers-clock-the-feed.md) replaces the prices below, and shows that single revokes were not near their floor.
+
 ## The problem
 The wide fleet's p99 is 65 to 107 ms, against a target of 60. Its mechanisms had mostly been measured in the order in
 which they were added, so some might no longer gain anything. And nobody had worked out how much room was left.

@@ -9,10 +9,12 @@ In a fleet with 40 feeders, a host whose feeders had lost the log made no attemp
 ## Cause
 Such attempts are spread over 200 ms for each feeder of the fleet.
 
-## Why it is open
-A host cannot tell that case from an election, in which every feeder says the same. Dialling sooner is what
-[feeders](../feeders.md) measured first: the fleet's handshakes then caused further elections, which cost every host its
-lease. It was not tried again.
+## Fix
+Such a host [queues at the log nodes](../feeding-a-site.md#when-all-of-a-hosts-feeders-fail), which let it in once they have a leader and room. 2,000 hosts whose feeders all
+stopped at once kept their leases.
+
+## Why it is still listed
+A node lets in 500 to 2,000 hosts a second, and a host has about 2.5 s. So a small log cannot take many thousands in time, and no larger fleet was run.
 
 ## Test
-`RedialTest.agentWhoseFeedersHaveLostTheLogDialsItBeforeItsLeaseEnds` is an expected failure.
+`RedialTest`, `KnocksTest` and `FeederIT` cover the queue. What remains has no test.

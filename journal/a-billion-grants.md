@@ -59,7 +59,7 @@ The simulator's masses are too small to be announced, so it has no planted bug f
 
 With the node on one core, the announcement took 3.1 and 2.4 s, and a guard lost 1.5 and 0.3 s. I expected the announcing to be slow. It took only 0.45 s of the core, with the feed's encoding.
 The compiler took more than twice that, and the first receipts began while hosts had yet to renew. Those now stay gentle for twice as long as renewals were void. One run, with an earlier form of that rule, then took 2.0 s and lost no work.
-So three million on one core is the edge. Marking the cells on the hosts beforehand remains the only design without one, and was not built.
+Another, with its final form and on a machine that was a third slower, took 5.7 s and lost 3.2 s. So the gain is not proved, and **three million on one core can still pause work.** Marking the cells on the hosts beforehand remains the only design of constant cost, and was not built.
 
 ## Heavy requests
 Large rows are now read and indexed ahead too. Five kinds of request through half a million grants took the core's thread 7 to 77 ms when warm, and 25 to 150 ms the first time, where the journal had [half a second](leases-and-ends.md#heavy-requests).

@@ -85,6 +85,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [commit-roofline](commit-roofline.md): The targets that the commit still misses, a pause that spoiled its tail, and what would close the gap.
 - [one-sync](one-sync.md): How an append came to take one sync and still survive rot, and which hand-offs left the commit.
 - [cached-blocks](cached-blocks.md): Where a single revoke's CPU goes, and how the peak rate was won back.
+- [answers-clock-the-feed](answers-clock-the-feed.md): Measured rounds replace fixed prices, a slow follower loses its hosts, and where the gathering's time still goes.
 
 ## Large fleets
 
@@ -98,6 +99,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [mass-return](mass-return.md): A returning fleet queues for its catch-up, and makes one handshake an agent.
 - [shared-catch-up](shared-catch-up.md): Catch-ups are packed, and relays let nearby hosts share one. Feeders replaced the relays.
 - [election-bursts](election-bursts.md): Agents stay with their node through an election.
+- [feeding-a-site](feeding-a-site.md): Hosts are fed from their own site, distant links cost three round trips, and hosts without feeders queue at the log.
 
 ## The agent and the guard
 
@@ -156,6 +158,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [sidecar-speed](sidecar-speed.md): Reads on one event loop, permits through pipes, and writes through the proxy.
 - [deferred-sends](deferred-sends.md): A listener's sends share requests, and hold up only the commits that must follow them.
 - [spare-copies](spare-copies.md): An encrypted job that waits has a copy which outlasts its topic's retention.
+- [spring-rates](spring-rates.md): What the starter costs a service, and what each change gained.
 - [short-paths](short-paths.md): The plan cache tells the server when a remembered verdict must be checked again, so ordinary statements need no reports.
 
 ## Receipts and history
@@ -200,6 +203,8 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [figures-0.1.0](figures-0.1.0.md): Figures that were measured only on release 0.1.0.
 - [figures-0.2.0](figures-0.2.0.md): Figures that were measured only on release 0.2.0.
 - [figures-before-pacing](figures-before-pacing.md): Figures of early builds of 0.3.0, which later ones replaced.
+- [The figures of 0.3.0](figures-0.3.0.md)
+- [The new receipt path, between machines](between-machines.md): a gain on one machine that was a loss on 57.
 
 ## Old names
 

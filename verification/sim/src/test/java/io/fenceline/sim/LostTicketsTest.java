@@ -72,6 +72,23 @@ class LostTicketsTest {
   }
 
   @Test
+  void herTicketFromAfterARevokeOfTheAppOutlastsThatRevokesReplay() {
+    Target app = Target.newBuilder().setApp(ADA.getApp()).build();
+    Ticket old = log.ticketOf(ADA);
+    log.save();
+    log.revoke(app);
+    log.grant(ADA);
+    Ticket lost = log.ticketOf(ADA);
+    log.recover();
+
+    log.revoke(app);
+    log.revoke(ADA);
+
+    assertThat(log.verdict(old)).isEqualTo(Verdict.REVOKED);
+    assertThat(log.verdict(lost)).isEqualTo(Verdict.FOREIGN);
+  }
+
+  @Test
   void receiptsStillWaitForWorkUnderHerRecoveredTicket() {
     log.save();
     log.recover();

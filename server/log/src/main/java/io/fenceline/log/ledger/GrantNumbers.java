@@ -70,12 +70,19 @@ final class GrantNumbers {
     return Epochs.hasNumber(grant) && grant.getNumber() < pinned();
   }
 
-  /** Whether a revoke of this grant must leave its cell as it is, and be counted in its row. */
+  /** Whether a revoke of this grant must leave its cell's count, and be counted in its row. */
   boolean isSpent(GrantRow grant) {
-    return isPinned(grant)
-        && !epochs.isLive(grant)
-        && !CarriedCells.isCarried(
-            epochs.cells().get(grant.getNumber()), epochs.head().getEarlierKeysCount());
+    return isPinned(grant) && !epochs.isLive(grant);
+  }
+
+  /** Such a revoke still frees the cell, which is carried if the grant ended with its app. */
+  void stopCarrying(GrantRow grant) {
+    if (isPinned(grant)) {
+      int cell = epochs.cells().get(grant.getNumber());
+      int lost = epochs.head().getEarlierKeysCount() - 1;
+      int freed = CellValues.freed(CarriedCells.leftBehind(cell, lost));
+      epochs.cells().raiseTo(grant.getNumber(), freed);
+    }
   }
 
   /** Whether it would take a number if it were granted now. */

@@ -184,6 +184,7 @@ record Revokes(
       if (Epochs.hasNumber(grant) && !numbers.isSpent(grant)) {
         raise(grant, item);
       } else {
+        numbers.stopCarrying(grant);
         epochs.feed(grant, recent);
         patient.replace(
             place, grant.toBuilder().setOffset(TicketMaker.oneMore(grant.getOffset())).build());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.Table.Verdict;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Target;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -13,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Bob gets Ada's number in a gap. Nobody revokes his grant, so no purger may delete his data. */
 class LostTicketsTest {
   private static final Target ADA = grant("ada", "diary");
+  private static final Target DIARY = Target.newBuilder().setApp(ADA.getApp()).build();
   private static final Target BOB = grant("bob", "coach");
   private static final Target CARL = grant("carl", "coach");
 
@@ -31,7 +33,7 @@ class LostTicketsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void hisTicketIsKeptIfTheNumberWasWaitingBeforeTheGap(boolean endedWithItsApp) {
-    log.revoke(endedWithItsApp ? Target.newBuilder().setApp(ADA.getApp()).build() : ADA);
+    log.revoke(endedWithItsApp ? DIARY : ADA);
     log.sealAndRestart();
     log.save();
     Ticket lost = grantBobAndRecover();
@@ -73,19 +75,25 @@ class LostTicketsTest {
 
   @Test
   void herTicketFromAfterARevokeOfTheAppOutlastsThatRevokesReplay() {
-    Target app = Target.newBuilder().setApp(ADA.getApp()).build();
     Ticket old = log.ticketOf(ADA);
-    log.save();
-    log.revoke(app);
-    log.grant(ADA);
-    Ticket lost = log.ticketOf(ADA);
-    log.recover();
+    Ticket lost = grantAdaAfterHerAppsRevokeAndRecover();
 
-    log.revoke(app);
+    log.revoke(DIARY);
     log.revoke(ADA);
 
     assertThat(log.verdict(old)).isEqualTo(Verdict.REVOKED);
     assertThat(log.verdict(lost)).isEqualTo(Verdict.FOREIGN);
+  }
+
+  @Test
+  @KnownBug(name = "lost-ticket-can-count-as-revoked", failsWith = "after a second replay")
+  void herTicketFromAfterARevokeOfTheAppOutlastsTwoReplays() {
+    Ticket lost = grantAdaAfterHerAppsRevokeAndRecover();
+
+    log.revoke(DIARY);
+    log.revoke(DIARY);
+
+    assertThat(log.verdict(lost)).as("after a second replay").isEqualTo(Verdict.FOREIGN);
   }
 
   @Test
@@ -115,6 +123,15 @@ class LostTicketsTest {
     log.grant(CARL);
 
     assertThat(log.ticketOf(CARL).grant()).isEqualTo(number);
+  }
+
+  private Ticket grantAdaAfterHerAppsRevokeAndRecover() {
+    log.save();
+    log.revoke(DIARY);
+    log.grant(ADA);
+    Ticket lost = log.ticketOf(ADA);
+    log.recover();
+    return lost;
   }
 
   private Ticket grantBobAndRecover() {

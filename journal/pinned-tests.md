@@ -55,5 +55,6 @@ which ten cores never are.
 | 8 | quiet | 29.0 min | 4,960 | None, in 29,000 core-seconds |
 | 9, the code of run 8 | another | 25.3 min | | None |
 | 10 | quiet | 28.3 min | 5,203 | `LogPodsIT`, where a manifest gave a node an empty site |
+| 11 | quiet | 33.8 min | 5,210 | None. The first half of the jobs took 30% longer than in run 10, for no known reason |
 
 Outside these runs, `StuckExporterIT` once got no reset in time, and a new case of `FileExportIT` lost its lease. Both ran in the idle class on busy cores, and passed without it.

@@ -55,6 +55,7 @@ record InboundRpc(
     CommitNotices commits,
     SnapshotSender snapshots,
     SnapshotLender lender,
+    EmptiedEntries emptied,
     Replica replica,
     Executor workers,
     Executor fileReader,
@@ -109,6 +110,7 @@ record InboundRpc(
       case KIND_INSTALL_SNAPSHOT -> {
         InstallSnapshotRequest request = InstallSnapshotRequest.parseFrom(body);
         if (admit(call, request.getServerId(), gate.isLearned())) {
+          emptied.snapshotOffered();
           offload(call, later -> install(request, later));
         }
       }
@@ -124,7 +126,11 @@ record InboundRpc(
       return;
     }
     election.heard(Member.parse(request.getServerId()), request.getTerm());
-    Work work = later -> raft.handleAppendEntriesRequest(request, later);
+    if (emptied.areIn(request)) {
+      call.refuse("an entry has lost its bytes");
+      return;
+    }
+    Work work = later -> emptied.askingForSnapshot(raft.handleAppendEntriesRequest(request, later));
     if (OutboundRpc.isHeartbeat(request)) {
       offload(call, work);
     } else {

@@ -29,6 +29,9 @@ final class Proposals {
   }
 
   void propose(long term, byte[] entry, Object proposal) {
+    if (entry.length == 0) {
+      throw new IllegalArgumentException("an entry cannot be empty");
+    }
     if (entry.length > RaftLog.MAX_BYTES) {
       throw new IllegalArgumentException(
           "an entry of %d bytes is over the limit of %d"

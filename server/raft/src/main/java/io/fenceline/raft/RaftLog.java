@@ -242,6 +242,7 @@ public final class RaftLog implements ReplicatedLog {
             commits,
             sender,
             new SnapshotLender(directory.snapshots()),
+            new EmptiedEntries(),
             replica,
             workers,
             fileReader,

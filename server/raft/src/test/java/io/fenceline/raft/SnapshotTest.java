@@ -167,6 +167,30 @@ class SnapshotTest {
   }
 
   @Test
+  void aSecondNodeThatCatchesUpGetsTheSameEntriesAsTheFirst() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 5, 0)) {
+      TableReplica.install(cluster, root, 1);
+      cluster.nodes.forEach(node -> node.settings = options -> options.snapshotBytes(1));
+      List<String> accepted = new ArrayList<>(cluster.start().commit(1));
+      cluster.assertAgree(cluster.nodes, accepted);
+      Node leader = cluster.leader();
+      List<Node> away = cluster.others(leader).subList(0, 2);
+      away.forEach(Node::stop);
+      AtomicInteger saves = ((TableReplica) leader.replica).saves;
+      for (int round = 0; round < 4; round++) {
+        saves.set(0);
+        accepted.addAll(cluster.commit(1));
+        await().until(() -> saves.get() > 0);
+      }
+
+      for (Node node : away) {
+        node.start();
+        cluster.assertAgree(cluster.running(), accepted);
+      }
+    }
+  }
+
+  @Test
   void entriesBeyondTheLimitGoAndTheirNodeGetsASnapshot() throws Exception {
     try (TestCluster cluster = withFrequentSnapshots(1, 1)) {
       List<String> accepted = new ArrayList<>(cluster.commit(10));

@@ -102,15 +102,16 @@ final class Backfill {
     long last = Math.min(goal.index(), sent.index() + BATCH_ENTRIES);
     for (long index = sent.index() + 1, bytes = 0; index <= last && bytes < BATCH_BYTES; index++) {
       LogEntry entry = entry(index);
-      data.add(entry.getData() == null ? ByteString.EMPTY : ByteString.copyFrom(entry.getData()));
+      data.add(entry.getData() == null ? ByteString.EMPTY : ByteString.copyFrom(entry.sliceData()));
       bytes += data.getLast().size();
-      batch.addEntries(
+      EntryMeta.Builder meta =
           EntryMeta.newBuilder()
               .setTerm(entry.getId().getTerm())
               .setType(entry.getType())
               .addAllPeers(texts(entry.getPeers()))
               .addAllOldPeers(texts(entry.getOldPeers()))
-              .setDataLen(data.getLast().size()));
+              .setDataLen(data.getLast().size());
+      batch.addEntries(entry.hasChecksum() ? meta.setChecksum(entry.getChecksum()) : meta);
     }
     return batch.setData(ByteString.copyFrom(data)).build();
   }

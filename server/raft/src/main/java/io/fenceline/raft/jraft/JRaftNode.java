@@ -165,6 +165,7 @@ public final class JRaftNode {
     var raft = new AppendWindow.Options();
     options.setRaftOptions(raft);
     raft.setSync(true);
+    raft.setEnableLogEntryChecksum(true);
     raft.setMaxByteCountPerRpc(SnapshotSender.CHUNK_BYTES);
     raft.setMaxEntriesSize(256);
     raft.setMaxAppendBufferSize(4 << 20);

@@ -4,8 +4,8 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -32,7 +32,10 @@ final class Entries implements AutoCloseable {
   private final DataDirectory directory;
   private final Path tailFile;
   private final EntryDb db;
-  private final NavigableMap<Long, LogEntry> onlyInTail = new ConcurrentSkipListMap<>();
+
+  /** Encoded, so that no reader can change what the database gets. */
+  private final NavigableMap<Long, byte[]> onlyInTail = new ConcurrentSkipListMap<>();
+
   private Tail tail;
   private boolean closed;
 
@@ -73,16 +76,21 @@ final class Entries implements AutoCloseable {
 
   /** Any thread may call. An entry leaves the map only after the database has it. */
   @Nullable LogEntry get(long index) throws IOException {
-    LogEntry recent = onlyInTail.get(index);
-    return recent != null ? recent : db.get(index);
+    byte[] recent = onlyInTail.get(index);
+    LogEntry entry = recent != null ? EntryDb.decode(recent) : db.get(index);
+    return entry == null ? null : EntryCheck.requireWhole(entry);
   }
 
   /** Writes all or none, and syncs. */
   synchronized void append(List<LogEntry> entries) throws IOException {
-    if (isSmall(entries) && tail.append(entries.stream().map(EntryDb::encode).toList())) {
-      entries.forEach(entry -> onlyInTail.put(entry.getId().getIndex(), entry));
+    Map<Long, byte[]> encoded = EntryDb.encode(entries);
+    for (LogEntry entry : entries) {
+      EntryCheck.requireWhole(entry);
+    }
+    if (isSmall(entries) && tail.append(List.copyOf(encoded.values()))) {
+      onlyInTail.putAll(encoded);
     } else {
-      moveToDb(entries);
+      moveToDb(encoded);
     }
   }
 
@@ -91,7 +99,7 @@ final class Entries implements AutoCloseable {
     if (closed) {
       throw new IOException(tailFile + " is closed");
     }
-    moveToDb(List.of());
+    moveToDb(Map.of());
     tail.close();
     tail = new Tail(tailFile);
     db.delete(index, Long.MAX_VALUE);
@@ -99,7 +107,7 @@ final class Entries implements AutoCloseable {
 
   void deleteBefore(long index) throws IOException {
     if (onlyInTail.lowerKey(index) != null) {
-      moveToDb(List.of());
+      moveToDb(Map.of());
     }
     db.delete(0, index);
   }
@@ -113,7 +121,7 @@ final class Entries implements AutoCloseable {
     closed = true;
     try (db) {
       tail.close();
-      moveToDb(List.of());
+      moveToDb(Map.of());
       directory.setHasTail(false);
       Files.delete(tailFile);
     } catch (IOException e) {
@@ -121,9 +129,9 @@ final class Entries implements AutoCloseable {
     }
   }
 
-  private synchronized void moveToDb(List<LogEntry> later) throws IOException {
-    List<LogEntry> all = new ArrayList<>(onlyInTail.values());
-    all.addAll(later);
+  private synchronized void moveToDb(Map<Long, byte[]> later) throws IOException {
+    Map<Long, byte[]> all = new TreeMap<>(onlyInTail);
+    all.putAll(later);
     if (!all.isEmpty()) {
       db.put(all);
       onlyInTail.clear();
@@ -132,10 +140,6 @@ final class Entries implements AutoCloseable {
   }
 
   private static boolean isSmall(List<LogEntry> entries) {
-    long bytes = 0;
-    for (LogEntry entry : entries) {
-      bytes += entry.getData() == null ? 0 : entry.getData().remaining();
-    }
-    return bytes <= SMALL_BYTES;
+    return entries.stream().mapToLong(EntryCheck::bytes).sum() <= SMALL_BYTES;
   }
 }

@@ -8,6 +8,8 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -154,10 +156,15 @@ final class EntryDb implements AutoCloseable {
 
   /** Writes all or none, and syncs. One thread at a time. */
   void put(List<LogEntry> entries) throws IOException {
+    put(encode(entries));
+  }
+
+  /** The same, for entries that are encoded. */
+  void put(Map<Long, byte[]> entries) throws IOException {
     use(() -> {
       try (WriteBatch batch = new WriteBatch()) {
-        for (LogEntry entry : entries) {
-          batch.put(key(entry.getId().getIndex()), encode(entry));
+        for (Map.Entry<Long, byte[]> entry : entries.entrySet()) {
+          batch.put(key(entry.getKey()), entry.getValue());
         }
         db.write(synced, batch);
         syncedSequence.write(db.getLatestSequenceNumber());
@@ -226,6 +233,12 @@ final class EntryDb implements AutoCloseable {
     } finally {
       closing.readLock().unlock();
     }
+  }
+
+  static Map<Long, byte[]> encode(List<LogEntry> entries) {
+    Map<Long, byte[]> byIndex = new TreeMap<>();
+    entries.forEach(entry -> byIndex.put(entry.getId().getIndex(), encode(entry)));
+    return byIndex;
   }
 
   static byte[] encode(LogEntry entry) {

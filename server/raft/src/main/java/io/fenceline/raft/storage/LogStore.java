@@ -46,6 +46,12 @@ public final class LogStore implements LogStorage, AutoCloseable {
 
   private volatile LogEnd stored = LogEnd.EMPTY;
 
+  /**
+   * The last entry that the start found not to be whole. The log begins after it, so a snapshot
+   * must cover it, and {@link Storage} borrows one if this node's does not.
+   */
+  private long spoiledIndex;
+
   private record Configured(LogId id, Membership members) {}
 
   /** Saves the disk thread reading the members anew for each write. */
@@ -82,7 +88,10 @@ public final class LogStore implements LogStorage, AutoCloseable {
             entry -> {
               indexes.accept(entry.getId().getIndex());
               stored = LogEnd.of(entry.getId());
-              if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+              if (!EntryCheck.isWhole(entry)) {
+                spoiledIndex = entry.getId().getIndex();
+                configurations.clear();
+              } else if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
                 configurations.add(entry);
               } else if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
                 replica.found(entry.getId().getIndex(), entry.getData().asReadOnlyBuffer());
@@ -97,6 +106,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
     if (indexes.getCount() != last - first + 1) {
       throw new CorruptionException("entries are missing from the log in " + directory);
     }
+    first = Math.max(first, spoiledIndex + 1);
   }
 
   /** The last entry on the disk, in this store or in the latest snapshot. It never waits. */
@@ -144,7 +154,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
       return cached;
     }
     try {
-      return kept.get(index);
+      return index <= spoiledIndex ? null : kept.get(index);
     } catch (IOException e) {
       disk.fail(e);
       throw new LogEntryCorruptedException(e);

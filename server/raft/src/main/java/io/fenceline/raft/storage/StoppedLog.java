@@ -69,7 +69,7 @@ public final class StoppedLog {
           snapshotIndex + 1,
           entry -> {
             // What follows a missing entry can be neither applied nor shown to be of the same log.
-            if (entry.getId().getIndex() == last[0] + 1) {
+            if (entry.getId().getIndex() == last[0] + 1 && EntryCheck.isWhole(entry)) {
               last[0]++;
               if (entry.getType() == EntryType.ENTRY_TYPE_DATA && entry.getData() != null) {
                 action.accept(new Replica.Entry(last[0], entry.getData(), null));

@@ -72,6 +72,17 @@ class TailTest {
     }
   }
 
+  @Test
+  void noReaderCanChangeAnEntry() throws IOException {
+    append(100);
+    for (LogEntry shared : List.of(acknowledged.getFirst(), entries.get(1))) {
+      shared.getData().position(shared.getData().limit());
+    }
+    assertThat(entries.get(1).getData().remaining()).isEqualTo(101);
+    append(100_000);
+    assertThat(entries.db().get(1).getData().remaining()).isEqualTo(101);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, HALF_BYTES})
   void eitherHalfCanBeLostWhole(int half) throws IOException {

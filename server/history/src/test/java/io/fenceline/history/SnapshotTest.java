@@ -105,8 +105,8 @@ class SnapshotTest extends Nodes {
 
   @Test
   void anotherFormatIsRefusedByName() {
-    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(6).finish()))
-        .hasMessageContaining("history format 6");
+    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(7).finish()))
+        .hasMessageContaining("history format 7");
   }
 
   @Test

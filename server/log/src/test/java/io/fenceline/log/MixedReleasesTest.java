@@ -200,7 +200,7 @@ class MixedReleasesTest {
 
   /** Version 4 was the first to heed the condition. */
   @ParameterizedTest
-  @ValueSource(ints = {3, OLD, Ledger.FORMAT_VERSION})
+  @ValueSource(ints = {3, OLD, 5, Ledger.FORMAT_VERSION})
   void noLeaderIsPassedARevokeWhoseConditionItWouldIgnore(int version)
       throws InvalidProtocolBufferException {
     node.leader = "n2";
@@ -251,10 +251,23 @@ class MixedReleasesTest {
     node.leader = "n2";
     Request.Builder request = OneNode.revoking("file-1", OneNode.target("p", "", "")).toBuilder();
     request.getRevokeBuilder().setKeyOwner("another");
-    for (int version = 3; version < Ledger.FORMAT_VERSION; version++) {
+    for (int version = 3; version <= OLD; version++) {
       hear("n2", version);
       assertThat(node.offer(request.build()).resultNow().getRejection().getReason())
           .contains("newer than its leader");
+    }
+  }
+
+  @Test
+  void aLeaderOfVersion5IsPassedHoldsAndTheOwnersOfKeys() throws InvalidProtocolBufferException {
+    node.leader = "n2";
+    hear("n2", 5);
+    Request.Builder owned = OneNode.revoking("file-1", OneNode.target("p", "", "")).toBuilder();
+    owned.getRevokeBuilder().setKeyOwner("another");
+
+    for (Request request : List.of(HOLD, owned.build())) {
+      assertThat(node.offer(request)).isNotDone();
+      assertThat(PeerMessage.parseFrom(sent.getLast()).getCall().getRequest()).isEqualTo(request);
     }
   }
 

@@ -227,8 +227,8 @@ public final class Core {
     noticeLeader(clock.bootNanos());
     // An older leader's nodes would revoke whoever has used the key.
     boolean keyIsMisread =
-        versions.isOlder(knownLeader) && !call.getRequest().getRevoke().getKeyOwner().isEmpty();
-    if (versions.isOlder(knownLeader) && Requests.concernsHolds(call.getRequest())) {
+        versions.isBefore(knownLeader, 5) && !call.getRequest().getRevoke().getKeyOwner().isEmpty();
+    if (versions.isBefore(knownLeader, 5) && Requests.concernsHolds(call.getRequest())) {
       reply.accept(
           Calls.rejected(
               Rejection.Kind.KIND_HOLDS_OFF,

@@ -42,15 +42,17 @@ final class PeerVersions {
     log.send(node, message.setVersion(version).setSenderVersion(sender).build().toByteArray());
   }
 
-  /**
-   * Version 5 changed what some entries do, and no call but one that names the owner of its key.
-   */
+  /** Later versions only added to the calls, and {@link Core#call} keeps those parts back. */
   boolean readsCallsAlike(String node) {
-    return versions.getOrDefault(node, Ledger.FORMAT_VERSION) >= 4;
+    return !isBefore(node, 4);
   }
 
   boolean isOlder(String node) {
-    return versions.getOrDefault(node, Ledger.FORMAT_VERSION) < Ledger.FORMAT_VERSION;
+    return isBefore(node, Ledger.FORMAT_VERSION);
+  }
+
+  boolean isBefore(String node, int version) {
+    return versions.getOrDefault(node, Ledger.FORMAT_VERSION) < version;
   }
 
   /**

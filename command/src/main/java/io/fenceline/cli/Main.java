@@ -153,6 +153,7 @@ public final class Main {
             .setErr(err)
             // An identifier may start with @.
             .setExpandAtFiles(false)
+            .registerConverter(String.class, Main::readable)
             .registerConverter(Instant.class, Main::instant)
             .setParameterExceptionHandler(Failures::ofUsage)
             .setExecutionExceptionHandler(Failures::ofCommand)
@@ -172,6 +173,15 @@ public final class Main {
             .filter(type -> type.getAnnotation(Command.class).name().equals(args[0]))
             .toList();
     return named.isEmpty() ? COMMANDS : named;
+  }
+
+  /** The JVM decodes arguments by the locale, and a mangled name means another grant or case. */
+  private static String readable(String text) {
+    if (text.contains("\ufffd")) {
+      throw new TypeConversionException(
+          "it holds characters that this locale cannot read; try LC_ALL=C.UTF-8");
+    }
+    return text;
   }
 
   private static Instant instant(String text) {

@@ -28,11 +28,7 @@ public final class TargetOptions {
     if (value != null && value.isEmpty()) {
       throw new IllegalArgumentException(option + " is empty");
     }
-    // The JVM decodes arguments by the locale, and a mangled name would revoke another grant.
-    if (value != null && value.contains("\ufffd")) {
-      throw new IllegalArgumentException(
-          option + " holds characters that this locale cannot read; try LC_ALL=C.UTF-8");
-    }
+
     return value == null ? "" : value;
   }
 }

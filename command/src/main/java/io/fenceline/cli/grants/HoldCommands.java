@@ -126,10 +126,9 @@ public final class HoldCommands {
     @Option(names = "--reason", paramLabel = "TEXT", description = "Why, for the signed history.")
     String reason = "";
 
-    final Exit show(Receipt receipt) throws IOException {
+    final void show(Receipt receipt) throws IOException {
       FencelineClient client = client();
       print(receipt, () -> text(client, receipt, null));
-      return Exit.DONE;
     }
   }
 
@@ -139,7 +138,8 @@ public final class HoldCommands {
   static final class Lift extends Closing {
     @Override
     protected Exit run() throws IOException {
-      return show(await(client().lift(id, reason)));
+      show(await(client().lift(id, reason)));
+      return Exit.DONE;
     }
   }
 
@@ -154,8 +154,12 @@ public final class HoldCommands {
 
     @Override
     protected Exit run() throws IOException {
-      return show(
-          await(bar ? client().revokeAndBarHeld(id, reason) : client().revokeHeld(id, reason)));
+      Receipt receipt =
+          await(bar ? client().revokeAndBarHeld(id, reason) : client().revokeHeld(id, reason));
+      show(receipt);
+      return RevokeCommand.leavesNothing(client(), receipt, this::note)
+          ? Exit.DONE
+          : Exit.LOOK_AGAIN;
     }
   }
 

@@ -28,6 +28,7 @@ import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +159,7 @@ public final class RevokeCommand extends TargetCommand {
     print(
         preview,
         () -> "Dry run: nothing was changed.\nThis would end " + liveGrants(preview.ended()) + ".");
-    preview.endedNothing().forEach(missed -> noteNothingEnded(missed.known()));
+    preview.endedNothing().forEach(missed -> note(nothingEnded(missed.known())));
     return preview.ended() > 0;
   }
 
@@ -172,7 +173,7 @@ public final class RevokeCommand extends TargetCommand {
     print(receipt, () -> text(client, receipt, null));
     boolean endedNothing = !receipt.known() || !accepted.endedNothing().isEmpty();
     if (endedNothing) {
-      noteNothingEnded(receipt.known());
+      note(nothingEnded(receipt.known()));
     }
     for (LiveAgain live : accepted.liveAgain()) {
       note(
@@ -182,23 +183,42 @@ public final class RevokeCommand extends TargetCommand {
     return !endedNothing && accepted.liveAgain().isEmpty();
   }
 
-  private void noteNothingEnded(boolean known) {
-    note(
-        (known
-                ? "This covers no live grant: all that it names was revoked before."
-                : "This matches nothing that was ever granted: check the spelling.")
-            + " 'fenceline grants --patient ID' lists what a patient has granted.");
+  private static String nothingEnded(boolean known) {
+    return (known
+            ? "This covers no live grant: all that it names was revoked before."
+            : "This matches nothing that was ever granted: check the spelling.")
+        + " 'fenceline grants --patient ID' lists what a patient has granted.";
+  }
+
+  /** For a revoke that has no acceptance to say what it left live. */
+  static boolean leavesNothing(FencelineClient client, Receipt receipt, Consumer<Object> notes) {
+    boolean endedNothing = Objects.requireNonNullElse(receipt.ended(), 0) == 0;
+    if (endedNothing) {
+      notes.accept(nothingEnded(receipt.known()));
+    }
+    return looksClear(client, receipt.target(), true, notes) && !endedNothing;
   }
 
   static boolean leavesNothingAlike(FencelineClient client, Target target, Consumer<Object> notes) {
+    return looksClear(client, target, false, notes);
+  }
+
+  private static boolean looksClear(
+      FencelineClient client, Target target, boolean itselfToo, Consumer<Object> notes) {
     try {
-      List<StillLive> alike = await(client.preview(List.of(target))).stillLive();
-      alike.forEach(live -> notes.accept("Note: " + warning(target, live) + "."));
-      return alike.isEmpty();
+      Preview now = await(client.preview(List.of(target)));
+      now.stillLive().forEach(live -> notes.accept("Note: " + warning(target, live) + "."));
+      boolean liveAgain = itselfToo && now.ended() > 0;
+      if (liveAgain) {
+        notes.accept(
+            "It has been GRANTED AGAIN since, and covers %s. To end that, use 'fenceline revoke'."
+                .formatted(liveGrants(now.ended())));
+      }
+      return now.stillLive().isEmpty() && !liveAgain;
     } catch (FencelineException e) {
       // The result above stands, so this must not end as a request whose outcome is unknown.
       notes.accept("Could not look for live grants that this misses: " + e.getMessage());
-      return true;
+      return false;
     }
   }
 

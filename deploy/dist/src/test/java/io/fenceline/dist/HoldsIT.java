@@ -73,6 +73,30 @@ class HoldsIT extends OnLocalCluster {
     shell.ok("up");
     assertThat(receipts()).isEqualTo(before);
     bothVerifiersTellThemApart();
+    theCommandSaysWhatAHoldsRevokeLeftLive();
+  }
+
+  private static void theCommandSaysWhatAHoldsRevokeLeftLive() throws Exception {
+    List.of("8", "Patient/8", "di").forEach(patient -> grant(patient, "coach"));
+    assertThat(shell.fenceline("hold revoke " + hold("8")).expect(4).err()).contains("Patient/8");
+    assertThat(shell.fenceline("hold revoke " + hold("nobody")).expect(4).err())
+        .contains("check the spelling");
+    String revoke = "hold revoke " + hold("di");
+    shell.ok(revoke);
+    await(client.grant(new Grant(Targets.grant("di", "coach", "labs"), 1)));
+    assertThat(shell.fenceline(revoke).expect(4).err()).contains("GRANTED AGAIN");
+
+    String mangled = "LC_ALL=C \"$0\" hold list --case $'St\\303\\266rung'";
+    assertThat(
+            shell
+                .run(List.of("bash", "-c", mangled, Shell.HOME + "/bin/fenceline"))
+                .expect(2)
+                .err())
+        .contains("this locale cannot read");
+  }
+
+  private static long hold(String patient) {
+    return await(client.hold(Targets.patient(patient), "15", "why")).id();
   }
 
   private static void bothVerifiersTellThemApart() throws Exception {

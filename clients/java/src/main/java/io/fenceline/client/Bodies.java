@@ -27,8 +27,8 @@ final class Bodies {
     return object(target, Bodies::target);
   }
 
-  static byte[] of(Grant grant) {
-    return object(grant, Bodies::grant);
+  static byte[] of(GrantCalls.Item item) {
+    return object(item, Bodies::grant);
   }
 
   static byte[] of(Search search) {
@@ -83,7 +83,7 @@ final class Bodies {
         });
   }
 
-  static byte[] grants(List<Grant> grants) {
+  static byte[] grants(List<GrantCalls.Item> grants) {
     return list("grants", grants, Bodies::grant);
   }
 
@@ -113,13 +113,17 @@ final class Bodies {
     return bytes.toByteArray();
   }
 
-  private static void grant(JsonGenerator out, Grant grant) throws IOException {
+  private static void grant(JsonGenerator out, GrantCalls.Item item) throws IOException {
+    Grant grant = item.grant();
     target(out, grant.target());
     if (grant.epoch() != 0) {
       out.writeNumberField("epoch", grant.epoch());
     }
     text(out, "ends", Objects.toString(grant.ends(), ""));
     text(out, "extends", Objects.toString(grant.extended(), ""));
+    if (item.closes() != 0) {
+      out.writeNumberField("closes", item.closes());
+    }
   }
 
   private static void search(JsonGenerator out, Search search) throws IOException {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -114,7 +115,7 @@ public final class FencelineClient implements AutoCloseable {
             + segment(requireTicket(ticket))
             + Exchange.parameter("case", Objects.requireNonNullElse(caseReference, ""));
     Exchange request = Exchange.post(uri, Bodies.of(target)).withKey(idempotencyKey);
-    return quick(query(request, Receipt.class));
+    return quick(query(request, Receipt.class).namingItsKey());
   }
 
   private static String requireTicket(String ticket) {
@@ -137,7 +138,7 @@ public final class FencelineClient implements AutoCloseable {
     return new Revocation<>(
         idempotencyKey,
         batch.accepted(),
-        batch.complete().thenCompose(done -> completeReceipt(done.first())));
+        batch.complete().thenCompose(done -> onceAccepted(done.first())));
   }
 
   /**
@@ -215,8 +216,7 @@ public final class FencelineClient implements AutoCloseable {
    */
   public CompletableFuture<Receipt> hold(
       Target target, String caseReference, String reason, String idempotencyKey) {
-    return beginHold(target, caseReference, reason, idempotencyKey)
-        .thenCompose(this::completeReceipt);
+    return beginHold(target, caseReference, reason, idempotencyKey).thenCompose(this::onceAccepted);
   }
 
   /** As {@link #hold}, but it yields the hold's id as soon as the log has accepted it. */
@@ -245,7 +245,7 @@ public final class FencelineClient implements AutoCloseable {
 
   /** Closes one hold or bar. A repeat gives the first receipt. The reason may be empty. */
   public CompletableFuture<Receipt> lift(long hold, String reason) {
-    return beginLift(hold, reason).thenCompose(this::completeReceipt);
+    return beginLift(hold, reason).thenCompose(this::onceAccepted);
   }
 
   /** As {@link #lift}, but it yields the receipt's id as soon as the log has accepted it. */
@@ -264,11 +264,21 @@ public final class FencelineClient implements AutoCloseable {
   }
 
   private CompletableFuture<Receipt> completed(Exchange request) {
-    return accepted(request).thenCompose(this::completeReceipt);
+    return accepted(request).thenCompose(this::onceAccepted);
+  }
+
+  private CompletableFuture<Receipt> onceAccepted(long id) {
+    return quick(
+        receiptWait(id)
+            .advising("the request was accepted as receipt " + id + ", which is not yet complete"));
+  }
+
+  private static Query<Receipt> receiptWait(long id) {
+    return query(Exchange.receiptWait(id), Receipt.class).until(Receipt::isComplete);
   }
 
   private CompletableFuture<Long> accepted(Exchange request) {
-    return quick(query(request, Receipt.class)).thenApply(Receipt::id);
+    return quick(query(request, Receipt.class).namingItsKey()).thenApply(Receipt::id);
   }
 
   /**
@@ -329,24 +339,20 @@ public final class FencelineClient implements AutoCloseable {
 
   /** As {@link #grant}, with the end that the grant then has. */
   public CompletableFuture<GrantState> grantState(Grant grant) {
-    Exchange request = Exchange.post("/v1/grants", Bodies.of(grant));
-    return quick(
-        query(movesEnd(grant) ? request.asGrantOnce() : request.asLine("grant"), GrantState.class));
-  }
-
-  /** Any other grant names its epoch, and so does no harm however late a copy of it comes. */
-  private static boolean movesEnd(Grant grant) {
-    return grant.ends() != null || grant.extended() != null;
+    return new GrantCalls(this, Hold.OF_CONNECTORS).one(new GrantCalls.Item(grant, 0));
   }
 
   /**
    * Grants up to {@link ApiProtocol#MAX_BATCH} items. A bulk load is quicker without the tickets.
    */
   public CompletableFuture<Granted> grantBatch(List<Grant> grants, boolean withTickets) {
-    String uri = "/v1/grants/batch?tickets=" + withTickets;
-    Exchange request = Exchange.post(uri, Bodies.grants(grants));
-    boolean movesEnds = grants.stream().anyMatch(FencelineClient::movesEnd);
-    return bulk(query(movesEnds ? request.once() : request, Granted.class));
+    return grantBatch(grants, withTickets, Hold.OF_CONNECTORS);
+  }
+
+  /** The same, but it closes only the holds of these among {@link Hold#OF_CONNECTORS}. */
+  public CompletableFuture<Granted> grantBatch(
+      List<Grant> grants, boolean withTickets, Set<String> closedCases) {
+    return new GrantCalls(this, closedCases).batch(grants, withTickets);
   }
 
   /** A grant's epoch and ticket. */
@@ -387,7 +393,7 @@ public final class FencelineClient implements AutoCloseable {
 
   /** The compact receipt, once it is complete. */
   public CompletableFuture<Receipt> completeReceipt(long id) {
-    return quick(query(Exchange.receiptWait(id), Receipt.class).until(Receipt::isComplete));
+    return quick(receiptWait(id));
   }
 
   /**
@@ -672,7 +678,7 @@ public final class FencelineClient implements AutoCloseable {
     return URLEncoder.encode(text, UTF_8);
   }
 
-  private static <T> Query<T> query(Exchange exchange, Class<T> type) {
+  static <T> Query<T> query(Exchange exchange, Class<T> type) {
     return new Query<>(exchange, json -> ApiProtocol.decode(json, type));
   }
 
@@ -681,11 +687,11 @@ public final class FencelineClient implements AutoCloseable {
         .thenAccept(unused -> {});
   }
 
-  private <T> CompletableFuture<T> quick(Query<T> query) {
+  <T> CompletableFuture<T> quick(Query<T> query) {
     return send(transport.quick, query, Route.HEALTHY);
   }
 
-  private <T> CompletableFuture<T> bulk(Query<T> query) {
+  <T> CompletableFuture<T> bulk(Query<T> query) {
     return send(transport.bulk, query, Route.HEALTHY);
   }
 

@@ -33,8 +33,7 @@ final class HttpNodeConnection implements NodeConnection {
           new HttpConnectOptions()
               .setServer(SocketAddress.inetSocketAddress(address.port(), address.host()))
               .setHost(ApiProtocol.SERVER_NAME)
-              .setPort(address.port())
-              .setConnectTimeout(ClientTimings.CONNECT_TIMEOUT);
+              .setPort(address.port());
       // This way a client that is closing fails the future, and throws nothing.
       return Future.succeededFuture(options)
           .compose(http::connect)

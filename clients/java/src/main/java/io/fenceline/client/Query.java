@@ -3,18 +3,50 @@ package io.fenceline.client;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** A call that repeats one exchange until its answer is good enough. */
+/**
+ * A call that repeats one exchange until its answer is good enough.
+ *
+ * @param advice for a caller who gets no answer, unless it is safe simply to ask again
+ */
 record Query<T>(
-    Exchange exchange, Function<byte[], T> reader, Predicate<T> enough, CompletableFuture<T> result)
+    Exchange exchange,
+    Function<byte[], T> reader,
+    Predicate<T> enough,
+    @Nullable String advice,
+    CompletableFuture<T> result)
     implements Call {
 
   Query(Exchange exchange, Function<byte[], T> reader) {
-    this(exchange, reader, unused -> true, new CompletableFuture<>());
+    this(exchange, reader, unused -> true, null, new CompletableFuture<>());
   }
 
   Query<T> until(Predicate<T> enough) {
-    return new Query<>(exchange, reader, enough, result);
+    return new Query<>(exchange, reader, enough, advice, result);
+  }
+
+  Query<T> advising(String advice) {
+    return new Query<>(exchange, reader, enough, advice, result);
+  }
+
+  /** For a request that would act twice if it were made again under another key. */
+  Query<T> namingItsKey() {
+    String key = exchange.headers().get(ApiProtocol.IDEMPOTENCY_KEY);
+    return key == null
+        ? this
+        : advising(
+            "the request may or may not have been accepted, so send it again with idempotency key "
+                + key);
+  }
+
+  @Override
+  public void giveUp(String why) {
+    if (advice == null) {
+      Call.super.giveUp(why);
+    } else {
+      fail(Problem.Kind.UNAVAILABLE.because(why + "; " + advice));
+    }
   }
 
   @Override

@@ -100,6 +100,7 @@ final class Transport implements AutoCloseable {
 
   private static HttpClientOptions options(Profile profile) throws IOException {
     return new HttpClientOptions()
+        .setConnectTimeout((int) ClientTimings.CONNECT_TIMEOUT)
         .setSsl(true)
         .setTrustOptions(TrustOptions.wrap(NodeTrust.of(profile.authority())))
         .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))

@@ -6,6 +6,7 @@ import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Time;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,9 @@ public record Hold(
    * for it. The hold becomes a revoke after a day, or when anyone asks for the grant.
    */
   public static final String WITHDRAWN = HoldStep.OF_A_WITHDRAWAL;
+
+  /** The cases whose holds a request to grant can close, by naming them. */
+  public static final Set<String> OF_CONNECTORS = Set.of(IN_DOUBT, UNCONFIRMED, WITHDRAWN);
 
   /**
    * Open holds in order of id. A page may be short, or even empty, and not be the last.

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail the cause, in words. It never repeats a patient's identifier.
  * @param retryAfterMillis present if the same request may succeed later
  * @param epoch for an epoch mismatch, the grant's current epoch
+ * @param hold for a grant that is refused as held, the hold
  */
 public record Problem(
     String type,
@@ -17,7 +18,17 @@ public record Problem(
     int status,
     String detail,
     @Nullable Integer retryAfterMillis,
-    @Nullable Integer epoch) {
+    @Nullable Integer epoch,
+    @Nullable HeldBy hold) {
+  public Problem(
+      String type,
+      String title,
+      int status,
+      String detail,
+      @Nullable Integer retryAfterMillis,
+      @Nullable Integer epoch) {
+    this(type, title, status, detail, retryAfterMillis, epoch, null);
+  }
 
   /** Every kind of error, with its HTTP status. */
   public enum Kind {
@@ -56,6 +67,10 @@ public record Problem(
 
     public FencelineException retryAfter(int millis, String detail) {
       return new FencelineException(new Problem(type(), title, status, detail, millis, null));
+    }
+
+    public FencelineException under(HeldBy hold, String detail) {
+      return new FencelineException(new Problem(type(), title, status, detail, null, null, hold));
     }
 
     public FencelineException atEpoch(int epoch, String detail) {

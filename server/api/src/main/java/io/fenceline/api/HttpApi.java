@@ -10,7 +10,6 @@ import io.fenceline.api.endpoint.ConsentRecordEndpoints;
 import io.fenceline.api.endpoint.Cosigning;
 import io.fenceline.api.endpoint.CredentialEndpoints;
 import io.fenceline.api.endpoint.DeclarationEndpoints;
-import io.fenceline.api.endpoint.DueWithdrawals;
 import io.fenceline.api.endpoint.GrantEndpoints;
 import io.fenceline.api.endpoint.HistoryReader;
 import io.fenceline.api.endpoint.HoldEndpoints;
@@ -49,7 +48,6 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.OpenSSLEngineOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -83,10 +81,6 @@ final class HttpApi implements AutoCloseable {
   private final ScheduledExecutorService certificateTimer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("api-certificate").daemon().factory());
-
-  private final ScheduledExecutorService withdrawalTimer =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().name("api-withdrawals").daemon().factory());
 
   private final Dispatcher dispatcher;
 
@@ -164,9 +158,7 @@ final class HttpApi implements AutoCloseable {
       var _ =
           api.certificateTimer.scheduleWithFixedDelay(
               certificate::refresh, 0, 500, TimeUnit.MILLISECONDS);
-      var _ =
-          api.withdrawalTimer.scheduleWithFixedDelay(
-              new DueWithdrawals(service, InstantSource.system()), 1, 1, TimeUnit.MINUTES);
+
       return api;
     } catch (CompletionException e) {
       api.close();
@@ -185,7 +177,7 @@ final class HttpApi implements AutoCloseable {
     List.copyOf(vertx.deploymentIDs()).forEach(id -> vertx.undeploy(id).await());
     vertx.close().await();
     certificateTimer.close();
-    withdrawalTimer.shutdownNow();
+
     pools.forEach(ExecutorService::close);
   }
 

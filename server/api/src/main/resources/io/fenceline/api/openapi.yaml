@@ -1456,6 +1456,10 @@ components:
           description: The live grant's present end. If that is right and has not passed, `ends`, or its absence, replaces it.
           type: string
           format: date-time
+        closes:
+          description: The id of a connector's hold on this grant, which then gives way as its case says.
+          type: integer
+          minimum: 1
     Hold:
       type: object
       required: [id, target, case, reason, requester, placed, bar, needs_admin]
@@ -1500,6 +1504,13 @@ components:
             type: object
             required: [index, ends]
             properties: { index: { type: integer }, ends: { type: string, format: date-time } }
+        held:
+          description: The items that are granted, and whose tickets do not work while a hold is open.
+          type: array
+          items:
+            type: object
+            required: [index, hold]
+            properties: { index: { type: integer }, hold: { $ref: "#/components/schemas/HeldBy" } }
         tickets:
           description: One for each item, and null for a conflict. Empty with `tickets=false`.
           type: array
@@ -1856,3 +1867,4 @@ components:
         detail: { type: string }
         retry_after_millis: { type: integer, description: Present if the same request may succeed later. }
         epoch: { type: integer, description: "For an epoch mismatch, the current epoch." }
+        hold: { $ref: "#/components/schemas/HeldBy" }

@@ -4,7 +4,6 @@ import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.api.endpoint.DueWithdrawals;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
@@ -18,13 +17,11 @@ import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 /** Who may hold and lift, what a repeat does, and that no reader takes a hold for a revoke. */
@@ -186,28 +183,57 @@ class HoldCallsTest extends OnThreeNodes {
   }
 
   @Test
-  void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
-    Grant withdrawn = Grant.of("gus", "diary", "labs");
-    Grant doubted = Grant.of("gus", "diary", "meds");
-    await(client.grantBatch(List.of(withdrawn, doubted), false));
-    await(client.hold(doubted.target(), Hold.IN_DOUBT, "why"));
-    await(client.hold(withdrawn.target(), Hold.WITHDRAWN, "why"));
-    AtomicInteger hours = new AtomicInteger(23);
-    Runnable sweep =
-        new DueWithdrawals(
-            cluster.log.servers().get("n2").service(),
-            () -> Instant.now().plus(Duration.ofHours(hours.get())));
-    sweep.run();
-    assertThat(await(client.holdsOf("gus"))).hasSize(2);
-    hours.set(25);
-    Awaitility.await()
-        .atMost(Duration.ofMinutes(1))
-        .until(() -> {
-          sweep.run();
-          return await(client.holdsOf("gus")).size() == 1;
-        });
-    assertThat(await(client.lookUp(withdrawn.target()))).isEqualTo(new GrantState(1, null));
-    assertThat(await(client.lookUp(doubted.target())).ticket()).isNotNull();
+  void aGrantClosesOnlyTheHoldThatItNames() {
+    for (String kind : List.of(Hold.UNCONFIRMED, Hold.WITHDRAWN)) {
+      Grant grant = Grant.of("gus" + kind, "diary", "labs");
+      String fields = "'patient':'gus" + kind + "','app':'diary','scope':'labs'";
+      await(client.grant(grant));
+      long earlier = await(client.hold(grant.target(), kind, "why")).id();
+      await(client.lift(earlier, ""));
+      long hold = await(client.hold(grant.target(), kind, "why")).id();
+
+      for (String late : List.of("{" + fields + "}", "{" + fields + ",'closes':" + earlier + "}")) {
+        assertThat(http.post("/v1/grants", late).json().at("/hold/id").asLong()).isEqualTo(hold);
+        http.post("/v1/grants", late, "Idempotency-Key", "unseen");
+        http.post("/v1/grants/batch", "{'grants':[" + late + "]}");
+      }
+      assertThat(await(client.holdsOf("gus" + kind))).map(Hold::id).containsExactly(hold);
+
+      http.post("/v1/grants", "{" + fields + ",'closes':" + hold + "}");
+      assertThat(await(client.holdsOf("gus" + kind))).isEmpty();
+    }
+  }
+
+  @Test
+  void namingAnOperatorsHoldClosesNothing() {
+    long hold = await(client.hold(Targets.grant("ivy", "diary", "labs"), "named", "why")).id();
+    assertThat(
+            http.post(
+                    "/v1/grants",
+                    "{'patient':'ivy','app':'diary','scope':'labs','closes':" + hold + "}")
+                .status())
+        .isEqualTo(409);
+    assertThat(open("named")).containsExactly(hold);
+  }
+
+  @Test
+  void aBatchSaysWhatCameOfEachHoldThatItMet() {
+    List<String> cases = List.of("batch", Hold.WITHDRAWN, Hold.IN_DOUBT, Hold.UNCONFIRMED);
+    List<Grant> grants =
+        cases.stream().map(kind -> Grant.of("jo" + kind, "diary", "labs")).toList();
+    List<String> tickets = await(client.grantBatch(grants, true)).tickets();
+    cases.forEach(
+        kind -> await(client.hold(grants.get(cases.indexOf(kind)).target(), kind, "why")));
+    assertThat(await(client.grantBatch(grants.subList(1, 2), false, Set.of())).conflicts())
+        .map(conflict -> conflict.hold().caseReference())
+        .containsExactly(Hold.WITHDRAWN);
+
+    Granted again = await(client.grantBatch(grants, true));
+    assertThat(again.granted()).isEqualTo(3);
+    assertThat(again.conflicts()).containsExactly(new Granted.Conflict(1, 1));
+    assertThat(again.held()).map(Granted.Held::index).containsExactly(0, 2);
+    assertThat(again.tickets())
+        .containsExactly(tickets.get(0), null, tickets.get(2), tickets.get(3));
   }
 
   private static List<Long> open(String caseReference) {

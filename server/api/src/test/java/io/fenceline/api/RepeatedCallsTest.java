@@ -102,6 +102,38 @@ class RepeatedCallsTest extends OnThreeNodes {
   }
 
   @Test
+  void aGrantThatAHoldRefusedStaysRefusedUnderItsKey() {
+    String grant =
+        "{'patient': 'held', 'app': 'diary', 'scope': 'labs', 'ends': '%s'}".formatted(soon);
+    long hold = client.hold(Targets.patient("held"), "case", "why").join().id();
+    assertThat(keyed("POST", "/v1/grants", grant, "h").status()).isEqualTo(409);
+
+    client.lift(hold, "").join();
+    assertThat(keyed("POST", "/v1/grants", grant, "h").detail()).contains("use a new one");
+    client.grant(Grant.of("held", "diary", "labs")).join();
+    assertThat(keyed("POST", "/v1/grants", grant, "h").status()).isEqualTo(409);
+    assertThat(keyed("POST", "/v1/grants", grant, "i").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aCopyThatHasNoKeyUndoesNoMoveOfAnEnd() {
+    String grant = "'patient': 'keyless', 'app': 'diary', 'scope': 'labs'";
+    String shorten = "{%s, 'ends': '%s'}".formatted(grant, soon);
+    String extend = "{%s, 'ends': '%s', 'extends': '%s'}".formatted(grant, later, soon);
+    Target target = Targets.grant("keyless", "diary", "labs");
+    for (String body : List.of(shorten, extend, extend)) {
+      assertThat(http.post("/v1/grants", body).status()).isEqualTo(200);
+    }
+
+    assertThat(http.post("/v1/grants", shorten).detail()).contains("Idempotency-Key");
+    assertThat(client.lookUp(target).join().ends()).isEqualTo(later);
+
+    keyed("POST", "/v1/grants", shorten, "k");
+    assertThat(http.post("/v1/grants", extend).status()).isEqualTo(409);
+    assertThat(client.lookUp(target).join().ends()).isEqualTo(soon);
+  }
+
+  @Test
   void norDoesOneOfADeclarationOrOfTheArchivesSetting(@TempDir Path archive) {
     String declare = "{'declared': [{'name': 'importer', 'owner': 'team'}]}";
     String set = "{'directories': ['%s']}".formatted(archive);

@@ -545,6 +545,24 @@ class EndDatesTest extends OnOneNode {
   }
 
   @Test
+  void norDoesTheHoldOfAnAppThatBecomesARevoke() {
+    long hold =
+        node.ask(HoldsTest.holding("c", OneNode.target("", "coach", "")).build())
+            .getFirstPosition();
+    announceAMass(20_000);
+
+    Request.Builder revoke = Request.newBuilder();
+    revoke.getLiftBuilder().addHolds(hold).setRequester("admin").setRank(2).setRevoke(true);
+    var reply = node.offer(revoke.build());
+    for (int step = 0; step < 1_000 && !reply.isDone(); step++) {
+      long before = node.ledger.position();
+      node.passOneEntry();
+      assertThat(node.ledger.position() - before).isLessThanOrEqualTo(5_000);
+    }
+    assertThat(reply.resultNow().getAnswer().getClosed(0).getRevoked()).isTrue();
+  }
+
+  @Test
   void oneEntryTellsTheHostsOfAWholeMass() {
     grantAMass(70_000);
     passUntil(499);

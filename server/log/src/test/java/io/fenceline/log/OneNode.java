@@ -67,6 +67,9 @@ final class OneNode implements ReplicatedLog, Clock {
   boolean clockAtFault;
   long wallErrorMicros;
 
+  /** As on a real node until it restarts: the time covers both readings of a clock that stepped. */
+  boolean straddles;
+
   /** How far the clock moves while a revoke is applied. */
   long nanosPerRevoke;
 
@@ -317,6 +320,12 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public Stamp now() {
+    long otherMicros = wallMicros() - (straddles ? wallErrorMicros : 0);
+    return new Stamp(bootNanos(), Interval.between(wallMicros(), otherMicros));
+  }
+
+  @Override
+  public Stamp byWallClocks() {
     return new Stamp(bootNanos(), new Interval(wallMicros(), wallMicros()));
   }
 

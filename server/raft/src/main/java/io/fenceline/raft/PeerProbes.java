@@ -72,7 +72,15 @@ final class PeerProbes {
   private static final Duration STOPPING = Duration.ofMillis(500);
 
   private record LastReply(
-      ProbeReply probe, Reading reading, ClockRateCheck rate, RoundTrip roundTrip) {}
+      ProbeReply probe, Reading reading, ClockRateCheck rate, RoundTrip roundTrip) {
+    Reading ofWallClock() {
+      Interval said =
+          probe.hasWallMicros()
+              ? new Interval(probe.getWallMicros(), probe.getWallMicros())
+              : reading.said();
+      return new Reading(reading.askedNanos(), reading.answeredNanos(), said);
+    }
+  }
 
   private final LocalNode self;
   private final Clock clock;
@@ -286,13 +294,15 @@ final class PeerProbes {
 
   ProbeReply own() {
     long bootNanos = clock.bootNanos();
-    Interval time = anchor.read(bootNanos, clock.wallMicros());
+    long wallMicros = clock.wallMicros();
+    Interval time = anchor.read(bootNanos, wallMicros);
     LogEnd synced = jraft.syncedLogEnd();
     return ProbeReply.newBuilder()
         .setIncarnation(self.incarnation())
         .setBootNanos(bootNanos)
         .setEarliestMicros(time.earliestMicros())
         .setLatestMicros(time.latestMicros())
+        .setWallMicros(wallMicros)
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
         .setMark(mark.sighting())
@@ -380,6 +390,19 @@ final class PeerProbes {
     Interval time =
         ClusterTime.now(nowNanos, own, readings, jraft.recentMembership().current().size());
     return new Stamp(nowNanos, time);
+  }
+
+  Stamp byWallClocks() {
+    List<Reading> readings = new ArrayList<>();
+    heard.values().forEach(answer -> readings.add(answer.ofWallClock()));
+    long nowNanos = clock.bootNanos();
+    long wallMicros = clock.wallMicros();
+    int members = jraft.recentMembership().current().size();
+    return new Stamp(
+        nowNanos,
+        readings.size() < members / 2
+            ? Interval.ANY
+            : ClusterTime.now(nowNanos, new Interval(wallMicros, wallMicros), readings, members));
   }
 
   boolean isClockAtFault() {

@@ -359,6 +359,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public Stamp byWallClocks() {
+    return probes.byWallClocks();
+  }
+
+  @Override
   public boolean isClockAtFault() {
     return probes.isClockAtFault();
   }

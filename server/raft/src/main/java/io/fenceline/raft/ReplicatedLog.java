@@ -47,6 +47,14 @@ public interface ReplicatedLog extends AutoCloseable {
     return now();
   }
 
+  /**
+   * What most nodes' wall clocks read. After they have stepped, {@link #now} covers both the old
+   * and the new time, and this gives only the new one.
+   */
+  default Stamp byWallClocks() {
+    return roughlyNow();
+  }
+
   /** Whether the other nodes show that the rate of this node's clock is outside the allowance. */
   default boolean isClockAtFault() {
     return false;

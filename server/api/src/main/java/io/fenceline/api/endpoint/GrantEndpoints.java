@@ -6,6 +6,7 @@ import static io.fenceline.api.endpoint.RequestReader.Shape.PATIENT;
 import static io.fenceline.client.Problem.Kind.EPOCH_MISMATCH;
 import static io.fenceline.client.Problem.Kind.HELD;
 import static io.fenceline.client.Problem.Kind.INVALID;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Lists;
@@ -26,6 +27,7 @@ import io.fenceline.log.ledger.DoubtedEnds;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRequest;
+import io.fenceline.protocol.pb.GrantState.Refusal;
 import io.fenceline.protocol.pb.LookupRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.Target;
@@ -67,15 +69,14 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     return call.body()
         .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
         .compose(item ->
-            log.submit(call, once.apply(grants(List.of(item))))
-                .compose(answer -> settled(call, List.of(item), answer))
+            giveWay(call, List.of(item))
+                .compose(_ -> log.submit(call, once.apply(grants(List.of(item)))))
+                .compose(answer -> onceEnded(call, List.of(item), answer))
                 .map(answer -> issued(item, answer)));
   }
 
-  private Future<Answer> settled(ApiCall call, List<GrantItem> items, Answer first) {
-    return new ConnectorHolds(log, workers)
-        .giveWay(call, items, first)
-        .compose(answer -> onceEnded(call, items, answer));
+  private Future<?> giveWay(ApiCall call, List<GrantItem> items) {
+    return new ConnectorHolds(log, workers).giveWay(call, items);
   }
 
   /**
@@ -85,7 +86,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
   private Future<Answer> onceEnded(ApiCall call, List<GrantItem> items, Answer answer) {
     List<GrantItem> over =
         IntStream.range(0, items.size())
-            .filter(i -> endHasPassed(items.get(i), answer, i))
+            .filter(i -> refusal(items.get(i), answer, i) == Refusal.REFUSAL_END_PASSED)
             .mapToObj(items::get)
             .toList();
     return awaitEnded(call, over, answer, END_TRIES);
@@ -115,12 +116,22 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         });
   }
 
-  private static boolean endHasPassed(GrantItem item, Answer answer, int index) {
+  /** Null if it was granted. A leader or a key from before release 0.5.1 states no reason. */
+  private static @Nullable Refusal refusal(GrantItem item, Answer answer, int index) {
     var state = answer.getGrants(index);
-    return item.getEndsMicros() != 0
-        && state.getTicket().isEmpty()
-        && state.getEpoch() == item.getEpoch()
-        && !state.getEarly();
+    if (state.getRefusal() != Refusal.REFUSAL_UNSTATED) {
+      return state.getRefusal();
+    }
+    if (state.getEpoch() != item.getEpoch() || state.getEarly()) {
+      return Refusal.REFUSAL_OTHER_EPOCH;
+    }
+    if (!state.getTicket().isEmpty() && !state.getHoldCase().equals(Hold.WITHDRAWN)) {
+      return null;
+    }
+    if (state.getHold() != 0) {
+      return Refusal.REFUSAL_HELD;
+    }
+    return item.getEndsMicros() != 0 ? Refusal.REFUSAL_END_PASSED : Refusal.REFUSAL_OTHER_EPOCH;
   }
 
   private static Reply issued(GrantItem item, Answer answer) {
@@ -128,18 +139,32 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     if (state.ticket() != null) {
       return Reply.json(state);
     }
-    Instant ends = ApiProtocol.end(item.getEndsMicros());
-    boolean isOver = ends != null && !ends.isAfter(Instant.now());
-    if (state.hold() != null && state.epoch() == item.getEpoch() && !isOver) {
-      throw HELD.because("it cannot be granted while " + state.hold().describe() + " is open");
+    Refusal refusal = refusal(item, answer, 0);
+    if (refusal == Refusal.REFUSAL_HELD) {
+      HeldBy hold = requireNonNull(state.hold());
+      throw HELD.under(hold, whyHeld(hold, answer.getRepeated()));
     }
-    if (endHasPassed(item, answer, 0)) {
+    if (refusal == Refusal.REFUSAL_USED_UP) {
+      throw EPOCH_MISMATCH.atEpoch(
+          state.epoch(), "the grant has been revoked too often to be given again");
+    }
+    if (refusal == Refusal.REFUSAL_END_PASSED) {
       throw INVALID.because("the grant's end has passed by the cluster's time");
     }
     throw EPOCH_MISMATCH.atEpoch(
         state.epoch(),
         "the grant is in epoch %d; name that epoch only if consent was given after the last revoke"
             .formatted(state.epoch()));
+  }
+
+  private static String whyHeld(HeldBy hold, boolean repeated) {
+    return "it cannot be granted while "
+        + hold.describe()
+        + " is open"
+        + (repeated ? "; this key keeps that answer, so use a new one once the hold is closed" : "")
+        + (Hold.OF_CONNECTORS.contains(hold.caseReference())
+            ? "; if consent has been given since, send the hold's id as 'closes'"
+            : "");
   }
 
   private Future<Reply> grantBatch(ApiCall call) {
@@ -149,8 +174,9 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         .compose(body ->
             call.offload(workers, () -> RequestReader.batch(body, "grants", GRANT_WITH_EPOCH)))
         .compose(items ->
-            log.submit(call, workers, () -> once.apply(grants(items)))
-                .compose(answer -> settled(call, items, answer)))
+            giveWay(call, items)
+                .compose(_ -> log.submit(call, workers, () -> once.apply(grants(items))))
+                .compose(answer -> onceEnded(call, items, answer)))
         .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
   }
 
@@ -215,11 +241,14 @@ public record GrantEndpoints(LogClient log, Executor workers) {
   private static Granted granted(Answer answer, boolean withTickets) {
     List<Granted.Conflict> conflicts = new ArrayList<>();
     List<Granted.End> ends = new ArrayList<>();
+    List<Granted.Held> held = new ArrayList<>();
     List<@Nullable String> tickets = new ArrayList<>();
     for (int i = 0; i < answer.getGrantsCount(); i++) {
       GrantState state = state(answer, i);
       if (state.ticket() == null) {
         conflicts.add(new Granted.Conflict(i, state.epoch(), state.hold()));
+      } else if (state.hold() != null) {
+        held.add(new Granted.Held(i, state.hold()));
       }
       if (state.ends() != null) {
         ends.add(new Granted.End(i, state.ends()));
@@ -228,7 +257,7 @@ public record GrantEndpoints(LogClient log, Executor workers) {
         tickets.add(state.ticket());
       }
     }
-    return new Granted(answer.getGrantsCount() - conflicts.size(), conflicts, tickets, ends);
+    return new Granted(answer.getGrantsCount() - conflicts.size(), conflicts, tickets, ends, held);
   }
 
   private static List<GrantState> states(Answer answer) {

@@ -44,7 +44,7 @@ public final class RequestReader {
   private static final List<String> KEYED_FIELDS =
       List.of("key", "patient", "app", "scope", "only");
   private static final List<String> GRANT_FIELDS =
-      List.of("patient", "app", "scope", "epoch", "ends", "extends");
+      List.of("patient", "app", "scope", "epoch", "ends", "extends", "closes");
 
   /** What an item of a request may be. */
   public enum Shape {
@@ -211,6 +211,7 @@ public final class RequestReader {
         case "only" -> only = text(name);
         case "ends" -> item.setEndsMicros(micros(name));
         case "extends" -> item.setExtendsMicros(micros(name));
+        case "closes" -> item.setCloses(holdId());
         default -> item.setEpoch(epoch());
       }
     }
@@ -274,6 +275,15 @@ public final class RequestReader {
     } catch (IllegalArgumentException e) {
       throw invalid("'" + name + "' " + e.getMessage());
     }
+  }
+
+  private long holdId() throws IOException {
+    if (parser.nextToken() != VALUE_NUMBER_INT
+        || parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER
+        || parser.getLongValue() < 1) {
+      throw invalid("'closes' must be the id of a hold");
+    }
+    return parser.getLongValue();
   }
 
   private int epoch() throws IOException {

@@ -20,6 +20,7 @@ import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
 import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.FromAgent;
+import io.fenceline.protocol.pb.HoldsStage;
 import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.PeerMessage;
@@ -148,13 +149,13 @@ public final class Core {
   private void lead(long term) {
     LOG.info("{}: leading in term {}", setting.node(), term);
     election = null;
-    var _ = jumpMicros();
+    var _ = endTime();
     leader =
         new Leader(
             term,
             log,
             setting.time(),
-            () -> setting.endTime().get().afterJump(jumpMicros()),
+            this::endTime,
             setting.reader(),
             ledger,
             hosts,
@@ -178,8 +179,12 @@ public final class Core {
   }
 
   /** Only while there is a leader, since a node that is alone has no clock but its own. */
-  private long jumpMicros() {
-    return jumps.observe(log.roughlyNow(), ledger.doubtedEnds().jumpMicros());
+  private EndTime endTime() {
+    EndTime plain = setting.endTime().get();
+    EndTime adjusted = jumps.adjust(plain, log.byWallClocks(), ledger.doubtedEnds().jumpMicros());
+    return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON
+        ? adjusted
+        : adjusted.withEndsAsOf(plain);
   }
 
   public void following() {
@@ -275,7 +280,7 @@ public final class Core {
         lead(election.term());
       }
       if (!knownLeader.isEmpty()) {
-        var _ = jumpMicros();
+        var _ = endTime();
       }
       calls.expire(nowNanos);
     }

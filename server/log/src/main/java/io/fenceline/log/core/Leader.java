@@ -1,6 +1,7 @@
 package io.fenceline.log.core;
 
 import io.fenceline.log.intake.AppRevokes;
+import io.fenceline.log.intake.DueWithdrawals;
 import io.fenceline.log.intake.EndSettler;
 import io.fenceline.log.intake.Expirer;
 import io.fenceline.log.intake.HoldsStarter;
@@ -65,6 +66,7 @@ final class Leader {
   private final Expirer expirer;
   private final EndSettler endSettler;
   private final AppRevokes appRevokes;
+  private final DueWithdrawals withdrawals;
   private final HoldsStarter holdsStarter;
   private final Tidier tidier;
   private final StageTimers stages;
@@ -76,6 +78,7 @@ final class Leader {
   private final Set<TableKey> amending = new HashSet<>();
   private long lastEvictionNanos;
   private long applyNanos;
+  private long steppedNanos;
 
   Leader(
       long term,
@@ -104,7 +107,8 @@ final class Leader {
                 LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())), _ -> settled.run());
     this.expirer = new Expirer(ledger.endDates(), endTime, proposeExpiry);
     this.endSettler = new EndSettler(ledger.doubtedEnds(), endTime, proposeExpiry);
-    this.appRevokes = new AppRevokes(ledger.endDates());
+    this.appRevokes = new AppRevokes(ledger.endDates(), ledger.holds());
+    this.withdrawals = new DueWithdrawals(ledger, endTime, this::ownRequest, nowNanos);
     this.holdsStarter = new HoldsStarter(ledger);
     this.tidier =
         new Tidier(
@@ -155,6 +159,14 @@ final class Leader {
 
   void request(Request request, Consumer<Reply> reply, long nowNanos) {
     weigher.offer(request, reply, nowNanos);
+  }
+
+  private void ownRequest(Request request, Consumer<Reply> reply) {
+    Request.Builder stamped = request.toBuilder();
+    if (request.hasLift()) {
+      stamped.getLiftBuilder().setRequested(time.get());
+    }
+    request(stamped.build(), reply, steppedNanos);
   }
 
   private void refuse(Intake.PendingRequest pending) {
@@ -216,6 +228,7 @@ final class Leader {
   }
 
   void step(long nowNanos) {
+    steppedNanos = nowNanos;
     sealing.step(nowNanos);
     // In a storm, renewals and ends share the commit of the next requests.
     if (pacer.nanosOfRest(nowNanos) <= 0 && renewer.takeTurn(nowNanos)) {
@@ -233,6 +246,7 @@ final class Leader {
       propose(LogEntry.newBuilder().setBeginHolds(true), _ -> {});
     }
     tidier.step(nowNanos);
+    withdrawals.step(nowNanos);
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();

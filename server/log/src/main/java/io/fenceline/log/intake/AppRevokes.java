@@ -1,10 +1,14 @@
 package io.fenceline.log.intake;
 
 import io.fenceline.log.ledger.EndDates;
+import io.fenceline.log.ledger.OpenHolds;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Target;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Keeps revokes of whole apps out of the log while a mass of ends is being revoked. Such a revoke
@@ -13,20 +17,29 @@ import java.util.Deque;
  */
 public final class AppRevokes {
   private final EndDates ends;
+  private final OpenHolds holds;
   private final Deque<Runnable> held = new ArrayDeque<>();
 
-  public AppRevokes(EndDates ends) {
+  public AppRevokes(EndDates ends, OpenHolds holds) {
+    this.holds = holds;
     this.ends = ends;
   }
 
   /** Runs what sends a request on: at once, unless the request has to wait. */
   public void pass(Request request, Runnable sendOn) {
-    if (Requests.revokes(request) && ends.mustRevokeAnnouncedBefore(Requests.targets(request))) {
+    if (ends.hasAnnounced() && ends.mustRevokeAnnouncedBefore(revokedBy(request))) {
       held.add(sendOn);
     } else {
       step();
       sendOn.run();
     }
+  }
+
+  private List<Target> revokedBy(Request request) {
+    if (request.getLift().getRevoke()) {
+      return holds.appsOf(Set.copyOf(request.getLift().getHoldsList()));
+    }
+    return Requests.revokes(request) ? Requests.targets(request) : List.of();
   }
 
   public boolean isEmpty() {

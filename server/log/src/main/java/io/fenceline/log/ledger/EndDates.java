@@ -12,6 +12,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.raft.time.Interval;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -54,6 +55,9 @@ public final class EndDates {
 
   private static final int FIRST_VERSION_OF_ROUNDS = 5;
 
+  /** From here on, moves are remembered, and an end that is in doubt can be extended. */
+  private static final int FIRST_WARY_VERSION = 6;
+
   static final Rejection STILL_ENDING =
       Requests.rejection(
           Rejection.Kind.KIND_OVERLOADED, "a grant has ended, and its revoke is still being made");
@@ -65,8 +69,16 @@ public final class EndDates {
 
   private final StoredEnds stored;
   private final FedCells fed;
+  private final MovedEnds moved;
 
-  EndDates(Rows rows, Epochs epochs, RequestCosts costs, RevokeRequests revokes, Executor readers) {
+  EndDates(
+      Rows rows,
+      Epochs epochs,
+      RequestCosts costs,
+      RevokeRequests revokes,
+      MovedEnds moved,
+      Executor readers) {
+    this.moved = moved;
     this.stored = new StoredEnds(rows, readers);
     this.rows = rows;
     this.epochs = epochs;
@@ -133,20 +145,59 @@ public final class EndDates {
     return endsMicros != 0 && endsMicros <= nowMicros;
   }
 
+  /** What has passed even if a jump of the clocks ahead is taken back. */
+  long surelyMicros(Moment ordered) {
+    long ahead = Math.max(0, epochs.head().getJumpMicros());
+    return isWary()
+        ? Math.min(
+            ordered.getEarliestMicros(),
+            ahead == 0 ? Long.MAX_VALUE : ordered.getLatestMicros() - ahead)
+        : ordered.getEarliestMicros() - ahead;
+  }
+
   /**
-   * Gives a live grant the end that an item asks for. A request may have been delayed, so it moves
-   * an end later only if it names that end, which must not have passed.
+   * The end that a grant has after an item. A request may have been delayed, so it moves an end
+   * later only if it names that end, which must not have passed.
    */
-  void set(Patient patient, int place, GrantItem item, boolean isNew, long nowMicros) {
+  private long endAfter(long current, GrantItem item, boolean isNew, Moment ordered) {
+    long surelyMicros = surelyMicros(ordered);
+    long asked = item.getEndsMicros() == 0 ? 0 : Math.max(item.getEndsMicros(), surelyMicros);
+    return isNew || isEarlier(asked, current) || isExtended(current, item, ordered)
+        ? asked
+        : current;
+  }
+
+  private static boolean isEarlier(long end, long than) {
+    return end != 0 && (than == 0 || end < than);
+  }
+
+  private boolean isExtended(long current, GrantItem item, Moment ordered) {
+    return item.getExtendsMicros() == current
+        && current > (isWary() ? surelyMicros(ordered) : ordered.getEarliestMicros());
+  }
+
+  /** Whether an item would move a live grant's end, and may be older than an earlier move. */
+  boolean mayUndoAMove(GrantRow grant, GrantItem item, Moment ordered) {
+    long current = grant.getEndsMicros();
+    return endAfter(current, item, false, ordered) != current
+        && moved.mayBeUndoneBy(item, isExtended(current, item, ordered));
+  }
+
+  private boolean isWary() {
+    return RowsVersion.entries(epochs.head()) >= FIRST_WARY_VERSION;
+  }
+
+  /** Gives a live grant the end that an item asks for, if it may. */
+  void set(Patient patient, int place, GrantItem item, boolean isNew, Moment ordered) {
     GrantRow grant = patient.get(place);
     long current = grant.getEndsMicros();
-    // A time that has jumped ahead may go back, and must not then have put an end off.
-    long surelyMicros = nowMicros - Math.max(0, epochs.head().getJumpMicros());
-    long asked = item.getEndsMicros() == 0 ? 0 : Math.max(item.getEndsMicros(), surelyMicros);
-    boolean earlier = asked != 0 && (current == 0 || asked < current);
-    boolean extended = item.getExtendsMicros() == current && current > nowMicros;
-    if (!isNew && !earlier && !extended) {
+    long asked = endAfter(current, item, isNew, ordered);
+    // Older entries stored an end again that was extended to itself.
+    if (!isNew && asked == current && (isWary() || !isExtended(current, item, ordered))) {
       return;
+    }
+    if (!isNew && isWary()) {
+      moved.note(item, !isEarlier(asked, current));
     }
     if (isExact() && current != 0) {
       stored.delete(End.place(current, grant.getNumber()));
@@ -155,6 +206,10 @@ public final class EndDates {
     if (asked != 0) {
       store(patient, patient.get(place), item.getTarget());
     }
+  }
+
+  void set(Patient patient, int place, GrantItem item, boolean isNew, long nowMicros) {
+    set(patient, place, item, isNew, new Interval(nowMicros, nowMicros).toMoment());
   }
 
   /** Stores the end that a live grant has. */

@@ -9,11 +9,14 @@ import io.fenceline.protocol.pb.EpochRecord;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.GrantState.Refusal;
 import io.fenceline.protocol.pb.HeadRow;
+import io.fenceline.protocol.pb.HeldItems;
 import io.fenceline.protocol.pb.HoldMark;
 import io.fenceline.protocol.pb.ListedGrant;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
+import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import java.text.Normalizer;
 import java.util.ArrayList;
@@ -32,6 +35,9 @@ final class Grants {
   static final String TOO_LARGE_TO_REPEAT =
       "this request has taken effect, and its patients now have too many grants for one answer;"
           + " look its grants up in parts";
+
+  /** From here on, a withdrawal refuses a grant, and a key keeps what holds have refused. */
+  private static final int FIRST_VERSION_OF_REFUSALS = 6;
 
   private final Rows rows;
   private final Epochs epochs;
@@ -141,12 +147,9 @@ final class Grants {
 
   /** Returns each item's state if {@code answered}, and otherwise nothing. */
   List<GrantState> grant(
-      List<GrantItem> items,
-      ReadAhead ahead,
-      long nowMicros,
-      CallRow.Builder outcome,
-      boolean answered)
+      Request request, ReadAhead ahead, Moment ordered, CallRow.Builder outcome, boolean answered)
       throws Rejected {
+    List<GrantItem> items = request.getGrant().getItemsList();
     List<Target> targets = items.stream().map(GrantItem::getTarget).toList();
     Patients patients = new Patients(rows, targets, ahead, Patient::read);
     checkRoom(patients, targets);
@@ -154,15 +157,27 @@ final class Grants {
         IntStream.range(0, items.size())
             .boxed()
             .flatMapToLong(i -> endsOf(patients.of(i), items.get(i))));
+    if (request.getCallKey().isEmpty()) {
+      requireNoMoveUndone(patients, items, ordered);
+    }
     List<GrantState> states = new ArrayList<>();
+    Map<Long, HeldItems.Builder> held = new HashMap<>();
     for (int i = 0; i < items.size(); i++) {
-      boolean granted = grant(patients.of(i), items.get(i), nowMicros);
-      if (!granted && items.get(i).getEpoch() > state(patients.of(i), targets.get(i)).getEpoch()) {
+      Refusal refusal = grant(patients.of(i), items.get(i), ordered);
+      if (refusal == null && !answered) {
+        continue;
+      }
+      GrantState state = state(patients.of(i), targets.get(i));
+      if (items.get(i).getEpoch() > state.getEpoch()) {
         outcome.addEarly(i);
+      } else if (refusal == Refusal.REFUSAL_HELD && keepsRefusals()) {
+        held.computeIfAbsent(
+                state.getHold(),
+                id -> outcome.addHeldBuilder().setHold(id).setHoldCase(state.getHoldCase()))
+            .addPlaces(i);
       }
       if (answered) {
-        GrantState state = state(patients.of(i), targets.get(i));
-        states.add(granted ? state : state.toBuilder().clearTicket().clearEndsMicros().build());
+        states.add(refusal == null ? state : refused(state, refusal).build());
       }
     }
     patients.distinct().stream().filter(Patient::hasGrown).forEach(costs::record);
@@ -172,59 +187,110 @@ final class Grants {
 
   /**
    * Answers items that have been applied before, from the state as it is now. One that was refused
-   * stays refused, even if its epoch has come since.
+   * stays refused, even if its epoch has come or its hold has been lifted since.
    */
-  List<GrantState> again(List<GrantItem> items, CallRow first, long nowMicros) {
+  List<GrantState> again(List<GrantItem> items, CallRow first, Moment ordered) {
+    long nowMicros = ends.surelyMicros(ordered);
     Set<Integer> early = Set.copyOf(first.getEarlyList());
     List<GrantState> states =
         new ArrayList<>(lookup(Lists.transform(items, GrantItem::getTarget), ReadAhead.NONE));
     for (int i = 0; i < items.size(); i++) {
       GrantItem item = items.get(i);
-      if (early.contains(i)
-          || states.get(i).getEpoch() != item.getEpoch()
-          || EndDates.hasPassed(states.get(i).getEndsMicros(), nowMicros)
-          || EndDates.hasPassed(item.getEndsMicros(), nowMicros)) {
+      GrantState state = states.get(i);
+      if (early.contains(i) || state.getEpoch() != item.getEpoch()) {
         states.set(
-            i,
-            states.get(i).toBuilder()
-                .clearTicket()
-                .clearEndsMicros()
-                .setEarly(early.contains(i))
-                .build());
+            i, refused(state, Refusal.REFUSAL_OTHER_EPOCH).setEarly(early.contains(i)).build());
+      } else if (isUsedUp(state.getEpoch())) {
+        states.set(i, refused(state, Refusal.REFUSAL_USED_UP).build());
+      } else if (EndDates.hasPassed(state.getEndsMicros(), nowMicros)
+          || EndDates.hasPassed(item.getEndsMicros(), nowMicros)) {
+        states.set(i, refused(state, Refusal.REFUSAL_END_PASSED).build());
+      }
+    }
+    for (HeldItems held : first.getHeldList()) {
+      for (int i : held.getPlacesList()) {
+        if (states.get(i).getRefusal() != Refusal.REFUSAL_OTHER_EPOCH) {
+          states.set(
+              i,
+              refused(states.get(i), Refusal.REFUSAL_HELD)
+                  .setHold(held.getHold())
+                  .setHoldCase(held.getHoldCase())
+                  .build());
+        }
       }
     }
     return states;
   }
 
+  private static GrantState.Builder refused(GrantState state, Refusal why) {
+    return state.toBuilder().clearTicket().clearEndsMicros().setRefusal(why);
+  }
+
+  private void requireNoMoveUndone(Patients patients, List<GrantItem> items, Moment ordered)
+      throws Rejected {
+    for (int i = 0; i < items.size(); i++) {
+      GrantItem item = items.get(i);
+      if (item.getEndsMicros() == 0 && item.getExtendsMicros() == 0) {
+        continue;
+      }
+      Patient patient = patients.of(i);
+      List<Integer> places = epochs.find(patient, item.getTarget());
+      Integer place = live(patient, places);
+      if (place != null
+          && epochs.of(patient, item.getTarget(), places) == item.getEpoch()
+          && ends.mayUndoAMove(patient.get(place), item, ordered)) {
+        throw new Rejected(
+            Rejection.Kind.KIND_ENDS_ANOTHER,
+            "nothing was done, since item "
+                + (i + 1)
+                + " would move an end that has been extended, and may be a late copy;"
+                + " send the request with an Idempotency-Key");
+      }
+    }
+  }
+
+  private boolean isUsedUp(int epoch) {
+    return epoch - head.getEpochFloor() >= TicketMaker.MOST_REVOKES;
+  }
+
+  private boolean keepsRefusals() {
+    return RowsVersion.entries(head) >= FIRST_VERSION_OF_REFUSALS;
+  }
+
   /**
-   * False, with nothing changed, if the grant is in another epoch, or has had its last. False too
-   * if the item's end has passed, which then ends a live grant. A grant that a hold covers does not
-   * become live.
+   * Returns why the item is refused, or null. A refusal changes nothing, except that an end which
+   * has passed ends a live grant. A grant that a hold covers does not become live.
    */
-  private boolean grant(Patient patient, GrantItem item, long nowMicros) {
+  private @Nullable Refusal grant(Patient patient, GrantItem item, Moment ordered) {
     Target target = item.getTarget();
     int expectedEpoch = item.getEpoch();
     List<Integer> places = epochs.find(patient, target);
-    if (epochs.of(patient, target, places) != expectedEpoch
-        || expectedEpoch - head.getEpochFloor() >= TicketMaker.MOST_REVOKES) {
-      return false;
+    if (epochs.of(patient, target, places) != expectedEpoch) {
+      return Refusal.REFUSAL_OTHER_EPOCH;
     }
-    boolean inTime = !EndDates.hasPassed(item.getEndsMicros(), nowMicros);
+    if (isUsedUp(expectedEpoch)) {
+      return Refusal.REFUSAL_USED_UP;
+    }
+    if (keepsRefusals() && HoldMarks.isWithdrawal(holds.over(patient, target))) {
+      return Refusal.REFUSAL_HELD;
+    }
     Integer place = live(patient, places);
+    long nowMicros = place != null ? ends.surelyMicros(ordered) : ordered.getEarliestMicros();
+    boolean inTime = !EndDates.hasPassed(item.getEndsMicros(), nowMicros);
     if (place != null) {
-      ends.set(patient, place, item, false, nowMicros);
-    } else if (holds.over(patient, target) != null) {
-      return false;
-    } else if (recoveries.over(patient, target) != null) {
-      return false;
+      ends.set(patient, place, item, false, ordered);
+    } else if (inTime && holds.over(patient, target) != null) {
+      return Refusal.REFUSAL_HELD;
+    } else if (inTime && recoveries.over(patient, target) != null) {
+      return Refusal.REFUSAL_HELD;
     } else if (inTime) {
       grantedAgain += places.isEmpty() ? 0 : 1;
       places.removeIf(other -> epochs.of(patient.get(other)) != expectedEpoch);
       place = places.isEmpty() ? add(patient, target) : places.getFirst();
       makeLive(patient, place, expectedEpoch, nowMicros);
-      ends.set(patient, place, item, true, nowMicros);
+      ends.set(patient, place, item, true, ordered);
     }
-    return inTime;
+    return inTime ? null : Refusal.REFUSAL_END_PASSED;
   }
 
   /** The end that an item asks for, and the one that its grant has or last had. */

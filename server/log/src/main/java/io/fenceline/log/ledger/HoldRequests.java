@@ -61,7 +61,9 @@ record HoldRequests(
     event.setAction(Revoked.Action.ACTION_HOLD);
     event.setCaseReference(request.getCaseReference()).setReason(request.getReason());
     for (int i = 0; i < targets.size(); i++) {
-      holds.open(opened(event, i, targets.get(i), request.getRank()), patients.of(i));
+      holds.open(
+          holds.timed(opened(event, i, targets.get(i), request.getRank()), accepted),
+          patients.of(i));
       event.addItems(cells.update(targets.get(i), patients.of(i)));
       revokes.recent().endRevoke(accepted.getLatestMicros());
     }

@@ -150,7 +150,9 @@ public final class Ledger {
         new CallKeys(new KeyGenerations(rows, Rows.CALL_KEY, retention.idempotencyKeys()), head);
     holds = new OpenHolds(rows, head);
     revokeRequests = new RevokeRequests(keys, revokes, recent, holds, this::revoked);
-    ends = new EndDates(rows, epochs, costs, revokeRequests, readers);
+    var moved =
+        new MovedEnds(new KeyGenerations(rows, Rows.MOVED_END, retention.idempotencyKeys()), head);
+    ends = new EndDates(rows, epochs, costs, revokeRequests, moved, readers);
     recoveries = new Recoveries(rows, epochs, () -> commit(appliedIndex()));
     confirmations = new Confirmations(rows, epochs, recoveries, holds, ends, revokeRequests);
 
@@ -548,10 +550,7 @@ public final class Ledger {
       if (answered) {
         answer.setRepeated(true);
         answer.addAllGrants(
-            grants.again(
-                request.getGrant().getItemsList(),
-                earlier,
-                ordered.getOrdered().getEarliestMicros()));
+            grants.again(request.getGrant().getItemsList(), earlier, ordered.getOrdered()));
       }
       return;
     }
@@ -564,12 +563,7 @@ public final class Ledger {
       switch (request.getKindCase()) {
         case GRANT ->
             answer.addAllGrants(
-                grants.grant(
-                    request.getGrant().getItemsList(),
-                    ahead,
-                    ordered.getOrdered().getEarliestMicros(),
-                    outcome,
-                    answered));
+                grants.grant(request, ahead, ordered.getOrdered(), outcome, answered));
         case REVOKE ->
             revokeRequests.apply(
                 request.getRevoke(), ahead, ordered.getOrdered(), answer, answered);

@@ -9,10 +9,12 @@ import io.fenceline.protocol.pb.Hold;
 import io.fenceline.protocol.pb.HoldMark;
 import io.fenceline.protocol.pb.HoldQuery;
 import io.fenceline.protocol.pb.HoldsStage;
+import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * its patient's row, or in memory if it covers a whole app.
  */
 public final class OpenHolds {
+  private static final int FIRST_VERSION_OF_PLACED_BY = 6;
+
   private final Rows rows;
   private final HeadRow.Builder head;
   private final HoldMarks ofApps = new HoldMarks();
@@ -95,6 +99,27 @@ public final class OpenHolds {
   static void touch(Rows rows, HoldQuery page) {
     byte[] first = key(Rows.OPEN_HOLD, Math.max(0, page.getAfter()));
     var _ = rows.range(first, key(Rows.OPEN_HOLD, Long.MAX_VALUE), page.getLimit() + 1);
+  }
+
+  /** A withdrawal's day must not be counted from a time that is too early. */
+  Hold timed(Hold hold, Moment accepted) {
+    return RowsVersion.entries(head) >= FIRST_VERSION_OF_PLACED_BY
+            && HoldMarks.isWithdrawal(HoldMarks.of(hold))
+        ? hold.toBuilder()
+            .setPlacedByMicros(
+                Math.max(
+                    accepted.getLatestMicros(),
+                    accepted.getEarliestMicros() - head.getJumpMicros()))
+            .build()
+        : hold;
+  }
+
+  /** The targets of those of these holds that are open on whole apps. It reads no row. */
+  public List<Target> appsOf(Set<Long> ids) {
+    return ofApps.all().stream()
+        .filter(mark -> ids.contains(mark.getId()))
+        .map(mark -> Target.newBuilder().setApp(mark.getApp()).build())
+        .toList();
   }
 
   HoldMarks ofApps() {

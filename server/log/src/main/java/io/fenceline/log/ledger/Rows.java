@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The store's key layout, and the changes that one log entry has made so far. */
 final class Rows {
   static final byte DOUBTED_END = 'D';
+  static final byte MOVED_END = 'M';
   static final byte OWED = 'R';
   static final byte APP = 'a';
   static final byte APP_HOLD = 'b';

@@ -5,8 +5,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notices when the time that the log's nodes agree on jumps against this node's boot clock. Every
- * node watches, so that a new leader knows. One that started after the jump learns it from the log.
+ * Notices when most nodes' wall clocks jump against this node's boot clock. Every node watches, so
+ * that a new leader knows. One that started after the jump learns it from the log.
  */
 public final class ClockJumps {
   /** A smaller step is an ordinary correction. */
@@ -27,6 +27,21 @@ public final class ClockJumps {
   private long beforeMicros;
   private long changedNanos;
 
+  /** Whether the log's time still reaches back to where it was before a jump ahead. */
+  private boolean straddles;
+
+  /**
+   * The time for end dates, with any jump that is in doubt.
+   *
+   * @param wall what most nodes' wall clocks read
+   * @param loggedMicros the jump as the log has it
+   */
+  public EndTime adjust(EndTime time, Stamp wall, long loggedMicros) {
+
+    straddles = jumpMicros > 0 && wall.time().latestMicros() - time.passedMicros() > jumpMicros / 2;
+    return time.afterJump(observe(wall, loggedMicros), wall.time().earliestMicros());
+  }
+
   /**
    * Returns how far the wall clocks are now ahead of where they would be without the jumps that are
    * still in doubt.
@@ -35,13 +50,17 @@ public final class ClockJumps {
    */
   public long observe(Stamp now, long loggedMicros) {
     long nowNanos = now.bootNanos();
+    long step = last == null ? 0 : significant(step(last, now));
     if (!witnessed && loggedMicros != jumpMicros) {
       set(loggedMicros, nowNanos);
-    } else if (jumpMicros != 0 && nowNanos - changedNanos > DOUBT_NANOS) {
+    } else if (jumpMicros != 0
+        && step == 0
+        && !straddles
+        && nowNanos - changedNanos > DOUBT_NANOS) {
       witnessed = true;
       set(0, nowNanos);
     }
-    long step = last == null ? 0 : significant(step(last, now));
+
     boolean isLogged =
         !witnessed
             && nowNanos - changedNanos < SAME_JUMP_NANOS

@@ -6,28 +6,42 @@ import java.util.concurrent.TimeUnit;
 /**
  * The time as end dates see it, in microseconds since 1970.
  *
- * @param passedMicros ends up to here have surely come, and are revoked
- * @param likelyMicros no earlier than that. Withholding a lease can be undone, so it goes by this.
+ * @param passedMicros ends up to here have come, and are revoked
+ * @param likelyMicros withholding a lease can be undone, so it goes by this
  * @param jumpMicros as {@link ClockJumps} gives it. Unless it is 0, those ends are only held.
+ * @param surelyMicros this has passed by the times both before and after the jump
  */
-public record EndTime(long passedMicros, long likelyMicros, long jumpMicros) {
+public record EndTime(long passedMicros, long likelyMicros, long jumpMicros, long surelyMicros) {
   /** A hold is not lifted for an end that is about to come anyway. */
   private static final long SOON_MICROS = TimeUnit.SECONDS.toMicros(5);
 
   public EndTime(long passedMicros, long likelyMicros) {
-    this(passedMicros, likelyMicros, 0);
+    this(passedMicros, likelyMicros, 0, passedMicros);
   }
 
-  /** Goes by the later of the times before and after the jump. */
-  public EndTime afterJump(long micros) {
-    long back = Math.min(0, micros);
-    return new EndTime(passedMicros - back, likelyMicros - back, micros);
+  /**
+   * Goes by the later of the times before and after the jump. After a jump ahead, this time may be
+   * either: a node allows for its old reading until it restarts, and hosts may not have jumped.
+   */
+  EndTime afterJump(long micros, long wallMicros) {
+    return micros > 0
+        ? new EndTime(
+            Math.max(passedMicros, wallMicros),
+            likelyMicros,
+            micros,
+            Math.min(passedMicros, wallMicros - micros))
+        : new EndTime(passedMicros - micros, likelyMicros - micros, micros, passedMicros);
+  }
+
+  /** For a log that cannot hold, and would revoke an end that is in doubt. */
+  public EndTime withEndsAsOf(EndTime unadjusted) {
+    return new EndTime(unadjusted.passedMicros, unadjusted.likelyMicros, jumpMicros, surelyMicros);
   }
 
   public Settling settling() {
     return Settling.newBuilder()
-        .setEndedMicros(passedMicros - Math.abs(jumpMicros))
-        .setStandingMicros(likelyMicros + SOON_MICROS)
+        .setEndedMicros(surelyMicros)
+        .setStandingMicros(Math.max(passedMicros, likelyMicros) + SOON_MICROS)
         .build();
   }
 }

@@ -4,6 +4,9 @@ import io.fenceline.protocol.pb.Moment;
 
 /** A span of wall time, in microseconds since 1970. */
 public record Interval(long earliestMicros, long latestMicros) {
+  /** Says nothing of the time. */
+  public static final Interval ANY = new Interval(0, Long.MAX_VALUE / 2);
+
   public static Interval of(Moment moment) {
     return new Interval(moment.getEarliestMicros(), moment.getLatestMicros());
   }

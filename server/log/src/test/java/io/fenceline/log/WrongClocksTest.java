@@ -1,0 +1,134 @@
+package io.fenceline.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.CellValues;
+import io.fenceline.protocol.pb.GrantState;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.receipt.HoldStep;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * While the time is in doubt, a grant is held and not revoked. Times are in hours from the start.
+ */
+class WrongClocksTest extends OnOneNode {
+  private static final long HOUR_MICROS = 3_600_000_000L;
+
+  @Test
+  void aStepAheadOfRunningNodesIsLoggedBeforeTheyRestart() {
+    grant(30 * 24, 0);
+    node.straddles = true;
+    step(40 * 24);
+    assertThat(node.ledger.doubtedEnds().jumpMicros()).isPositive();
+    assertThat(isHeld()).isTrue();
+
+    node.skip(Duration.ofHours(25));
+    assertThat(isHeld()).isTrue();
+    step(0);
+    assertThat(isHeld()).isFalse();
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void afterAStepOfRunningNodesAnEndIsHeldByEitherTimeAndRevokedByBoth(int hours) {
+    node.skip(Duration.ofHours(3));
+    grant(6, 0);
+    node.straddles = true;
+    step(hours);
+    assertThat(isHeld()).isFalse();
+
+    node.skip(Duration.ofHours(hours < 0 ? 3 : 1));
+    assertThat(isHeld()).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+    node.skip(Duration.ofHours(2));
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEndThatIsInDoubtCanBeExtended(boolean straddles) {
+    grant(2, 0);
+    node.straddles = straddles;
+    step(10);
+    assertThat(isHeld()).isTrue();
+
+    assertThat(grant(5, 2).getEndsMicros()).isEqualTo(5 * HOUR_MICROS);
+    node.pass(1_000);
+    assertThat(grant(20, 5).getEndsMicros()).isEqualTo(20 * HOUR_MICROS);
+    step(0);
+    node.skip(Duration.ofHours(19));
+    assertThat(isHeld()).isFalse();
+    assertThat(node.ledger.revokeCount()).isZero();
+    node.skip(Duration.ofHours(1));
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  @Test
+  void onlyAWithdrawnGrantsHoldBecomesARevokeAndOnlyAfterADay() {
+    var doubted = OneNode.target("other", "diary", "meds");
+    node.ask(OneNode.granting(doubted, 0));
+    node.ask(HoldsTest.holding("(in doubt)", doubted).build());
+    withdraw();
+
+    node.skip(Duration.ofHours(23));
+    assertThat(node.ledger.holds().count()).isEqualTo(2);
+    node.skip(Duration.ofHours(2));
+    assertThat(node.ledger.holds().count()).isOne();
+    assertThat(node.ledger.apps().liveGrants()).isOne();
+    assertThat(grant(0, 0).getEpoch()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noJumpShortensAWithdrawalsDay(boolean straddles) {
+    node.straddles = straddles;
+    node.skip(Duration.ofHours(50));
+    step(-30);
+    withdraw();
+
+    for (int hours : new int[] {0, 30}) {
+      step(hours);
+      node.skip(Duration.ofHours(1));
+      assertThat(node.ledger.revokeCount()).isZero();
+    }
+  }
+
+  @Test
+  void aWithdrawalThatIsDatedFarAheadStillEnds() {
+    step(10_000);
+    withdraw();
+    step(0);
+
+    node.skip(Duration.ofHours(30));
+    node.skip(Duration.ofHours(30));
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  private void withdraw() {
+    grant(0, 0);
+    node.ask(HoldsTest.holding(HoldStep.OF_A_WITHDRAWAL, LABS).build());
+  }
+
+  private void step(int hours) {
+    node.wallErrorMicros = hours * HOUR_MICROS;
+    node.pass(1_000);
+  }
+
+  private boolean isHeld() {
+    return CellValues.isHeld(node.ledger.cells().get(0));
+  }
+
+  private GrantState grant(int endsHours, int extendsHours) {
+    Request.Builder request = OneNode.granting(LABS, 0).toBuilder();
+    request
+        .getGrantBuilder()
+        .getItemsBuilder(0)
+        .setEndsMicros(endsHours * HOUR_MICROS)
+        .setExtendsMicros(extendsHours * HOUR_MICROS);
+    return node.ask(request.build()).getGrants(0);
+  }
+}

@@ -20,6 +20,8 @@ FULL_WIDTH = [
     f"-Djdk.virtualThreadScheduler.parallelism={len(MACHINE)}",
 ]
 TIME_LIMIT = ["timeout", "--foreground", "-k", "10", "600"]
+# A JVM that runs out of time first prints what its threads are doing.
+DUMP_THREADS = ["timeout", "--foreground", "--preserve-status", "-s", "QUIT", "-k", "11", "598"]
 
 
 @dataclass(frozen=True, order=True)
@@ -90,7 +92,8 @@ class Job:
         class_path = ":".join([*map(str, classes), (target / "test-classpath").read_text()])
         test_class = self.path.partition(TESTS)[2].removesuffix(".java").replace("/", ".")
         return [
-            *TIME_LIMIT, *java, "-ea", f"-Dfenceline.home={Path.cwd()}", "-cp", class_path,
+            *TIME_LIMIT, *DUMP_THREADS,
+            *java, "-ea", f"-Dfenceline.home={Path.cwd()}", "-cp", class_path,
             f"-Dfenceline.gate.declare={DECLARED}", *FULL_WIDTH,
             "org.junit.platform.console.ConsoleLauncher", "execute", "--select-class", test_class,
             *(["--exclude-tag", "embedded-servers"] if self.older_java else []),

@@ -37,6 +37,7 @@ DECLARE
   stack text;
   source text;
   may_return boolean;
+  may_return_old boolean;
   done boolean;
 BEGIN
   IF current_setting('fenceline.mode', true) = 'replace' AND pg_trigger_depth() = 1 THEN
@@ -76,10 +77,13 @@ BEGIN
   END IF;
   IF TG_OP = 'UPDATE' AND TG_NARGS = 0 THEN
     -- An upsert can pass the row that it meets on to another write, unless its text shows no RETURNING.
-    source := lower(CASE WHEN stack LIKE E'%\n%SQL%' THEN stack ELSE current_query() END);
+    -- The stack has the texts of a SQL function's callers, and not its own.
+    source := lower(CASE WHEN stack LIKE E'%\nSQL function%' THEN '' WHEN stack LIKE E'%\n%SQL%' THEN stack ELSE current_query() END);
     may_return := (strpos(source, 'conflict') > 0 AND strpos(source, 'returning') = 0) IS NOT TRUE;
-    done := set_config(fenceline_guard.slot('updating', TG_RELID),
-      statement_timestamp()::text || CASE WHEN NOT may_return THEN '' WHEN stack LIKE E'%\n%SQL%' THEN '#q' ELSE '#Q' END, true) IS NULL;
+    -- From PostgreSQL 18 on, it can also return the values that it has replaced, if it says OLD.
+    may_return_old := current_setting('server_version_num')::int >= 180000 AND (strpos(source, 'conflict') > 0 AND source !~ '\mold\M') IS NOT TRUE;
+    done := set_config(fenceline_guard.slot('updating', TG_RELID), statement_timestamp()::text || CASE WHEN NOT may_return THEN ''
+      ELSE CASE WHEN may_return_old THEN '#o' ELSE '#' END || CASE WHEN stack LIKE E'%\n%SQL%' THEN 'q' ELSE 'Q' END END, true) IS NULL;
     IF may_return AND current_setting('fenceline.baseline') = '' THEN
       done := set_config('fenceline.baseline', fenceline_guard.plain_writes(), true) IS NULL;
     END IF;

@@ -169,7 +169,7 @@ DECLARE
 BEGIN
   IF EXISTS (SELECT FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint AND confupdtype IN ('a', 'r')
         JOIN pg_attribute ON attrelid = confrelid AND attnum = ANY (confkey)
-      WHERE tgrelid = part AND tgtype & 8 <> 0 AND to_jsonb(earlier) -> attname::text <> to_jsonb(updated) -> attname::text) THEN
+      WHERE tgrelid = part AND tgtype & 8 <> 0 AND fenceline_guard.comparable(earlier) -> attname::text <> fenceline_guard.comparable(updated) -> attname::text) THEN
     FOR link IN SELECT * FROM fenceline_guard.links(part, false) WHERE is_protected LOOP
       EXECUTE fenceline_guard.places_query(link.other, format('%s AND (%s) IS NOT TRUE', link.condition, replace(link.condition, '($1)', '($2)')))
         INTO children USING earlier, updated;

@@ -70,6 +70,11 @@ BEGIN
   RETURN true;
 END $$;
 
+-- A row by its columns' names, to compare with another. A json column may hold an escape that jsonb
+-- refuses, such as that of a zero byte, so each becomes plain text behind two control characters.
+CREATE OR REPLACE FUNCTION fenceline_guard.comparable(given anyelement) RETURNS jsonb
+LANGUAGE sql STABLE AS $$ SELECT replace(to_json(given)::text, E'\\u', E'\\b\\fu')::jsonb $$;
+
 -- The row that an upsert proposed, if this update is for that row's conflict. The row that is updated
 -- was among the holders of its keys, unless another transaction has only just stored it. The last
 -- argument is only a variable of the row's type.
@@ -89,7 +94,7 @@ BEGIN
     EXECUTE format('SELECT %s FROM (SELECT ($2).*) AS met', fenceline_guard.collision(part, '$1'))
       INTO collides USING proposed, met;
   END IF;
-  RETURN CASE WHEN collides THEN to_jsonb(proposed) END;
+  RETURN CASE WHEN collides THEN fenceline_guard.comparable(proposed) END;
 END $$;
 
 -- What a row gains by a foreign key's action, or null if this update is none. A null or a default
@@ -109,7 +114,7 @@ BEGIN
     RETURN '{}';
   END IF;
   FOR link IN SELECT * FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND confupdtype = 'c' AND fenceline_guard.is_protected(confrelid)
-      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = part AND attnum = ANY (conkey) AND to_jsonb(earlier) -> attname::text <> to_jsonb(updated) -> attname::text) LOOP
+      AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = part AND attnum = ANY (conkey) AND fenceline_guard.comparable(earlier) -> attname::text <> fenceline_guard.comparable(updated) -> attname::text) LOOP
     IF fenceline_guard.option('work') IS NULL OR fenceline_guard.option('may_be_readers') IS NOT NULL AND NOT earlier.tickets @> fenceline_guard.option('work')::text[] THEN
       RAISE 'the foreign key % would give rows of % a new key without its tickets; insert the row with the new key, move these rows to it with SET tickets = tickets || ?, and delete the old one',
         quote_ident(link.conname), part USING ERRCODE = 'FL003';
@@ -125,6 +130,7 @@ LANGUAGE plpgsql AS $$
 DECLARE
   updating text := current_setting(fenceline_guard.slot('updating', TG_RELID), true);
   may_upsert boolean := starts_with(updating, statement_timestamp()::text);
+  returns_old boolean := may_upsert AND strpos(updating, '#o') > 0;
   proposed jsonb;
   stack text;
   replaced boolean := false;
@@ -144,7 +150,7 @@ BEGIN
     RAISE 'this write gives a row of % no tickets; set its column "tickets" to those that its data came under', TG_TABLE_NAME USING ERRCODE = 'FL003';
   ELSIF TG_OP = 'INSERT' THEN
     -- An update that moves a row to another partition ends as an insert of that same row.
-    IF (TG_NARGS > 0 AND current_setting('fenceline.updated_' || pg_trigger_depth(), true) = to_jsonb(NEW)::text) IS NOT TRUE THEN
+    IF (TG_NARGS > 0 AND current_setting('fenceline.updated_' || pg_trigger_depth(), true) = fenceline_guard.comparable(NEW)::text) IS NOT TRUE THEN
       done := fenceline_guard.report('I', NEW.tickets) AND pg_trigger_depth() > 1 AND fenceline_guard.report('t', NEW.tickets);
       IF may_upsert THEN
         done := set_config(fenceline_guard.slot('proposed', TG_RELID), jsonb_build_object('part', TG_RELID, 'row', NEW::text,
@@ -159,11 +165,11 @@ BEGIN
     -- An upsert keeps nothing old if it leaves the very row that it would have inserted.
     added := ARRAY(SELECT jsonb_array_elements_text(proposed -> 'tickets'));
     replaced := NEW.tickets = added AND (OLD.tickets = added
-      OR NOT EXISTS (SELECT FROM fenceline_guard.data_columns(TG_RELID), to_jsonb(NEW) AS given
+      OR NOT EXISTS (SELECT FROM fenceline_guard.data_columns(TG_RELID), fenceline_guard.comparable(NEW) AS given
                      WHERE given -> name::text <> proposed -> name::text));
   END IF;
   IF fenceline_guard.is_hidden(OLD.tickets) THEN
-    IF NOT replaced OR fenceline_guard.reads_old_rows(TG_RELID) THEN
+    IF NOT replaced OR returns_old OR fenceline_guard.reads_old_rows(TG_RELID) THEN
       -- A foreign key's action can reach a revoked row, which stays revoked.
       done := fenceline_guard.require_replaced();
       IF pg_trigger_depth() = 1 OR proposed IS NOT NULL THEN
@@ -177,7 +183,7 @@ BEGIN
     done := set_config('fenceline.unreplaced', '', true) IS NULL OR fenceline_guard.report('H');
   ELSE
     done := fenceline_guard.require_not_clearing() AND fenceline_guard.report('C', OLD.tickets);
-    IF proposed IS NOT NULL AND (NOT replaced OR OLD.tickets = added) AND strpos(updating, '#') > 0 THEN
+    IF proposed IS NOT NULL AND (NOT replaced OR returns_old OR OLD.tickets = added) AND strpos(updating, '#') > 0 THEN
       done := fenceline_guard.report(right(updating, 1), OLD.tickets);
     END IF;
     IF proposed IS NOT NULL AND NOT added @> OLD.tickets THEN
@@ -213,7 +219,7 @@ BEGIN
     END LOOP;
   END IF;
   IF TG_NARGS > 0 THEN
-    done := set_config('fenceline.updated_' || pg_trigger_depth(), to_jsonb(NEW)::text, true) IS NULL;
+    done := set_config('fenceline.updated_' || pg_trigger_depth(), fenceline_guard.comparable(NEW)::text, true) IS NULL;
   END IF;
   done := fenceline_guard.report('W', NEW.tickets) AND pg_trigger_depth() > 1 AND from_key IS NULL AND fenceline_guard.report('t', NEW.tickets);
   RETURN NEW;

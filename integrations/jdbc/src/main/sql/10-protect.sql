@@ -38,7 +38,7 @@ BEGIN
     FROM fenceline_guard.tables, fenceline_guard.changed_defaults(stored, shown) WHERE stored = part AND is_of_view), '');
 END $$;
 
--- Views and SQL functions are bound to a relation, and not to its name. Running these after another
+-- Views, policies and SQL functions are bound to a relation, and not to its name. Running these after another
 -- relation has taken the name binds them to that one.
 CREATE OR REPLACE FUNCTION fenceline_guard.definitions_on(target regclass) RETURNS text[]
 LANGUAGE sql STABLE AS $$
@@ -48,7 +48,11 @@ LANGUAGE sql STABLE AS $$
     FROM pg_depend JOIN pg_rewrite r ON r.oid = objid JOIN pg_class v ON v.oid = ev_class AND relkind = 'v'
     WHERE (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, target) AND ev_class <> target
     UNION SELECT pg_get_functiondef(objid) FROM pg_depend
-    WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)) $$;
+    WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
+    UNION SELECT format('ALTER POLICY %I ON %s %s %s', polname, polrelid::regclass,
+      'USING (' || pg_get_expr(polqual, polrelid) || ')', 'WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+    FROM pg_depend JOIN pg_policy p ON p.oid = objid
+    WHERE (classid, refclassid, refobjid) = ('pg_policy'::regclass, 'pg_class'::regclass, target) AND polrelid <> target) $$;
 
 -- Gives one relation the grants of another and no others, or none at all.
 CREATE OR REPLACE FUNCTION fenceline_guard.copy_grants(source regclass, target regclass) RETURNS void

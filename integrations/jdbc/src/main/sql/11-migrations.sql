@@ -12,8 +12,9 @@ LANGUAGE sql AS $$
 -- What a migration's end compares with: each table's writes, the scans and the indexes of each protected table
 -- that has rows, and the names and the grants of those that it opens. The counts include earlier transactions'.
 CREATE OR REPLACE FUNCTION fenceline_guard.before_migration(parts regclass[]) RETURNS jsonb
-LANGUAGE sql AS $$
-  SELECT jsonb_build_object(
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN jsonb_build_object(
     'writes', (SELECT jsonb_object_agg(oid, fenceline_guard.rows_written(oid)) FROM pg_class WHERE oid >= 16384 AND relkind IN ('r', 'p', 'm')),
     'scans', (SELECT coalesce(jsonb_object_agg(id, pg_stat_get_xact_numscans(id)), '{}') FROM fenceline_guard.tables,
       LATERAL (SELECT stored::oid UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid = stored) AS scanned(id) WHERE pg_relation_size(stored) > 0),
@@ -25,8 +26,11 @@ LANGUAGE sql AS $$
     'spared', ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown
       WHERE stored = ANY (parts) AND fenceline_guard.is_spared(stored)),
     'opened', parts::oid[]::text[],
+    'children', ARRAY(SELECT part::oid::text FROM fenceline_guard.tables, fenceline_guard.with_children(stored) AS part
+      WHERE stored = ANY (parts) AND part <> stored AND fenceline_guard.expects_purge(stored) AND NOT fenceline_guard.is_abandoned(stored, shown)),
     'grants', ARRAY(SELECT jsonb_build_object('part', c.oid, 'grantee', grantee, 'privilege', privilege_type, 'was_shown', has_table_privilege(grantee, shown, privilege_type))
-      FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored, aclexplode(relacl) WHERE stored = ANY (parts) AND grantee NOT IN (0, relowner))) $$;
+      FROM fenceline_guard.tables JOIN pg_class c ON c.oid = stored, aclexplode(relacl) WHERE stored = ANY (parts) AND grantee NOT IN (0, relowner)));
+END $$;
 
 -- Makes these protected tables, or all of the caller's, plain tables under their own names until
 -- the transaction commits. It holds their locks, so no other session sees them like that.
@@ -127,6 +131,12 @@ BEGIN
     WHERE NOT was_shown OR has_table_privilege(grantee, shown, privilege)), '');
   PERFORM fenceline_guard.add_mark(fenceline_guard.with_children(stored), 'fenceline_purged_on_request') FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown
   WHERE before -> 'spared' ? format('%s.%I', relnamespace::regnamespace, relname) AND NOT before -> 'opened' ? stored::oid::text;
+  names := (SELECT string_agg(shown::text, ', ') FROM fenceline_guard.tables
+    WHERE CASE WHEN before -> 'children' ? stored::oid::text THEN fenceline_guard.is_abandoned(stored, shown) END);
+  IF names IS NOT NULL THEN
+    RAISE 'no component could purge % once it is detached; grant SELECT and DELETE on it to a component''s role, or drop it, or call fenceline_guard.purge_by_default for it with false',
+      names USING ERRCODE = 'FL003';
+  END IF;
 END $$;
 
 -- A table cannot be altered while its deferred triggers wait, so step 0 only queues step 1 behind them.

@@ -99,7 +99,7 @@ LANGUAGE sql STABLE SET jit = off AS $$
 
 -- Refuses the use of these relations if one leads to an unsafe table. The search is made only for a
 -- relation that a quick look cannot clear.
-CREATE OR REPLACE FUNCTION fenceline_guard.require_safe(used oid[], written oid[]) RETURNS boolean
+CREATE OR REPLACE FUNCTION fenceline_guard.require_safe_use(used oid[], written oid[]) RETURNS boolean
 LANGUAGE plpgsql SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
   doubtful oid[];
@@ -136,5 +136,5 @@ BEGIN
   SELECT array_agg(relation), array_agg(relation) FILTER (WHERE writes) INTO used, written FROM (
     SELECT relation, bool_or(mode = 'RowExclusiveLock') AS writes FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relation >= 16384
     GROUP BY relation HAVING bool_and(mode IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))) AS locked;
-  RETURN fenceline_guard.require_safe(used, written);
+  RETURN fenceline_guard.require_safe_use(used, written);
 END $$;

@@ -20,10 +20,11 @@ BEGIN
   END LOOP;
 END $$;
 
--- Whether a protected table is of a version before 4.
+-- Whether a protected table is of a version before 4. A partition that is detached loses its triggers, and keeps its policy.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_outdated(part regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (part, 'fenceline')) AND NOT EXISTS (
+  SELECT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (part, 'fenceline')
+    AND strpos(polqual::text, ':funcid ' || 'fenceline_guard.is_vouched'::regproc::oid || ' ') = 0) AND NOT EXISTS (
     SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE (tgrelid, tgname) = (part, '~fenceline_insert') AND strpos(prosrc, '-- version 4') > 0) $$;
 
 -- An upgrade must delete nothing. Earlier versions could give a valid row another patient's ticket,
@@ -65,6 +66,12 @@ CREATE OR REPLACE FUNCTION fenceline_guard.purge_obstacles(stored regclass) RETU
 LANGUAGE sql STABLE AS $$
   SELECT format('its policies hide rows from its owner, as whom a purge deletes; give %s a policy USING (true)', relowner::regrole)
   FROM pg_class WHERE oid = stored AND NOT fenceline_guard.gets_every_row(pg_get_userbyid(relowner), stored, '{r,w,d}')
+  UNION SELECT format('%1$s is published and has no replica identity, so no row of it can be deleted; give it a primary key, or run ALTER TABLE %1$s REPLICA IDENTITY FULL', part)
+  FROM fenceline_guard.with_children(stored) AS part JOIN pg_class c ON c.oid = part
+  WHERE relkind = 'r' AND relreplident <> 'f' AND EXISTS (SELECT FROM pg_publication JOIN pg_publication_tables USING (pubname)
+      JOIN pg_class p ON (p.relname, p.relnamespace) = (tablename, quote_ident(schemaname)::regnamespace)
+      WHERE pubdelete AND (p.oid = part OR p.oid IN (SELECT pg_partition_ancestors(part))))
+    AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = part AND (indisreplident OR relreplident = 'd' AND indisprimary AND indimmediate))
   UNION SELECT format('a purge cannot tell which of its rows %s refers to; %s', other, format(CASE WHEN fenceline_guard.is_protected(other)
     THEN 'grant %s SELECT and DELETE on that table' ELSE 'let %s read that table without row security' END, relowner::regrole))
   FROM fenceline_guard.with_children(stored) AS part JOIN pg_class c ON c.oid = part, fenceline_guard.links(part, false), fenceline_guard.silent_keys(part, other)
@@ -84,6 +91,15 @@ LANGUAGE sql STABLE AS $$
   SELECT coalesce(nullif(current_setting('fenceline.purge', true), '')::boolean, true)
     AND NOT pg_is_in_recovery() AND NOT current_setting('default_transaction_read_only')::boolean
     AND fenceline_guard.may_purge(current_user, stored, shown) AND fenceline_guard.expects_purge(stored) $$;
+
+-- Whether a table that is to be purged by default has rows, and no component's role may use it, as
+-- with a partition that has been detached.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_abandoned(stored regclass, shown regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT fenceline_guard.expects_purge(stored)
+    AND NOT EXISTS (SELECT FROM pg_roles WHERE rolcanlogin AND NOT rolsuper AND rolconfig @> '{log_parameter_max_length=0}'
+      AND has_any_column_privilege(oid, shown, 'SELECT, INSERT, UPDATE'))
+    AND EXISTS (SELECT FROM fenceline_guard.with_children(stored) AS part WHERE pg_relation_size(part) > 0) $$;
 
 -- Whether a table is to be purged by default, and no component's role may purge all of it. A role that has
 -- the setting off leaves that to the others. If it is off by any other means, nothing is to be purged.

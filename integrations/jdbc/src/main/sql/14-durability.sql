@@ -108,6 +108,7 @@ END $$;
 
 -- Waits up to a second for the guarded commits that are under way now, and says whether all have ended.
 -- One that has passed its check of the time and stands still can store its rows at any later time.
+-- The purgers of components that were made for version 5 call it.
 CREATE OR REPLACE FUNCTION fenceline_guard.await_commits() RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE

@@ -98,7 +98,7 @@ BEGIN
     -- Any word may be a call, since a function of one argument can be called as if it were a column.
     UNION ALL SELECT f.oid FROM pg_proc f WHERE proname = ANY (words) AND prorettype <> 'trigger'::regtype AND 'internal'::regtype <> ALL (proargtypes)
       AND (pg_function_is_visible(f.oid) OR (SELECT nspname = ANY (words) FROM pg_namespace n WHERE n.oid = pronamespace))));
-  IF harmless IS NOT FALSE AND strpos(trees, '{COERCETODOMAIN') = 0 AND fenceline_guard.require_safe(parts, targets) THEN
+  IF harmless IS NOT FALSE AND strpos(trees, '{COERCETODOMAIN') = 0 AND fenceline_guard.require_safe_use(parts, targets) THEN
     digest := encode(sha256(convert_to(concat_ws(';', current_user,
       ARRAY(SELECT (id, id::regclass) FROM unnest(fenceline_guard.nameable(words) || parts) AS id),
       ARRAY(SELECT (attrelid, attnum, attname, atttypid, attnotnull) FROM pg_attribute WHERE attrelid = ANY (parts) AND attnum > 0 ORDER BY attrelid, attnum),

@@ -3,6 +3,7 @@
 
 -- A component looks for the mark of the version that it was made for.
 CREATE OR REPLACE FUNCTION fenceline_guard.serves_version_5() RETURNS boolean LANGUAGE sql AS 'SELECT true';
+CREATE OR REPLACE FUNCTION fenceline_guard.serves_version_6() RETURNS boolean LANGUAGE sql AS 'SELECT true';
 
 GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA fenceline_guard TO PUBLIC;
 
@@ -16,9 +17,12 @@ DECLARE
   filtered regclass[] := ARRAY(SELECT polrelid FROM pg_policy p JOIN pg_class c ON c.oid = polrelid
     WHERE polname = 'fenceline' AND pg_has_role(relowner, 'USAGE') AND fenceline_guard.is_protected(polrelid) AND NOT EXISTS (
       SELECT FROM pg_depend WHERE (classid, objid, refclassid, refobjid) = (p.tableoid, p.oid, 'pg_proc'::regclass, 'fenceline_guard.is_vouched'::regproc)));
+  -- Version 5 gave this name to two functions, and a statement that is under way may be about to call this one.
+  overload regprocedure := to_regprocedure('fenceline_guard.require_safe(oid[], oid[])');
   refusal text;
 BEGIN
-  PERFORM fenceline_guard.lock_all(parts || filtered), fenceline_guard.spare_outdated(parts);
+  PERFORM fenceline_guard.lock_all(parts || filtered || ARRAY(SELECT stored FROM fenceline_guard.tables WHERE overload IS NOT NULL)), fenceline_guard.spare_outdated(parts);
+  EXECUTE coalesce('DROP FUNCTION ' || overload, '');
   EXECUTE coalesce((SELECT string_agg(format('ALTER POLICY fenceline ON %s USING (fenceline_guard.is_vouched() OR %s)', polrelid::regclass, pg_get_expr(polqual, polrelid)), ';')
     FROM pg_policy WHERE polrelid = ANY (filtered) AND polname = 'fenceline'), '');
   EXECUTE coalesce((SELECT string_agg(format('CREATE OR REPLACE VIEW %s %s AS %s', shown, 'WITH (' || array_to_string(reloptions, ',') || ')',

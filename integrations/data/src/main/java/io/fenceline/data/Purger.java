@@ -1,6 +1,5 @@
 package io.fenceline.data;
 
-import io.fenceline.base.LeaseTerms;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.spi.Daemons;
 import java.lang.System.Logger.Level;
@@ -17,14 +16,14 @@ import java.util.List;
 public final class Purger implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Purger.class.getName());
   private static final Duration MIN_PAUSE = Duration.ofSeconds(1);
-  private static final Duration MOMENT = Duration.ofMillis(1);
-  private static final Duration WAIT = Duration.ofMinutes(1);
+
+  /** A revoked copy can turn up with no revoke: it was locked, landed late or has been restored. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(8);
+
+  private static final Duration MAX_PAUSE_WHILE_FAILING = Duration.ofMinutes(1);
 
   /** Sweeping takes at most a tenth of the time. */
   private static final int PAUSE_PER_WORK = 9;
-
-  /** A write that was permitted just before a revoke can land this long after it. */
-  private static final long SETTLE_NANOS = LeaseTerms.DEFAULT.fenceWaitNanos();
 
   private final Guard guard;
   private final Sweep sweep;
@@ -46,8 +45,8 @@ public final class Purger implements AutoCloseable {
   }
 
   /**
-   * Sweeps now and after revokes, on a thread of its own, until it or the guard is closed. A sweep
-   * that fails is tried again, after longer and longer pauses.
+   * Sweeps now, after revokes and every few seconds between them, on a thread of its own, until it
+   * or the guard is closed. A sweep that fails is tried again, after longer and longer pauses.
    */
   public static Purger start(Guard guard, Sweep sweep) {
     Purger purger = new Purger(guard, sweep);
@@ -69,24 +68,21 @@ public final class Purger implements AutoCloseable {
 
   private void follow() {
     try {
-      long position;
+      Duration pause = MIN_PAUSE;
       do {
-        position = guard.position();
-        sweepUntilSettled(position);
-      } while (awaitRevoke(position));
+        long position = guard.position();
+        long startNanos = System.nanoTime();
+        Duration longest = trySweep() ? MAX_PAUSE : MAX_PAUSE_WHILE_FAILING;
+        if (!rest(MIN_PAUSE.plusNanos((System.nanoTime() - startNanos) * PAUSE_PER_WORK))) {
+          return;
+        }
+        pause = Collections.min(List.of(pause, longest));
+        boolean isQuiet = guard.awaitPositionAfter(position, pause.minus(MIN_PAUSE)) == position;
+        pause = isQuiet ? pause.multipliedBy(2) : MIN_PAUSE;
+      } while (rest(Duration.ofMillis(1)));
     } catch (InterruptedException interrupt) {
       LOG.log(Level.DEBUG, "purger closed");
     }
-  }
-
-  /** False once there is nothing to follow. */
-  private boolean awaitRevoke(long position) throws InterruptedException {
-    while (rest(MOMENT)) {
-      if (guard.awaitPositionAfter(position, WAIT) != position) {
-        return rest(MOMENT);
-      }
-    }
-    return false;
   }
 
   /** False if it or the guard is closed, since only a closed guard ends this wait early. */
@@ -94,23 +90,6 @@ public final class Purger implements AutoCloseable {
     long startNanos = System.nanoTime();
     guard.awaitPositionAfter(Long.MAX_VALUE, closed ? Duration.ZERO : time);
     return !closed && System.nanoTime() - startNanos >= time.toNanos();
-  }
-
-  /** Returns after a sweep that began when no write could still land, or when more is revoked. */
-  private void sweepUntilSettled(long position) throws InterruptedException {
-    long seenNanos = System.nanoTime();
-    Duration pause = MIN_PAUSE;
-    while (true) {
-      long startNanos = System.nanoTime();
-      boolean swept = trySweep();
-      long workNanos = System.nanoTime() - startNanos;
-      if (!rest((swept ? MIN_PAUSE : pause).plusNanos(workNanos * PAUSE_PER_WORK))
-          || (swept && startNanos - seenNanos > SETTLE_NANOS)
-          || guard.position() != position) {
-        return;
-      }
-      pause = swept ? MIN_PAUSE : Collections.min(List.of(pause.multipliedBy(2), WAIT));
-    }
   }
 
   private boolean trySweep() throws InterruptedException {

@@ -102,6 +102,9 @@ final class Borrowed implements AutoCloseable {
     this.isCallers = isCallers;
     wasAutoCommit = session.driver.getAutoCommit();
     session.driver.setAutoCommit(false);
+    if (!isCallers) {
+      session.markSetUp();
+    }
   }
 
   /** Prepares a statement whose result comes in batches. */

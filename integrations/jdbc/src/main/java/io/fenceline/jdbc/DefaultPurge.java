@@ -58,11 +58,7 @@ final class DefaultPurge implements Purger.Sweep {
       throw new InterruptedException("a purge would end the application's transactions");
     }
     var source = new GuardedDataSource(guard, database);
-    SQLException failure =
-        haveCommitsEnded(source)
-            ? null
-            : new SQLException(
-                "a commit stands still in the server, and may yet store a revoked row");
+    SQLException failure = null;
     for (Catalog.Table table : source.tables()) {
       try {
         if (table.isPurged()) {
@@ -77,14 +73,6 @@ final class DefaultPurge implements Purger.Sweep {
     }
     if (failure != null) {
       throw failure;
-    }
-  }
-
-  /** A sweep that fails is repeated, so a row that a frozen server stores late is purged too. */
-  private static boolean haveCommitsEnded(GuardedDataSource source) throws SQLException {
-    try (Permit.Scope own = Gate.exempt();
-        Session session = source.openSession()) {
-      return session.ask("fenceline_guard.await_commits()");
     }
   }
 

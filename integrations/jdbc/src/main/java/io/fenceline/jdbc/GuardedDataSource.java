@@ -63,7 +63,9 @@ public final class GuardedDataSource implements DataSource {
     for (Catalog.Table table : tables()) {
       table.requireSafe();
     }
-    try (Session session = openSession()) {
+    try (Permit.Scope own = Gate.exempt();
+        Session session = openSession()) {
+      session.markSetUp();
       catalog.requireNoOmission(session.driver);
     }
   }
@@ -84,7 +86,9 @@ public final class GuardedDataSource implements DataSource {
   }
 
   List<Catalog.Table> tables() throws SQLException {
-    try (Session session = openSession()) {
+    try (Permit.Scope own = Gate.exempt();
+        Session session = openSession()) {
+      session.markSetUp();
       GuardedCommit.requireUsable(session.driver);
       return catalog.load(session.driver).tables();
     }

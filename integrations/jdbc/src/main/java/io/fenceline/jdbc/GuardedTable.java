@@ -59,7 +59,8 @@ public final class GuardedTable<R extends Record> {
 
   /**
    * Opens a {@linkplain Protection protected} table, which has a primary key and the column {@code
-   * tickets text[] NOT NULL}.
+   * tickets text[] NOT NULL}. As in SQL, a name without a schema is looked up in the search path of
+   * each call's connection.
    *
    * @throws SQLException naming what makes the table unsafe to use
    */
@@ -69,7 +70,10 @@ public final class GuardedTable<R extends Record> {
     source = Borrowed.Source.of(guard, database);
     format = new RowFormat<>(type);
     try (Borrowed borrowed = source.borrow()) {
-      schema = Schema.check(borrowed.session, table).inOrderOf(format.columns());
+      schema =
+          Schema.check(borrowed.session, table)
+              .inOrderOf(format.columns())
+              .named(borrowed.session.driver, table);
     }
     insert = schema.insertIfNew();
     upsert = schema.upsert();
@@ -194,7 +198,7 @@ public final class GuardedTable<R extends Record> {
           if (!NEED_CHECK.contains(String.valueOf(failure.getSQLState()))) {
             throw failure;
           }
-          driver.rollback();
+          borrowed.session.restart();
         }
       }
       try (PreparedStatement statement = batchOf(driver, upsert, rows)) {

@@ -36,6 +36,13 @@ record Schema(
         ON c.oid = coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = named), named)
       """;
 
+  /** A table's name alone, unless the first parameter has a dot outside its quotes. */
+  private static final String SPELL =
+      """
+      SELECT quote_ident(relname) FROM pg_class
+      WHERE strpos(regexp_replace(?, '"[^"]*"', '', 'g'), '.') = 0 AND oid = CAST(? AS regclass)
+      """;
+
   /** Checks the table's shape, and that nothing in this role can use it unchecked. */
   static Schema check(Session session, String name) throws SQLException {
     try (Permit.Scope own = Gate.exempt();
@@ -84,6 +91,19 @@ record Schema(
         "its columns are %s but the record gives %s; a column left out would keep old data under new tickets"
             .formatted(columns, wanted));
     return new Schema(table, storedId, wanted, key, refersToOthers);
+  }
+
+  /** The same shape under the caller's own name for it, which may leave the schema open. */
+  Schema named(Connection connection, String name) throws SQLException {
+    try (Permit.Scope own = Gate.exempt();
+        PreparedStatement spell = connection.prepareStatement(SPELL)) {
+      spell.setString(1, name);
+      spell.setString(2, table);
+      ResultSet found = spell.executeQuery();
+      return found.next()
+          ? new Schema(found.getString(1), storedId, columns, key, refersToOthers)
+          : this;
+    }
   }
 
   /** Replaces every column, so that nothing of an old row survives under the new tickets. */

@@ -52,6 +52,12 @@ final class Session implements AutoCloseable {
   /** Whether the application has one of the driver's own objects, whose use is not seen here. */
   private boolean isExposed;
 
+  /** Whether the open transaction began with the pool's own settings, which are to outlast it. */
+  private boolean hasSetUp;
+
+  /** Whether the pool's own transaction is still open, with nothing of the borrower's in it. */
+  private boolean isAsLent;
+
   /** Closes the connection if it fails. */
   Session(GuardedDataSource source, Connection pooled) throws SQLException {
     this.source = source;
@@ -63,6 +69,7 @@ final class Session implements AutoCloseable {
                 + pooled.getMetaData().getDatabaseProductName());
       }
       driver = pooled.unwrap(BaseConnection.class);
+      isAsLent = !isIdle();
       if (!driver.getAutoCommit() && isIdle()) {
         rollbackThroughPool();
       }
@@ -89,6 +96,39 @@ final class Session implements AutoCloseable {
     }
   }
 
+  /**
+   * Comes before the library's own use. A pool may lend a connection whose schema or role it has
+   * set in a transaction that is still open, and never set them again.
+   */
+  void markSetUp() throws SQLException {
+    isAsLent = false;
+    if (driver.getTransactionState() == TransactionState.OPEN && !ask(CommitWindow.HAS_WRITTEN)) {
+      DriverStatement.send(driver, "SAVEPOINT fenceline_set_up").orThrow();
+      hasSetUp = true;
+    }
+  }
+
+  /** Takes back all that the transaction has done, but for the pool's settings. */
+  void restart() throws SQLException {
+    if (hasSetUp) {
+      DriverStatement.send(driver, "ROLLBACK TO fenceline_set_up").orThrow();
+    } else {
+      driver.rollback();
+    }
+  }
+
+  /** Comes before each rollback, which then finds the pool's settings committed. */
+  private void keepSetUp() throws SQLException {
+    try {
+      if (hasSetUp && !isIdle() && !driver.isClosed()) {
+        restart();
+        driver.commit();
+      }
+    } finally {
+      hasSetUp = false;
+    }
+  }
+
   Transaction transaction() {
     return transaction;
   }
@@ -111,6 +151,7 @@ final class Session implements AutoCloseable {
   /** Comes before the application gets such an object. A short read has not forbidden a commit. */
   void expose() throws SQLException {
     isExposed = true;
+    isAsLent = false;
     if (!closed && transaction.hasRun && driver.getTransactionState() == TransactionState.OPEN) {
       String forbid = transaction.forbidCommit();
       if (!forbid.isEmpty()) {
@@ -177,6 +218,7 @@ final class Session implements AutoCloseable {
     Permit effect = waiting ? null : Permit.current();
     boolean wasWaiting = waiting;
     waiting = true;
+    isAsLent = false;
     try (Permit.Scope own = Gate.exempt();
         Cancellation cancellation =
             effect == null ? null : new Cancellation(effect, driver, () -> committing)) {
@@ -299,29 +341,32 @@ final class Session implements AutoCloseable {
   }
 
   /**
-   * Ends a transaction that has only read, which succeeds although a ticket is revoked. It is then
-   * rolled back. One that may have queued a notification is left to fail as a write does.
+   * Commits a transaction that has only read, although a ticket is revoked, since a rollback would
+   * undo its settings. One that may have queued a notification is left to fail as a write does.
    *
    * @throws Refused without a lease, which is no reason to drop a notification in silence
    */
   private boolean endIfUnwritten() throws SQLException, Refused {
     if (isAllVouched()) {
-      String end = areTicketsCurrent() ? "COMMIT" : "ROLLBACK";
+      var unused = areTicketsCurrent();
+      CommitWindow.forgetUnwritten(driver);
       Trip.run(
-          driver, transaction.hasCursor() ? new String[] {"CLOSE ALL", end} : new String[] {end});
+          driver,
+          transaction.hasCursor() ? new String[] {"CLOSE ALL", "COMMIT"} : new String[] {"COMMIT"});
       return true;
     } else if (!transaction.seemsUnwritten && ask(CommitWindow.HAS_WRITTEN)) {
       return false;
     }
-    boolean isCurrent = areTicketsCurrent();
-    if (!isCurrent && transaction.notifications.mayBeQueued(driver)) {
-      return false;
+    if (!areTicketsCurrent()) {
+      if (transaction.notifications.mayBeQueued(driver)
+          || (isExposed && CommitWindow.mayHaveNotified(driver))) {
+        return false;
+      }
+      CommitWindow.forgetUnwritten(driver);
     }
     // The question is an error if the answer is no, so that one round trip asks and commits.
     SQLException failure =
-        DriverStatement.send(
-                driver, FAIL_IF_WRITTEN + (isCurrent ? "CLOSE ALL; COMMIT" : "ROLLBACK"))
-            .failure();
+        DriverStatement.send(driver, FAIL_IF_WRITTEN + "CLOSE ALL; COMMIT").failure();
     if (failure == null) {
       return true;
     } else if (!PSQLState.UNDEFINED_OBJECT.getState().equals(failure.getSQLState())) {
@@ -358,6 +403,7 @@ final class Session implements AutoCloseable {
         "the rollback",
         () -> {
           try {
+            keepSetUp();
             // A lost connection has been rolled back, and saying so would hide why it was lost.
             if (!driver.isClosed()) {
               driver.rollback();
@@ -373,6 +419,7 @@ final class Session implements AutoCloseable {
   void abandon() {
     transaction = new Transaction();
     try (Permit.Scope own = Gate.exempt()) {
+      keepSetUp();
       if (!isIdle() && !driver.isClosed() && !driver.getAutoCommit()) {
         driver.rollback();
       }
@@ -391,7 +438,8 @@ final class Session implements AutoCloseable {
     stopWatching();
     try {
       if (!isIdle() && !driver.isClosed() && !driver.getAutoCommit()) {
-        await("the rollback", this::rollbackForGood);
+        boolean isUnused = isAsLent;
+        await("the rollback", () -> rollbackForGood(isUnused));
       }
     } finally {
       giveBack();
@@ -401,8 +449,12 @@ final class Session implements AutoCloseable {
   /**
    * If a manager has the transaction, its commit must fail, and not find nothing left to commit.
    */
-  private boolean rollbackForGood() throws SQLException {
+  private boolean rollbackForGood(boolean isUnused) throws SQLException {
     try {
+      if (isUnused) {
+        markSetUp();
+      }
+      keepSetUp();
       rollbackThroughPool();
       return true;
     } catch (SQLException failure) {

@@ -39,7 +39,7 @@ final class StatementCheck {
       "SELECT fenceline_guard.begin_statement(?, ?, ?, ?); SAVEPOINT fenceline";
   private static final String TAKE_BACK = "ROLLBACK TO fenceline";
   static final String UNDO = TAKE_BACK + "; RELEASE fenceline";
-  private static final String FAIL = "SELECT current_setting('the statement failed')";
+  private static final String CLOSE_TABLES = "SELECT fenceline_guard.begin_statement('')";
   private static final String NEEDS_BASELINE = "FL101";
   private static final String WROTE_PLAIN = "FL102";
 
@@ -650,9 +650,16 @@ final class StatementCheck {
       return send(State.AWAITING_DURABLE, undone() + "SELECT fenceline_guard.await_durable(true)");
     } else if (reports.everHad(Fact.MAY_HAVE_CACHED)) {
       isPending = false;
-      return send(State.FAILING, undone() + FAIL);
+      return send(State.FAILING, undone() + failAgain());
     }
     throw failure;
+  }
+
+  /** A remote caller rolls back by itself, and reports the last error that the server gave. */
+  private String failAgain() {
+    return request.caller() == Caller.REMOTE
+        ? CLOSE_TABLES
+        : "SELECT current_setting('the statement failed')";
   }
 
   private Step awaitingDurable(Answer answer) throws SQLException {
@@ -662,7 +669,7 @@ final class StatementCheck {
             ? BrokenKeys.foreignKeyOf(failure)
             : List.of();
     return key.isEmpty()
-        ? send(State.FAILING, FAIL)
+        ? send(State.FAILING, failAgain())
         : send(State.SEEKING_REMEDY, BrokenKeys.SEEK_REMEDY, key.toArray(String[]::new));
   }
 
@@ -670,7 +677,7 @@ final class StatementCheck {
     if (ending instanceof SQLException failure) {
       ending = BrokenKeys.withRemedy(failure, answer);
     }
-    return send(State.FAILING, FAIL);
+    return send(State.FAILING, failAgain());
   }
 
   private Step refuse(String why) {
@@ -686,7 +693,7 @@ final class StatementCheck {
   /** Takes back the run, and leaves the tables closed to whatever comes next. */
   private Step.Send undo() {
     isPending = false;
-    return new Step.Send(undone() + "SELECT fenceline_guard.begin_statement('')", List.of());
+    return new Step.Send(undone() + CLOSE_TABLES, List.of());
   }
 
   private Step undoing(Answer answer) throws SQLException, Refused {

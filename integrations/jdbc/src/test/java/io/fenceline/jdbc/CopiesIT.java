@@ -118,6 +118,31 @@ class CopiesIT extends Patients {
         .containsExactly("secret", "new");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"old.body", "WITH (OLD AS was) was.body", "(\"old\").body"})
+  void soDoesARowThatItReplacesIfItReturnsTheOldValues(String returned) throws Exception {
+    String upsert =
+        "INSERT INTO s.t VALUES (%s, 'new', $BOB) ON CONFLICT (id) DO UPDATE SET body = excluded.body, tickets = excluded.tickets RETURNING %s";
+    String copy = "WITH met AS (" + upsert + ") INSERT INTO s.other SELECT body, $BOB FROM met";
+    create(
+        "CREATE TABLE child (parent int REFERENCES t_stored, tickets text[] NOT NULL); INSERT INTO child VALUES (1, $BOB)",
+        "child");
+    boolean hasOld =
+        postgres.number("SELECT current_setting('server_version_num')::int") >= 180_000;
+    for (String sql :
+        List.of(
+            copy.formatted(3, returned),
+            copy.formatted(1, returned),
+            "DO $$ BEGIN " + copy.formatted(3, returned) + "; END $$")) {
+      assertThatThrownBy(() -> run(sql), sql)
+          .isInstanceOfSatisfying(
+              SQLException.class,
+              failure -> assertThat(failure.getSQLState()).startsWith(hasOld ? "FL003" : "42"));
+    }
+    run(copy.formatted(3, "body"));
+    assertThat(run("TABLE other")).containsExactly("new");
+  }
+
   @Test
   void aCheapConditionCannotCopyTheRowsThatItRejects() throws Exception {
     create(

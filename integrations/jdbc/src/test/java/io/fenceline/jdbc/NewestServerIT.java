@@ -38,4 +38,7 @@ class NewestServerIT {
 
   @Nested
   class ShortPaths extends ShortPathsIT {}
+
+  @Nested
+  class Tenants extends TenantsIT {}
 }

@@ -70,6 +70,28 @@ class NotificationsIT extends Patients {
   }
 
   @Test
+  void onTheDriversOwnConnectionBeneathAGuardedOne() throws Exception {
+    try (Connection guarded = source("").getConnection()) {
+      guarded.setAutoCommit(false);
+      var own = (Connection) guarded.unwrap(PGConnection.class);
+      guard.run(bob, permit -> run(own, "TABLE announced"));
+      assertThat(stateOfRevokedCommit(guarded, "SELECT 1")).isEqualTo(REVOKED);
+    }
+  }
+
+  @Test
+  void aRevokedReadThatCommitsKeepsItsSettingsOnEitherConnection() throws Exception {
+    for (var database : List.of(source(""), direct(""))) {
+      try (Connection own = database.getConnection()) {
+        own.setAutoCommit(false);
+        own.setSchema("public");
+        assertThat(stateOfRevokedCommit(own, "SELECT 1")).isEmpty();
+        assertThat(own.getSchema()).isEqualTo("public");
+      }
+    }
+  }
+
+  @Test
   void onAPlainConnectionThatNotifiedBeforeItsFirstEffect() throws Exception {
     try (Connection plain = direct("").getConnection()) {
       plain.setAutoCommit(false);

@@ -154,6 +154,22 @@ class OwnersIT {
     }
   }
 
+  /** Components of 0.4.0 take the functions for missing if a name stands for two. */
+  @Test
+  void noNameHasComeToStandForTwoFunctions() throws Exception {
+    try (var server = open(false)) {
+      install(Protection.script());
+      String overloaded =
+          "SELECT count(*) - count(DISTINCT proname) FROM pg_proc WHERE pronamespace = 'fenceline_guard'::regnamespace AND proname <> 'report'";
+      assertThat(server.number(overloaded)).isZero();
+      owner(
+          "CREATE FUNCTION fenceline_guard.require_safe(oid[], oid[]) RETURNS boolean LANGUAGE sql AS 'SELECT true'");
+      owner(Protection.script());
+      assertThat(server.number(overloaded)).isZero();
+      assertThat(values("postgres", "TABLE totals")).containsExactly("4");
+    }
+  }
+
   /** The old script is release 0.4.0's, byte for byte. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

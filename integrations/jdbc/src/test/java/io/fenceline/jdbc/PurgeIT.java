@@ -176,6 +176,65 @@ class PurgeIT extends Patients {
   }
 
   @Test
+  void aRowThatWasLockedOrIsRestoredGoesWithNoFurtherRevoke() throws Exception {
+    create(ONE_REVOKED + ", (2, $ANN)", "t");
+    try (var single = pool(postgres.port(), 1, "&currentSchema=s" + BY_DEFAULT);
+        Guard own = testHost.guard("patient")) {
+      try (Connection writer = hold("SELECT FROM s.t_stored WHERE id = 1 FOR UPDATE")) {
+        new GuardedDataSource(own, single).verify();
+        await().atMost(PATIENCE).until(() -> count("t") == 1);
+        await().atMost(PATIENCE).during(Duration.ofSeconds(10)).until(() -> count("t") == 1);
+      }
+      create("SET fenceline.migrating = on; INSERT INTO t_stored VALUES (2, $ANN)");
+      await().atMost(PATIENCE).until(() -> count("t") == 0);
+    }
+    awaitNoPurger();
+  }
+
+  @Test
+  void aPartitionThatNoComponentCouldPurgeIsNotDetachedInSilence() throws Exception {
+    create(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL) PARTITION BY LIST (id);
+        CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2);
+        INSERT INTO t VALUES (1, $BOB), (2, $BOB)
+        """,
+        "t");
+    postgres.execute("REVOKE ALL ON s.t1, s.t2 FROM component");
+    String detach =
+        "SELECT fenceline_guard.begin_migration(); ALTER TABLE s.t DETACH PARTITION s.t1";
+    assertThatThrownBy(() -> postgres.execute(detach))
+        .hasMessageContaining("no component could purge s.t1");
+    postgres.execute(detach + "; GRANT SELECT, DELETE ON s.t1 TO component");
+    try (Guard own = testHost.guard("detaching")) {
+      var source = new GuardedDataSource(own, direct(BY_DEFAULT));
+      source.verify();
+      postgres.execute("ALTER TABLE s.t_stored DETACH PARTITION s.t2_stored");
+      assertThatThrownBy(source::verify).hasMessageContainingAll("t2", "detached outside");
+      postgres.execute("SELECT fenceline_guard.protect('s.t2')");
+      assertThatThrownBy(source::verify).hasMessageContainingAll("t2", "no component may purge");
+    }
+    awaitNoPurger();
+  }
+
+  @Test
+  void aPublishedTableWhoseRowsCannotBeDeletedIsRefusedAtStartUp() throws Exception {
+    create(
+        ONE_REVOKED.replace(" PRIMARY KEY", "") + "; CREATE PUBLICATION copies FOR TABLE t", "t");
+    try (Guard own = testHost.guard("publishing")) {
+      var source = new GuardedDataSource(own, direct(BY_DEFAULT));
+      assertThatThrownBy(() -> purge("t")).isInstanceOf(SQLException.class);
+      assertThatThrownBy(source::verify).hasMessageContaining("REPLICA IDENTITY FULL");
+      postgres.execute("ALTER TABLE s.t_stored REPLICA IDENTITY FULL");
+      await().atMost(PATIENCE).until(() -> count("t") == 0);
+      source.verify();
+    } finally {
+      postgres.execute("DROP PUBLICATION copies");
+    }
+    awaitNoPurger();
+  }
+
+  @Test
   void aRoleThatMayNotDeleteMayNotPurge() throws Exception {
     create(
         "CREATE TABLE t (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO t VALUES (1, $ANN)",

@@ -22,6 +22,39 @@ class ValidWorkIT extends Patients {
         "t");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", " PARTITION BY LIST (id); CREATE TABLE rest PARTITION OF documents DEFAULT"})
+  void aValueThatOnlyJsonCanHoldIsStoredAndReplaced(String parts) throws Exception {
+    create(
+        "CREATE TABLE documents (id int PRIMARY KEY, body json, tickets text[] NOT NULL)" + parts,
+        "documents");
+    String body = "[\"\\u0000\", \"\\\\u\", \"\\ud800\"]";
+    for (String tickets : List.of("$CY", "$BOB")) {
+      run(
+          "INSERT INTO documents VALUES (1, '%s', %s) ON CONFLICT (id) DO UPDATE SET body = excluded.body, tickets = excluded.tickets"
+              .formatted(body, tickets));
+    }
+    run("UPDATE documents SET id = 2");
+    assertThat(run("SELECT body FROM documents WHERE tickets = $BOB")).containsExactly(body);
+  }
+
+  @Test
+  void aPolicyThatReadsAProtectedTableSeesItsLiveRowsAlsoAfterAMigration() throws Exception {
+    create(
+        """
+        CREATE TABLE team (ward int, tickets text[] NOT NULL); INSERT INTO team VALUES (1, $ANN), (2, $BOB);
+        CREATE TABLE wards AS SELECT generate_series(1, 3) AS id; ALTER TABLE wards ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY staffed ON wards USING (id IN (SELECT ward FROM team))
+        """,
+        "team");
+    assertThat(run("TABLE wards")).containsExactly("2");
+    postgres.execute("SELECT fenceline_guard.begin_migration(); ALTER TABLE s.team ADD name text");
+    for (int use = 0; use < 10; use++) {
+      assertThat(run("TABLE wards")).containsExactly("2");
+    }
+  }
+
   @Test
   void aRevokedRowHoldsBackNoParentWithoutTickets() throws Exception {
     create(

@@ -23,10 +23,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -164,6 +166,22 @@ public final class TestCluster implements AutoCloseable {
     var target = Targets.grant(patient, APP, scope);
     int epoch = FencelineClient.await(client.lookUp(target)).epoch();
     return Ticket.parse(FencelineClient.await(client.grant(new Grant(target, epoch))));
+  }
+
+  /** Grants a new scope to the patients p0, p1 and so on. */
+  public List<Ticket> grantMany(String scope, int patients) {
+    List<Ticket> tickets = new ArrayList<>();
+    while (tickets.size() < patients) {
+      var batch =
+          IntStream.range(tickets.size(), patients)
+              .limit(10_000)
+              .mapToObj(i -> Grant.of("p" + i, APP, scope))
+              .toList();
+      FencelineClient.await(client.grantBatch(batch, true))
+          .tickets()
+          .forEach(text -> tickets.add(Ticket.parse(text)));
+    }
+    return tickets;
   }
 
   /** Makes the grant of a ring's new key. */

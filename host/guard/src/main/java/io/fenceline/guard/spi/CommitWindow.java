@@ -50,7 +50,7 @@ public final class CommitWindow {
 
   /** Whether this release's protect.sql has been run in the database. */
   public static final String IS_INSTALLED =
-      "to_regproc('fenceline_guard.serves_version_5') IS NOT NULL";
+      "to_regproc('fenceline_guard.serves_version_6') IS NOT NULL";
 
   public static final String NOT_INSTALLED =
       "a table that is written under a ticket must be protected, or declared to hold no patient"
@@ -70,8 +70,33 @@ public final class CommitWindow {
    * for the last one, and check its commit against that one's tickets.
    */
   public static void forgetEnded(Connection driver) {
+    forget(driver, false);
+  }
+
+  /**
+   * Comes before the commit of a transaction that has only read, whose tickets may be revoked. If
+   * it turns out to have written, the caller must check them itself.
+   */
+  public static void forgetUnwritten(Connection driver) {
+    forget(driver, true);
+  }
+
+  /** As {@link Notifications#mayBeQueued}, for all that has run on the driver's own connection. */
+  public static boolean mayHaveNotified(Connection driver) throws SQLException {
     try {
-      CommitHooks.forgetIfEnded(CommitHooks.executorOf(driver));
+      return CommitHooks.notificationsOf(CommitHooks.executorOf(driver)).mayBeQueued(driver);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the guard does not know this PostgreSQL driver", e);
+    }
+  }
+
+  private static void forget(Connection driver, boolean evenIfOpen) {
+    try {
+      Object executor = CommitHooks.executorOf(driver);
+      CommitHooks.forgetIfEnded(executor);
+      if (evenIfOpen) {
+        CommitHooks.clearing(executor);
+      }
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("the guard does not know this PostgreSQL driver", e);
     }

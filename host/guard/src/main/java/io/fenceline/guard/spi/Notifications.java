@@ -12,8 +12,8 @@ import java.util.stream.Stream;
 
 /**
  * Whether a PostgreSQL transaction may have queued a notification, which the server does not show
- * before the commit. One that has only read is rolled back quietly after a revoke, and one that may
- * have notified must fail instead. So this keeps its texts, and asks the catalog only in that case.
+ * before the commit. One that has only read may commit after a revoke, and one that may have
+ * notified must fail. So this keeps its texts, and asks the catalog only in that case.
  */
 public final class Notifications {
   /** Beyond this, a transaction counts as having named every function. */

@@ -86,7 +86,7 @@ public final class CommitHooks {
     }
   }
 
-  private static Notifications notificationsOf(Object executor) {
+  public static Notifications notificationsOf(Object executor) {
     return NOTIFICATIONS.computeIfAbsent(executor, Notifications::new);
   }
 
@@ -163,7 +163,7 @@ public final class CommitHooks {
       COMMITTING.set(pending.guard().begin(List.copyOf(pending.tickets()), EffectOptions.DEFAULT));
     } catch (Refused | IllegalStateException | IllegalArgumentException why) {
       PENDING.remove(executor);
-      rollBack(connection, why);
+      endRefused(connection, why);
     }
     return null;
   }
@@ -202,9 +202,10 @@ public final class CommitHooks {
     }
   }
 
-  static void clearing(@Nullable Object statement) {
-    if (statement != null) {
-      PENDING.remove(statement);
+  /** Forgets what effects have added to a statement's batch, or to an executor's transaction. */
+  public static void clearing(@Nullable Object holder) {
+    if (holder != null) {
+      PENDING.remove(holder);
     }
   }
 
@@ -242,7 +243,7 @@ public final class CommitHooks {
       if (began[0] && (connection.isClosed() || isIdle(executor))) {
         throw new SQLException("the commit was cut short, and may have happened", "08007", why);
       }
-      rollBack(connection, why);
+      endRefused(connection, why);
       return true;
     } finally {
       // The commit's own statements have joined it.
@@ -267,10 +268,10 @@ public final class CommitHooks {
   }
 
   /**
-   * Throws unless a ticket is revoked and the transaction has only read. No data goes out, so this
-   * needs no permit.
+   * Rolls back and throws, unless a ticket is revoked and the transaction has only read. That one
+   * is committed, to keep its settings. No data goes out, so this needs no permit.
    */
-  private static void rollBack(Connection connection, Exception why)
+  private static void endRefused(Connection connection, Exception why)
       throws SQLException, ReflectiveOperationException {
     boolean isLoss = true;
     try (Permit.Scope own = Gate.exempt()) {
@@ -282,10 +283,14 @@ public final class CommitHooks {
       } catch (SQLException failedAlready) {
         why.addSuppressed(failedAlready);
       }
-      PlainCommit.rollBack(connection);
-    }
-    if (isLoss) {
-      throw refusal(why);
+      if (isLoss) {
+        PlainCommit.rollBack(connection);
+        throw refusal(why);
+      }
+      try (Permit.Scope checked = PlainCommit.sending();
+          Statement statement = connection.createStatement()) {
+        statement.execute("CLOSE ALL; COMMIT");
+      }
     }
   }
 

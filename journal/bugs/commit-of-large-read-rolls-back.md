@@ -1,0 +1,34 @@
+# A commit that returned had rolled back
+
+## Who found it
+
+A model tester, on the running programs of 0.5.0 (OU4).
+
+## How it showed
+
+A transaction set its schema, counted the rows of 17,000 live grants, and committed. The next query read the former
+tenant's rows. The same happened after any read whose ticket was revoked.
+
+## Cause
+
+A transaction that had only read was rolled back in silence if its tickets could not all be confirmed. That was a second
+defence against a notification, from before `Notifications` searched the catalog for them.
+
+## Fix
+
+Such a transaction now commits. One that may have notified still fails.
+
+## Wrong turns
+
+Changing the library's `ROLLBACK` to `COMMIT` was not enough: the guard's own hook then refused it. The hook had the same
+silent rollback for plain connections, which is mended too. And the rollback had hidden that the library does not see the
+statements of an unwrapped connection, so for one of those it now also asks the hook's record of texts.
+
+## Test
+
+`TenantsIT.aCommitThatReturnsKeepsTheSchemaWhateverItHasRead`.
+
+## Cost
+
+The search for notifications is now the only defence for a transaction that has written nothing. An extension in C that
+notifies is not found, and the manual already excludes those.

@@ -1,0 +1,26 @@
+# A policy that read a protected table failed
+
+## Who found it
+
+A model tester, on the running programs of 0.5.0 (OU6).
+
+## How it showed
+
+A read of the table with that policy failed with `42501` on `team_stored`.
+
+## Cause
+
+`protect` bound views and functions to the new view, and no policies.
+
+## Fix
+
+`definitions_on` now gives policies too, for `protect` and for migrations. The policy then sees only live rows.
+
+## Test
+
+`ValidWorkIT.aPolicyThatReadsAProtectedTableSeesItsLiveRowsAlsoAfterAMigration`, which failed on 0.5.0's jars.
+
+## Cost
+
+The caller of `protect` must own the table that has the policy, as with views. A table that is already protected is
+mended by its next migration.

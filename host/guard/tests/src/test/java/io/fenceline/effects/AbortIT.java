@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Permit;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -15,6 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An abort that is lost here has the kernel kill this JVM. */
 class AbortIT extends OnCluster {
@@ -36,6 +39,26 @@ class AbortIT extends OnCluster {
     inside.await();
     revoke();
     assertRevoked(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void textThatIsWrittenToARandomAccessFileStopsToo(boolean asChars) throws Exception {
+    try (var file = new RandomAccessFile(directory.resolve("text").toFile(), "rw")) {
+      Future<?> job =
+          begin(permit -> {
+            while (true) {
+              file.seek(0);
+              if (asChars) {
+                file.writeChars("a record");
+              } else {
+                file.writeBytes("a record");
+              }
+            }
+          });
+      revoke();
+      assertRevoked(job);
+    }
   }
 
   @Test

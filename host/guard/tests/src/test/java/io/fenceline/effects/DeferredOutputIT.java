@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
@@ -21,6 +22,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -36,12 +38,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.SubmissionPublisher;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
 import javax.crypto.Cipher;
 import javax.crypto.CipherOutputStream;
 import javax.crypto.KeyGenerator;
@@ -169,6 +173,73 @@ class DeferredOutputIT extends OnCluster {
       assertThat(received).hasValue(RECORD.length);
     } finally {
       server.stop(0);
+    }
+  }
+
+  @Test
+  void chunkOfTheJdksServerLeavesBeforeItsEffectEnds() throws Exception {
+    var handed = new CompletableFuture<HttpExchange>();
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", handed::complete);
+    server.start();
+    try (var reader = new Socket(InetAddress.getLoopbackAddress(), server.getAddress().getPort())) {
+      try (Permit.Scope own = Gate.exempt()) {
+        reader.getOutputStream().write("GET / HTTP/1.1\r\nHost: x\r\n\r\n".getBytes(UTF_8));
+      }
+      HttpExchange exchange = handed.get();
+      guard.run(
+          ticket,
+          permit -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("a record".getBytes(UTF_8));
+          });
+      revoke();
+      var sent = reader.getInputStream();
+      assertThat(sent.readNBytes(sent.available())).asString(UTF_8).contains("a record");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void commentsOfAZipStreamAreWrittenOnlyWhileTheirTicketsAreCurrent() throws Exception {
+    ZipOutputStream stale = commented("stale.zip");
+    ZipOutputStream cutOff = commented("cut-off.zip");
+    commented("valid.zip").close();
+
+    revoke();
+
+    stale.close();
+    inOutage(() -> assertThatThrownBy(cutOff::finish).hasMessageContaining("lacks a comment"));
+    cutOff.close();
+    assertThat(comments("valid.zip")).containsExactly("of the file", "of 0", "of 1");
+    assertThat(comments("stale.zip")).containsExactly(null, null, "of 1");
+    assertThat(comments("cut-off.zip")).containsExactly(null, null, null);
+  }
+
+  private ZipOutputStream commented(String name) throws Exception {
+    var zip =
+        new ZipOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(directory.resolve(name))));
+    guard.run(ticket, permit -> zip.setComment("of the file"));
+    for (int i = 0; i < 2; i++) {
+      var entry = new ZipEntry("" + i);
+      guard.run(
+          i == 0 ? ticket : othersTicket,
+          permit -> {
+            zip.putNextEntry(entry);
+            entry.setComment("of " + entry.getName());
+            zip.write(RECORD);
+            zip.closeEntry();
+          });
+    }
+    return zip;
+  }
+
+  private List<String> comments(String name) throws IOException {
+    try (ZipFile file = new ZipFile(directory.resolve(name).toFile())) {
+      return Stream.concat(Stream.of(file.getComment()), file.stream().map(ZipEntry::getComment))
+          .toList();
     }
   }
 

@@ -53,6 +53,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -121,6 +122,22 @@ class HandOffsIT extends OnCluster {
       ForkJoinTask<Integer> half = new Sum(depth - 1).fork();
       return new Sum(depth - 1).compute() + half.join();
     }
+  }
+
+  @Test
+  void aUnitsParallelStreamOfAnyPrimitiveIsFollowed() throws Exception {
+    Set<List<Ticket>> seen = ConcurrentHashMap.newKeySet();
+    Runnable note =
+        () -> {
+          LockSupport.parkNanos(1_000_000);
+          Permit current = Permit.current();
+          seen.add(current == null ? List.of() : current.tickets());
+        };
+    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+      LongStream.range(0, 200).parallel().forEach(i -> note.run());
+      LongStream.range(0, 200).asDoubleStream().parallel().forEach(i -> note.run());
+    }
+    assertThat(seen).containsExactly(List.of(ticket));
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Layers;
+import io.fenceline.guard.spi.Syncs;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -33,6 +34,7 @@ public final class RecordFile extends OutputStream {
   private static volatile boolean anyExists;
 
   private final WholeWrites file;
+  private final Syncs syncs = new Syncs();
   private final Map<Permit, Piece> pieces = new ConcurrentHashMap<>();
 
   @SuppressWarnings("StaticAssignmentInConstructor")
@@ -152,7 +154,7 @@ public final class RecordFile extends OutputStream {
   public void force() throws IOException {
     flush();
     try (Permit.Scope open = OpenEffect.uninterrupted()) {
-      file.force();
+      syncs.run(file::force);
     }
   }
 

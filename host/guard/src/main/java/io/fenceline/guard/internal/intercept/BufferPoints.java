@@ -15,7 +15,7 @@ import java.util.List;
 /** The methods with which the JDK's buffers are filled and emptied, and in which that can fail. */
 final class BufferPoints {
   private static final String GZIP = "java/util/zip/GZIPOutputStream";
-  private static final String ZIP = "java/util/zip/ZipOutputStream";
+  static final String ZIP = "java/util/zip/ZipOutputStream";
   static final String OBJECTS = "java/io/ObjectOutputStream";
 
   private BufferPoints() {}
@@ -25,8 +25,9 @@ final class BufferPoints {
         at(BUFFERS, "write", "append").onEnter(FileHooks::buffering),
         at(PLAIN_BUFFERS, "flush", "close").afterwards(FileHooks::flushed),
         at(ENCODER, "flush", "close").afterwards(FileHooks::flushed),
-        // Its write calls a private method named flush, and then keeps the rest.
-        at(List.of(CHUNKS, COMPRESSOR), "close").afterwards(FileHooks::flushed),
+        // The client's write calls a private method named flush, and then keeps the rest.
+        at(CHUNKS, "close").afterwards(FileHooks::flushed),
+        at(COMPRESSOR, "close").afterwards(FileHooks::flushed),
         at(ZIP, "closeEntry").afterwards(FileHooks::flushed),
         at(PLAIN_BUFFERS, "write").onEnter(DIVERTED, OverSinks::diverting),
         at(ENCODER, "implWrite").onEnter(OverSinks::encoding),

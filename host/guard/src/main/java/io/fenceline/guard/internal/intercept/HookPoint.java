@@ -91,11 +91,12 @@ record HookPoint(
   }
 
   static final String ENCODER = "sun/nio/cs/StreamEncoder";
-  static final String CHUNKS = "sun/net/www/http/ChunkedOutputStream";
+  static final List<String> CHUNKS =
+      List.of("sun/net/www/http/ChunkedOutputStream", "sun/net/httpserver/ChunkedOutputStream");
   static final List<String> PLAIN_BUFFERS =
       List.of("java/io/BufferedWriter", "java/io/BufferedOutputStream");
   static final List<String> BUFFERS =
-      Stream.concat(PLAIN_BUFFERS.stream(), Stream.of(ENCODER, CHUNKS)).toList();
+      Stream.of(PLAIN_BUFFERS, List.of(ENCODER), CHUNKS).flatMap(List::stream).toList();
 
   static final String COMPRESSOR = "java/util/zip/DeflaterOutputStream";
   static final String HTTP = "jdk/internal/net/http/";
@@ -136,6 +137,8 @@ record HookPoint(
   private static final List<HookPoint> EFFECTS =
       List.of(
           at(List.of("java/io/FileOutputStream", "java/io/RandomAccessFile"), "write")
+              .onEnter(FileHooks::writingStream),
+          at("java/io/RandomAccessFile", "writeBytes(Ljava/lang/String;)V", "writeChars")
               .onEnter(FileHooks::writingStream),
           at(CHANNEL, "write", "transferFrom").onEnter(FileHooks::writingChannel),
           at("java/io/ObjectOutputStream", PRIMITIVE_WRITES.toArray(String[]::new))
@@ -223,7 +226,11 @@ record HookPoint(
                   "uniComposeExceptionallyStage")
               .onEnter(Operand.ARGUMENT, TaskHooks::handling),
           at(
-                  List.of(STREAM + "ReferencePipeline", STREAM + "IntPipeline"),
+                  List.of(
+                      STREAM + "ReferencePipeline",
+                      STREAM + "IntPipeline",
+                      STREAM + "LongPipeline",
+                      STREAM + "DoublePipeline"),
                   "forEach",
                   "forEachOrdered")
               .onEnter(Operand.ARGUMENT, TaskHooks::streaming),
@@ -303,6 +310,7 @@ record HookPoint(
               LibraryCaches.points(),
               GatePoints.all(),
               BufferPoints.filling(),
+              ZipComments.points(),
               EFFECTS,
               BufferPoints.failing())
           .flatMap(List::stream)

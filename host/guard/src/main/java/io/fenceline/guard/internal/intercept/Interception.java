@@ -44,6 +44,7 @@ public final class Interception implements ClassFileTransformer {
   /** Those that a JVM may lack: a module's, a library's, and JDK 17's virtual threads. */
   private static final List<String> OPTIONAL =
       List.of(
+          "sun/net/httpserver/",
           HookPoint.HTTP,
           "jdk/nio/zipfs/",
           "sun/nio/ch/sctp/",

@@ -69,6 +69,8 @@ final class Rewriter {
           "java/util/function/Consumer",
           "java/util/function/BiConsumer",
           "java/util/function/IntConsumer",
+          "java/util/function/LongConsumer",
+          "java/util/function/DoubleConsumer",
           "java/nio/channels/WritableByteChannel",
           "java/util/concurrent/ForkJoinTask",
           "sun/net/www/http/PosterOutputStream",

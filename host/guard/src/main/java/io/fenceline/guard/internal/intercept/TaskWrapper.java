@@ -17,8 +17,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,9 @@ final class TaskWrapper {
           BiFunction.class,
           Consumer.class,
           BiConsumer.class,
-          IntConsumer.class);
+          IntConsumer.class,
+          LongConsumer.class,
+          DoubleConsumer.class);
 
   private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff;
   private final Runnable atEnd;
@@ -156,6 +160,10 @@ final class TaskWrapper {
       return (Consumer<Object>) a -> carried.run(() -> ((Consumer<Object>) task).accept(a));
     } else if (task instanceof IntConsumer consumer) {
       return (IntConsumer) a -> carried.run(() -> consumer.accept(a));
+    } else if (task instanceof LongConsumer consumer) {
+      return (LongConsumer) a -> carried.run(() -> consumer.accept(a));
+    } else if (task instanceof DoubleConsumer consumer) {
+      return (DoubleConsumer) a -> carried.run(() -> consumer.accept(a));
     }
     return around(task, own -> (a, b) -> carried.get(() -> own.call(a, b)));
   }

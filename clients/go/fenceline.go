@@ -9,7 +9,9 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 var (
@@ -19,20 +21,32 @@ var (
 	ErrLeaseExpired = errors.New("fenceline: lease expired")
 	// ErrHeld means that a grant is on hold. It is a kind of ErrLeaseExpired, but other work can go on.
 	ErrHeld = fmt.Errorf("%w: on hold", ErrLeaseExpired)
+
+	errSilent = fmt.Errorf("%w: the sidecar is silent", ErrLeaseExpired)
 )
 
-const ticketLength = 36
+const (
+	ticketLength = 36
+	// A sidecar has 1,024 sessions for all its workers.
+	maxSessions = 16
+	idleTime    = 5 * time.Second
+)
 
-// Sidecar is a sidecar's local API. Goroutines may share one.
+// Sidecar is a sidecar's local API. Goroutines may share one, and 16 of them write at a time.
 type Sidecar struct {
 	port  int
+	turns chan struct{}
 	mutex sync.Mutex
 	idle  []*session
+	// It is set while a timer is to close the idle sessions.
+	isTidying bool
+	// How many calls have found the sidecar silent.
+	silences atomic.Int64
 }
 
 // New returns the sidecar with that --api-port. It connects when it is first used.
 func New(port int) *Sidecar {
-	return &Sidecar{port: port}
+	return &Sidecar{port: port, turns: make(chan struct{}, maxSessions)}
 }
 
 // Write writes data to a regular file while all of the tickets are current. A call that is refused
@@ -42,8 +56,21 @@ func (s *Sidecar) Write(ctx context.Context, file *os.File, data []byte, tickets
 	if err := check(file, tickets); err != nil {
 		return 0, err
 	}
+	silences := s.silences.Load()
+	select {
+	case s.turns <- struct{}{}:
+		defer func() { <-s.turns }()
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	if s.silences.Load() != silences {
+		return 0, errSilent
+	}
 	own, err := s.begin(ctx, tickets)
 	if err != nil {
+		if err == errSilent {
+			s.silences.Add(1)
+		}
 		return 0, err
 	}
 	defer s.giveBack(own)
@@ -93,7 +120,7 @@ func (s *Sidecar) begin(ctx context.Context, tickets []string) (own *session, er
 			return own, nil
 		}
 		s.giveBack(own)
-		if !own.isBroken {
+		if !own.isBroken || err == errSilent {
 			break
 		}
 	}
@@ -119,4 +146,18 @@ func (s *Sidecar) giveBack(own *session) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idle = append(s.idle, own)
+	if len(s.idle) > 1 && !s.isTidying {
+		s.isTidying = true
+		time.AfterFunc(idleTime, s.tidy)
+	}
+}
+
+// tidy gives up all idle sessions but the last, which other workers may need.
+func (s *Sidecar) tidy() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; len(s.idle) > 1; s.idle = s.idle[1:] {
+		s.idle[0].close()
+	}
+	s.isTidying = false
 }

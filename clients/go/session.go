@@ -89,7 +89,7 @@ func post(ctx context.Context, url string, body any) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		return fmt.Errorf("%w: %v", ErrLeaseExpired, err)
+		return lost(err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusNoContent {
@@ -102,6 +102,13 @@ func post(ctx context.Context, url string, body any) error {
 	return fmt.Errorf("fenceline: the sidecar gave no session: %s", problem)
 }
 
+func lost(err error) error {
+	if os.IsTimeout(err) {
+		return errSilent
+	}
+	return fmt.Errorf("%w: the sidecar is gone: %v", ErrLeaseExpired, err)
+}
+
 func (s *session) begin(ctx context.Context, tickets []string) error {
 	answer, err := s.ask(ctx, strings.Join(tickets, ",")+"\n")
 	if err == nil && answer == "ok" {
@@ -112,7 +119,7 @@ func (s *session) begin(ctx context.Context, tickets []string) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		return fmt.Errorf("%w: the sidecar is gone or silent: %v", ErrLeaseExpired, err)
+		return lost(err)
 	}
 	switch kind, detail, _ := strings.Cut(answer, " "); kind {
 	case "ok":

@@ -1,6 +1,7 @@
 """Files that the sidecar writes."""
 
 import base64
+import os
 import threading
 import time
 import weakref
@@ -29,7 +30,7 @@ def _remind(api: Api, path: str, ended: threading.Event, marker: "weakref.ref[Ma
 class FileExport:
     """A file that appears when its `with` block ends, without the records revoked by then.
 
-    After an exception nothing is kept. One thread writes to it.
+    After an exception nothing is kept. Threads may share it, and forked children may not.
     """
 
     left_out: int
@@ -37,6 +38,8 @@ class FileExport:
 
     def __init__(self, api: Api, name: str) -> None:
         self._api = api
+        self._pid = os.getpid()
+        self._lock = threading.RLock()
         self._marker = Marker()
         try:
             made = api.call("POST", "/v1/files", {"name": name, **self._marker.fields})
@@ -53,9 +56,13 @@ class FileExport:
         threading.Thread(target=_remind, args=reminding, daemon=True).start()
 
     def write(self, data: bytes, tickets: Iterable[str]) -> None:
-        """Adds a record. One of over 512 KiB counts once for each piece of that size."""
-        own = listed(tickets)
-        whole = memoryview(data).cast("B")
+        """Adds a record."""
+        self._require_own()
+        own, whole = listed(tickets), memoryview(data).cast("B")
+        with self._lock:
+            self._add(whole, own)
+
+    def _add(self, whole: memoryview, own: list[str]) -> None:
         self._require_intact()
         # If this call is cut short, the file may hold half a record.
         self._intact = False
@@ -64,7 +71,7 @@ class FileExport:
             size = len(text) + _OVERHEAD_BYTES * (len(own) + 2)
             if self._bytes + size > MAX_REQUEST_BYTES:
                 self._send()
-            self._records.append({"tickets": own, "data": text})
+            self._records.append({"tickets": own, "data": text, "continues": start > 0})
             self._bytes += size
         if time.monotonic() - self._sent > _BUFFER_SECONDS:
             self._send()
@@ -79,10 +86,16 @@ class FileExport:
         failure: BaseException | None,
         traceback: TracebackType | None,
     ) -> None:
+        if failure is not None and os.getpid() != self._pid:
+            # A child that exits must not discard its parent's file.
+            return
+        self._require_own()
         try:
             if failure is None:
-                self._require_intact()
-                self._send()
+                with self._lock:
+                    self._require_intact()
+                    self._ended.set()
+                    self._send()
                 finish = self._path + "/finish"
                 self.left_out = self._api.call("POST", finish, lost=Error)["left_out"]
         finally:
@@ -91,7 +104,13 @@ class FileExport:
             with suppress(Error):
                 self._api.call("DELETE", self._path)
 
+    def _require_own(self) -> None:
+        if os.getpid() != self._pid:
+            raise Error("only the process that opened an export can use it; send it the records")
+
     def _require_intact(self) -> None:
+        if self._ended.is_set():
+            raise Error("this export has ended")
         if not self._intact:
             raise Error("an earlier write to this export failed; start it again")
 

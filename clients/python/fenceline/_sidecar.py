@@ -84,10 +84,12 @@ class Sidecar:
             rest = whole[start:start + _BYTES_A_PERMIT]
             marker = Marker(tie=True)
             with marker.file:
-                permit = self._permit(own, marker, start)
-                while rest:
-                    rest = rest[os.write(descriptor, rest):]
-                marker.disarm()
+                try:
+                    permit = self._permit(own, marker, start)
+                    while rest:
+                        rest = rest[os.write(descriptor, rest):]
+                finally:
+                    marker.disarm()
             self._api.give_back(permit)
 
     def _permit(self, tickets: list[str], marker: Marker, written: int) -> str:

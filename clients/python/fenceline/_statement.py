@@ -4,8 +4,10 @@ The server reports the tickets of the rows that a statement meets. The sidecar h
 run again, with the revoked ones hidden, until it meets none. Nothing here reads its text.
 """
 
+import copy
 import importlib
 import itertools
+import logging
 import os
 import re
 import sys
@@ -67,6 +69,7 @@ class Statement:
         self.count = 0
         self.origins: list[str] = []
         self._failure: psycopg.Error | None = None
+        self._notices: list[psycopg.errors.Diagnostic] = []
         self._step: dict[str, Any] = {}
 
     def run(self, work: list[str] | None, omit_held: bool = False) -> list[str]:
@@ -89,6 +92,11 @@ class Statement:
             assert self._failure is not None
             raise_if_unchecked(self._failure)
             raise self._failure
+        for notice, handler in itertools.product(self._notices, self._connection._notice_handlers):
+            try:
+                handler(notice)
+            except Exception:
+                logging.getLogger("fenceline").exception("a notice handler failed")
         return list(self._step["written"])
 
     def held(self) -> int:
@@ -122,8 +130,13 @@ class Statement:
         def note(notice: psycopg.errors.Diagnostic) -> None:
             if notice.sqlstate == _REPORT:
                 reports.append(notice.message_primary or "")
+            elif self._step["action"] == "run":
+                self._notices.append(copy.copy(notice))
 
-        self._connection.add_notice_handler(note)
+        # A notice can quote a revoked row, so the program gets only those of the run that stands.
+        if self._step["action"] == "run":
+            self._notices = []
+        handlers, self._connection._notice_handlers = self._connection._notice_handlers, [note]
         try:
             for command in self._step["commands"]:
                 sql = command["sql"].replace("?", "%s")
@@ -143,7 +156,7 @@ class Statement:
             self._failure = failure
             reply["failure"] = failure.sqlstate
         finally:
-            self._connection.remove_notice_handler(note)
+            self._connection._notice_handlers = handlers
             # The rest of a result that was never checked, as of a COPY, must not be read.
             if self._connection.info.transaction_status == TransactionStatus.ACTIVE:
                 self._connection.close()

@@ -1,6 +1,7 @@
 """The package's calls against a running sidecar and database, which PythonIT provides."""
 
 import array
+import fcntl
 import gzip
 import os
 import re
@@ -13,6 +14,7 @@ import psycopg
 
 import fenceline
 from fenceline import http
+from fenceline._api import Marker
 
 LIVE = [os.environ["LIVE"]]
 DEAD = [os.environ["DEAD"]]
@@ -71,6 +73,41 @@ class Files(unittest.TestCase):
         self.assertEqual((EXPORTS / "mixed").read_bytes(), b"x" * 10_000 + large)
         self.assertEqual(export.left_out, 20_000)
         self.assertRaises(FileExistsError, sidecar.export, "mixed")
+
+    def test_a_large_revoked_record_counts_once(self) -> None:
+        with sidecar.export("counted") as export:
+            export.write(bytes(5_000_000), DEAD)
+            export.write(b"live", LIVE)
+        self.assertEqual((export.left_out, (EXPORTS / "counted").read_bytes()), (1, b"live"))
+
+    def test_an_export_refuses_a_forked_child_and_a_late_write(self) -> None:
+        with sidecar.export("forked") as export:
+            export.write(b"parent", LIVE)
+            if not (child := os.fork()):
+                try:
+                    with export:
+                        export.write(b"child", LIVE)
+                except fenceline.Error:
+                    os._exit(0)
+                os._exit(1)
+            self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertRaisesRegex(fenceline.Error, "ended", export.write, b"late", LIVE)
+        self.assertEqual((EXPORTS / "forked").read_bytes(), b"parent")
+
+    def test_a_write_that_is_cut_short_leaves_a_childs_marker_disarmed(self) -> None:
+        inherited: list[int] = []
+        arm = Marker.arm
+
+        def arm_fork_and_time_out(marker: Marker) -> None:
+            arm(marker)
+            inherited.append(os.dup(marker.file.fileno()))
+            raise TimeoutError
+
+        with (EXPORTS / "cut").open("wb") as file:
+            with mock.patch.object(Marker, "arm", arm_fork_and_time_out):
+                self.assertRaises(TimeoutError, sidecar.write, file, b"x", LIVE)
+        with open(inherited[0], "rb") as copy:
+            self.assertFalse(fcntl.fcntl(copy, fcntl.F_GETFL) & os.O_ASYNC)
 
     def test_an_export_that_fails_is_not_kept(self) -> None:
         with self.assertRaises(KeyError), sidecar.export("failed") as export:

@@ -370,6 +370,25 @@ class Tables(unittest.TestCase):
             self.database.write("DELETE FROM labs; COMMIT")
         self.assert_reads_alike(ALL)
 
+    def test_a_write_that_breaks_a_constraint_says_so(self) -> None:
+        with self.database.transaction(LIVE):
+            with self.assertRaises(psycopg.errors.UniqueViolation):
+                self.database.write(INSERT, [2, "again", 1, LIVE])
+            with self.assertRaises(psycopg.errors.NotNullViolation):
+                self.database.write(INSERT, [None, "no key", 1, LIVE])
+            self.database.write(INSERT, [-1, "new", 1, LIVE])
+        self.assertEqual(self.database.select("SELECT id FROM labs WHERE id < 1"), [{"id": -1}])
+
+    def test_no_notice_tells_of_a_revoked_row(self) -> None:
+        admin.execute(
+            "CREATE OR REPLACE FUNCTION public.told(int) RETURNS int LANGUAGE plpgsql IMMUTABLE"
+            " AS $$BEGIN RAISE WARNING 'row %', $1; RETURN $1; END$$"
+        )
+        heard: list[str | None] = []
+        self.connection.add_notice_handler(lambda notice: heard.append(notice.message_primary))
+        self.database.select("SELECT told(id) FROM labs WHERE id BETWEEN 4 AND 6 ORDER BY id")
+        self.assertEqual(heard, ["row 4", "row 6"])
+
     def test_an_error_quotes_no_value(self) -> None:
         with self.assertRaises(psycopg.errors.InvalidTextRepresentation) as caught:
             self.database.select("SELECT code::bool FROM labs")

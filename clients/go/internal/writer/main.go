@@ -1,7 +1,8 @@
 // Writer is the worker of SessionsIT, and measures guarded writes.
 //
 // It takes the sidecar's port and a file. Each line of its input has a count and some tickets, under
-// which it appends so many records of 1 kB, each under the next ticket in turn.
+// which it appends so many records of 1 kB, each under the next ticket in turn. With a negative count,
+// each record has a goroutine of its own.
 package main
 
 import (
@@ -32,7 +33,22 @@ func main() {
 		words := strings.Fields(lines.Text())
 		count, _ := strconv.Atoi(words[0])
 		tickets, start, done := words[1:], time.Now(), 0
-		for err = nil; err == nil && done < count; {
+		err = nil
+		outcomes := make(chan error)
+		for i := 0; i < -count; i++ {
+			go func(ticket string) {
+				_, failure := sidecar.Write(context.Background(), file, record, ticket)
+				outcomes <- failure
+			}(tickets[i%len(tickets)])
+		}
+		for i := 0; i < -count; i++ {
+			if failure := <-outcomes; failure != nil {
+				err = failure
+			} else {
+				done++
+			}
+		}
+		for err == nil && done < count {
 			if _, err = sidecar.Write(context.Background(), file, record, tickets[done%len(tickets)]); err == nil {
 				done++
 			}

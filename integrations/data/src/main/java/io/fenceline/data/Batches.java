@@ -10,8 +10,11 @@ import java.util.function.Function;
 
 /** Acts on a batch of items so that one revoked item does not fail the others. */
 public final class Batches {
-  /** The most items in one attempt, which keeps its permit within the guard's limit. */
+  /** The most items in one attempt. */
   public static final int MAX_ITEMS = 500;
+
+  /** Keeps an attempt's permit well within the guard's limit, unless one item alone has more. */
+  private static final int MAX_TICKETS = 2_000;
 
   private Batches() {}
 
@@ -31,12 +34,25 @@ public final class Batches {
   public static <T, X extends Exception> BitSet skippingRevoked(
       Guard guard, List<Ticketed<T>> items, Attempt<T, X> attempt) throws Refused, X {
     BitSet skipped = new BitSet();
-    for (int from = 0; from < items.size(); from += MAX_ITEMS) {
+    for (int from = 0; from < items.size(); ) {
       int first = from;
-      List<Ticketed<T>> part = items.subList(from, Math.min(items.size(), from + MAX_ITEMS));
-      attemptPart(guard, part, attempt).stream().forEach(index -> skipped.set(first + index));
+      from = endOfPart(items, from);
+      attemptPart(guard, items.subList(first, from), attempt).stream()
+          .forEach(index -> skipped.set(first + index));
     }
     return skipped;
+  }
+
+  private static int endOfPart(List<? extends Ticketed<?>> items, int from) {
+    int last = Math.min(items.size(), from + MAX_ITEMS);
+    int tickets = 0;
+    for (int end = from; end < last; end++) {
+      tickets += items.get(end).tickets().size();
+      if (tickets > MAX_TICKETS && end > from) {
+        return end;
+      }
+    }
+    return last;
   }
 
   /**

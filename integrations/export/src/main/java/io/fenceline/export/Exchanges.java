@@ -76,8 +76,12 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
             LOG.debug("the server stopped, which closes its connections", stopped);
           }
         };
-    unanswered.add(
-        () -> start(request, valid ? handler : Exchanges::rejectMalformed, keepAlive, answering));
+    unanswered.add(() ->
+        start(
+            request,
+            valid ? handlerFor(request.headers()) : invalid("the request is not valid HTTP"),
+            keepAlive,
+            answering));
     if (unanswered.size() == 1) {
       unanswered.element().run();
     }
@@ -131,25 +135,26 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
   }
 
-  private static void handle(Request request, HttpExport response, ExportServer.Handler handler)
-      throws Exception {
-    String resumeAfter = request.headers().get(Resumption.HEADER);
-    String leaveOut = request.headers().get(HttpExport.LEAVE_OUT);
+  /** A request that is refused here must not reach a relay, whose answer nobody would read. */
+  private ExportServer.Handler handlerFor(Headers headers) {
+    String resumeAfter = headers.get(Resumption.HEADER);
+    String leaveOut = headers.get(HttpExport.LEAVE_OUT);
     if (leaveOut != null && !leaveOut.equalsIgnoreCase("held")) {
-      response.fail(400, "invalid", HttpExport.LEAVE_OUT + " can only be 'held'");
+      return invalid(HttpExport.LEAVE_OUT + " can only be 'held'");
     } else if (leaveOut != null && resumeAfter != null) {
-      throw new Resumption.Impossible(
-          "the earlier part may lack records whose hold has been lifted since; start again");
-    } else if (resumeAfter == null || Resumption.isValid(resumeAfter)) {
-      handler.handle(request, response);
-    } else {
-      response.fail(400, "invalid", Resumption.HEADER + " must be a record's SHA-256, in hex");
+      return (request, response) -> {
+        throw new Resumption.Impossible(
+            "the earlier part may lack records whose hold has been lifted since; start again");
+      };
     }
+    return resumeAfter == null || Resumption.isValid(resumeAfter)
+        ? handler
+        : invalid(Resumption.HEADER + " must be a record's SHA-256, in hex");
   }
 
   private void answer(Request request, HttpExport response, ExportServer.Handler chosen) {
     try {
-      handle(request, response, chosen);
+      chosen.handle(request, response);
       response.finish();
     } catch (Resumption.Impossible impossible) {
       response.fail(409, "cannot-resume", String.valueOf(impossible.getMessage()));
@@ -181,7 +186,7 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     LOG.debug("a response failed, or its reader left", failure);
   }
 
-  private static void rejectMalformed(Request request, HttpExport response) {
-    response.fail(400, "invalid", "the request is not valid HTTP");
+  private static ExportServer.Handler invalid(String why) {
+    return (request, response) -> response.fail(400, "invalid", why);
   }
 }

@@ -67,6 +67,21 @@ public final class FileExport extends Export implements AutoCloseable {
     return this;
   }
 
+  /**
+   * Adds a further piece to the last record, under the same tickets. It is left out with that
+   * record, and is not counted again.
+   */
+  public void extend(Ticketed<byte[]> piece) throws Refused, IOException {
+    if (leavesOutHeld) {
+      throw new IllegalArgumentException(
+          "a file that leaves out held records takes only whole ones");
+    }
+    startsStream = false;
+    var unused =
+        Batches.<byte[], IOException>skippingRevoked(
+            guard, List.of(piece), one -> writeChunk(piece.tickets(), joined(one)));
+  }
+
   /** Throws, with the cause, if no export can be made in this directory. */
   public static void checkDirectory(Path directory) throws IOException {
     UnnamedFile.in(directory).close();

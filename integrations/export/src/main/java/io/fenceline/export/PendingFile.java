@@ -1,6 +1,7 @@
 package io.fenceline.export;
 
 import io.fenceline.guard.spi.Integration;
+import io.fenceline.guard.spi.Syncs;
 import io.fenceline.guard.spi.UnnamedFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -23,6 +24,7 @@ final class PendingFile implements AutoCloseable {
   private final Path target;
   private final UnnamedFile unnamed;
   private final RandomAccessFile file;
+  private final Syncs syncs = new Syncs();
 
   PendingFile(Path target) throws IOException {
     this.target = target;
@@ -64,7 +66,7 @@ final class PendingFile implements AutoCloseable {
   }
 
   void sync() throws IOException {
-    file.getFD().sync();
+    syncs.run(file.getFD()::sync);
   }
 
   /** Gives it its name, in one system call. */

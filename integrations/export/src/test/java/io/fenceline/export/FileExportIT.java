@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,20 @@ class FileExportIT {
   @AfterAll
   static void stop() throws Exception {
     cluster.close();
+  }
+
+  @Test
+  void rowsOfManyTicketsEachAreWrittenInOneCall() throws Exception {
+    List<Ticket> tickets = cluster.grantMany("cohorts", 20_000);
+    Path path = directory.resolve("cohorts");
+    try (var export = new FileExport(guard, path)) {
+      export.writeAll(
+          IntStream.range(0, 500)
+              .mapToObj(row -> Ticketed.of(tickets.subList(40 * row, 40 * row + 40), new byte[1]))
+              .toList());
+      export.finish();
+    }
+    assertThat(path).hasSize(500);
   }
 
   @Test

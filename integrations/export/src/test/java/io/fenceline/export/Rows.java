@@ -3,34 +3,21 @@ package io.fenceline.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.base.Ticket;
-import io.fenceline.client.Grant;
 import io.fenceline.data.Ticketed;
 import io.fenceline.testkit.TestCluster;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** One line of text for each of many patients, who are named p0, p1 and so on. */
 final class Rows {
-  private static final int BATCH = 10_000;
-
   private Rows() {}
 
   static List<Ticketed<byte[]>> grant(TestCluster cluster, String scope, int patients, int bytes)
       throws Exception {
-    var grants =
-        IntStream.range(0, patients)
-            .mapToObj(i -> Grant.of("p" + i, TestCluster.APP, scope))
-            .toList();
-    List<String> tickets = new ArrayList<>();
-    for (int from = 0; from < patients; from += BATCH) {
-      var batch = grants.subList(from, Math.min(patients, from + BATCH));
-      tickets.addAll(cluster.client().grantBatch(batch, true).get().tickets());
-    }
+    List<Ticket> tickets = cluster.grantMany(scope, patients);
     return IntStream.range(0, patients)
-        .mapToObj(i ->
-            Ticketed.of(
-                Ticket.parse(tickets.get(i)), (i + " " + "x".repeat(bytes) + "\n").getBytes(UTF_8)))
+        .mapToObj(
+            i -> Ticketed.of(tickets.get(i), (i + " " + "x".repeat(bytes) + "\n").getBytes(UTF_8)))
         .toList();
   }
 

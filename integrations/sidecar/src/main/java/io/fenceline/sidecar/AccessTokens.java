@@ -5,17 +5,20 @@ import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.jwk.source.JWKSourceBuilder;
+import com.nimbusds.jose.jwk.source.RateLimitReachedException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
 import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
+import com.nimbusds.jose.util.Resource;
 import com.nimbusds.jose.util.ResourceRetriever;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
+import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import java.io.IOException;
 import java.net.URI;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class AccessTokens {
   private static final String CLAIM = "fenceline_tickets";
   private static final int FETCH_MILLIS = 10_000;
+  private static final int FETCH_PAUSE_MILLIS = 1_000;
   private static final int MAX_KEY_SET_BYTES = 1 << 20;
   private static final int MAX_KNOWN = 10_000;
 
@@ -47,10 +51,13 @@ final class AccessTokens {
     }
   }
 
+  private final Guard guard;
   private final DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
   private final Map<String, Verified> known = new ConcurrentHashMap<>();
+  private volatile boolean issuerAnswers;
 
-  AccessTokens(URI keys, String issuer, String audience) throws IOException {
+  AccessTokens(Guard guard, URI keys, String issuer, String audience) throws IOException {
+    this.guard = guard;
     boolean isLocal =
         "http".equals(keys.getScheme())
             && Set.of("localhost", "127.0.0.1").contains(String.valueOf(keys.getHost()));
@@ -62,11 +69,19 @@ final class AccessTokens {
     ResourceRetriever exempt =
         url -> {
           try (Permit.Scope _ = Gate.exempt()) {
-            return web.retrieveResource(url);
+            Resource fetched = web.retrieveResource(url);
+            issuerAnswers = true;
+            return fetched;
+          } catch (IOException e) {
+            issuerAnswers = false;
+            throw e;
           }
         };
     var source =
-        JWKSourceBuilder.<SecurityContext>create(keys.toURL(), exempt).outageTolerant(true).build();
+        JWKSourceBuilder.<SecurityContext>create(keys.toURL(), exempt)
+            .outageTolerant(true)
+            .rateLimited(FETCH_PAUSE_MILLIS)
+            .build();
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(JWSAlgorithm.Family.SIGNATURE, source));
     processor.setJWSTypeVerifier(
@@ -90,6 +105,14 @@ final class AccessTokens {
   List<Ticket> verify(String token) throws Invalid, IOException {
     try {
       JWTClaimsSet claims = processor.process(token, null);
+      Instant expiry = claims.getExpirationTime().toInstant();
+      // The verifier allows a minute for the clocks' difference.
+      if (!Instant.now().isBefore(expiry)) {
+        throw new BadJOSEException("it has expired");
+      } else if (claims.getClaim("cnf") != null) {
+        throw new BadJOSEException(
+            "it is bound to a key of its sender's, and the gateway takes only bearer tokens");
+      }
       Map<String, Object> byScope = claims.getJSONObjectClaim(CLAIM);
       List<Ticket> tickets =
           byScope == null
@@ -98,13 +121,21 @@ final class AccessTokens {
                   .map(text -> Ticket.parse(String.valueOf(text)))
                   .distinct()
                   .toList();
-      Instant expiry = claims.getExpirationTime().toInstant();
+      if (tickets.stream().anyMatch(guard::isForeign)) {
+        throw new BadJOSEException("its tickets are another cluster's, or from before a restore");
+      }
       Instant soon = Instant.now().plus(REMEMBERED);
       if (known.size() >= MAX_KNOWN) {
         known.clear();
       }
       known.put(token, new Verified(tickets, expiry.isBefore(soon) ? expiry : soon));
       return tickets;
+    } catch (RateLimitReachedException e) {
+      // The keys have just been asked for.
+      if (issuerAnswers) {
+        throw new Invalid(new BadJOSEException("the issuer has no such key", e));
+      }
+      throw new IOException("the last request for them failed", e);
     } catch (KeySourceException e) {
       throw new IOException(e.getMessage(), e);
     } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {

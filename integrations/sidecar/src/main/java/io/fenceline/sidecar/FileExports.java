@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -78,13 +79,24 @@ final class FileExports {
     return open.find(id)::held;
   }
 
-  /** A failure discards the file, as the caller cannot tell which of the records it holds. */
-  void write(String id, List<Ticketed<byte[]>> records) throws Refused, IOException {
+  /**
+   * A failure discards the file, as the caller cannot tell which of the records it holds.
+   *
+   * @param continuing the indexes of those that are further pieces of the record before
+   */
+  void write(String id, List<Ticketed<byte[]>> records, BitSet continuing)
+      throws Refused, IOException {
     FileExport file = open.find(id);
     try {
       synchronized (file) {
         long before = file.ticketsKept();
-        file.writeAll(records);
+        int from = 0;
+        for (int piece : continuing.stream().toArray()) {
+          file.writeAll(records.subList(from, piece));
+          file.extend(records.get(piece));
+          from = piece + 1;
+        }
+        file.writeAll(records.subList(from, records.size()));
         if (file.ticketsKept() > before
             && open.values().mapToLong(FileExport::ticketsKept).sum() > maxTickets) {
           throw new IllegalArgumentException(

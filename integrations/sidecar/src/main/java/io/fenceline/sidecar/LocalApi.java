@@ -18,6 +18,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -194,12 +195,14 @@ final class LocalApi implements ExportServer.Handler, AutoCloseable {
         throw new IllegalArgumentException("'records' must be an array");
       }
       List<Ticketed<byte[]>> records = new ArrayList<>();
+      BitSet continuing = new BitSet();
       for (JsonNode record : given) {
+        continuing.set(records.size(), record.path("continues").asBoolean());
         records.add(
             Ticketed.of(
                 Json.tickets(record), Base64.getDecoder().decode(Json.text(record, "data"))));
       }
-      files.write(id, records);
+      files.write(id, records, continuing);
       response.status(204);
     }
   }

@@ -249,7 +249,7 @@ public final class SidecarCommand implements Callable<Integer> {
             : new Gateway(
                 guard,
                 plain,
-                new AccessTokens(issuer.keys, issuer.name, issuer.audience),
+                new AccessTokens(guard, issuer.keys, issuer.name, issuer.audience),
                 issuer.openPaths);
     Tls tls = proxy.tls;
     if (tls == null) {

@@ -15,6 +15,7 @@ import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.fenceline.base.Ticket;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.testkit.TestCluster;
@@ -128,12 +129,40 @@ class GatewayIT {
             signed(claims("bob").audience("other"), key),
             signed(claims("bob").claim("exp", 1), key),
             signed(claims("bob").claim("exp", null), key),
+            signed(claims("bob").claim("exp", Instant.now().getEpochSecond()), key),
+            signed(claims("bob").claim("cnf", Map.of("jkt", "a key's hash")), key),
             signed(claims("bob").claim("fenceline_tickets", Map.of("labs", "none")), key))) {
       assertThat(send("GET", "/closed", token)).startsWith("401");
     }
     assertThat(send("GET", "/closed", signed(claims("bob").claim("fenceline_tickets", null), key)))
         .startsWith("403");
     assertThat(ASKED).doesNotContain("/closed");
+  }
+
+  @Test
+  void aTokenOfAnotherClusterOrOfARetiredKeyIsToBeReplaced() throws Exception {
+    var foreign = Map.of("labs", new Ticket(1, 0, 0, 0).toString());
+    assertThat(send("GET", "/old", signed(claims("cy").claim("fenceline_tickets", foreign), key)))
+        .startsWith("401");
+    var retired =
+        new SignedJWT(
+            new JWSHeader.Builder(JWSAlgorithm.RS256).keyID("retired").build(),
+            claims("cy").build());
+    retired.sign(new RSASSASigner(key));
+    for (int repeat = 0; repeat < 10; repeat++) {
+      assertThat(send("GET", "/old", retired.serialize())).startsWith("401");
+    }
+  }
+
+  @Test
+  void aRequestThatIsRefusedForItsHeadersOccupiesNoThreadOfTheService() throws Exception {
+    String token = signed(claims("di"), key);
+    var resuming =
+        HttpRequest.newBuilder(request("GET", "/resumed", token), (_, _) -> true)
+            .header("fenceline-leave-out", "held")
+            .header("fenceline-resume-after", "0".repeat(64));
+    assertThat(HTTP.send(resuming.build(), BodyHandlers.ofString()).statusCode()).isEqualTo(409);
+    assertThat(ASKED).doesNotContain("/resumed");
   }
 
   @Test

@@ -89,6 +89,26 @@ class SessionsIT {
     assertThat(files.resolve("out")).hasSize(2_000);
   }
 
+  @Test
+  void aBurstOfGoroutinesIsServedAndWaitsForASilentSidecarOnlyOnce(@TempDir Path files)
+      throws Exception {
+    Ticket ticket = cluster.grant("burst", "labs");
+    try (Child worker = worker(files)) {
+      awaitAnswer(worker, ticket, "<nil>");
+      assertThat(worker.ask("-3000 " + ticket)).startsWith("3000 written");
+      sidecar.signal("STOP");
+      long start = System.nanoTime();
+      try {
+        assertThat(worker.ask("-100 " + ticket)).startsWith("0 written").endsWith("silent");
+      } finally {
+        sidecar.signal("CONT");
+      }
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isLessThan(Duration.ofSeconds(19));
+      awaitAnswer(worker, ticket, "<nil>");
+    }
+    assertThat(files.resolve("out")).hasSize(3_002_000);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aWorkerThatIsFrozenInAWriteIsKilledAndAnIdleOneIsNot(boolean sidecarToo, @TempDir Path files)

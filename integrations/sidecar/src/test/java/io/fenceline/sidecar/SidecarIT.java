@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -306,12 +307,12 @@ class SidecarIT {
             .toList();
     String first = files.create("first", null);
     String second = files.create("second", null);
-    files.write(first, rows.subList(0, 2));
+    files.write(first, rows.subList(0, 2), new BitSet());
 
-    assertThatThrownBy(() -> files.write(second, rows.subList(2, 4)))
+    assertThatThrownBy(() -> files.write(second, rows.subList(2, 4), new BitSet()))
         .hasMessageContaining("3 different tickets");
 
-    files.write(first, rows.subList(0, 3));
+    files.write(first, rows.subList(0, 3), new BitSet());
     assertThat(files.finish(first)).isZero();
     assertThat(directory.resolve("first")).hasContent("xxxxx");
   }

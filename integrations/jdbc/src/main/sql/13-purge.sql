@@ -24,7 +24,7 @@ END $$;
 CREATE OR REPLACE FUNCTION fenceline_guard.is_outdated(part regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_policy WHERE (polrelid, polname) = (part, 'fenceline')
-    AND strpos(polqual::text, ':funcid ' || 'fenceline_guard.is_vouched'::regproc::oid || ' ') = 0) AND NOT EXISTS (
+    AND strpos(polqual::text, ':funcid ' || to_regproc('fenceline_guard.is_vouched')::oid || ' ') = 0) AND NOT EXISTS (
     SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid WHERE (tgrelid, tgname) = (part, '~fenceline_insert') AND strpos(prosrc, '-- version 4') > 0) $$;
 
 -- An upgrade must delete nothing. Earlier versions could give a valid row another patient's ticket,

@@ -53,14 +53,15 @@ public final class AgentCommand extends BaseCommand {
   boolean drainOnStop;
 
   /**
-   * Lets a recovery use this host's table after a kill or a reboot. It is off because an agent
-   * otherwise needs no disk, and the shipped units turn it on. See
+   * Lets a recovery use this host's table after a reboot, which empties the usual host directory.
+   * An agent otherwise needs no disk. The shipped units set it. See
    * journal/bugs/killed-agent-saves-no-table.md.
    */
   @Option(
       names = "--evidence-dir",
       paramLabel = "DIR",
-      description = "Keep the table in this directory too, for 'fenceline recover apply'.")
+      description =
+          "Where to keep the table for 'fenceline recover apply'. Default: the host directory.")
   @Nullable Path evidence;
 
   @Option(
@@ -77,7 +78,8 @@ public final class AgentCommand extends BaseCommand {
     if (evidence != null && !(Files.isDirectory(evidence) && Files.isWritable(evidence))) {
       throw new IllegalArgumentException(evidence + " is no directory that this user can write");
     }
-    AgentOptions options = AgentConfig.read(file).options().withEvidence(evidence);
+    AgentOptions usual = AgentConfig.read(file).options();
+    AgentOptions options = evidence == null ? usual : usual.withEvidence(evidence);
     if (check) {
       print(Map.of("valid", true), () -> file + " is valid.");
       return Exit.DONE;

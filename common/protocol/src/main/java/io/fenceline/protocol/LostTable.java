@@ -22,8 +22,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A host's table from a log that has since been recovered, as a file. It may show revokes and holds
@@ -42,11 +44,19 @@ public final class LostTable {
   private final NodeState origin;
   private final int[] batch = new int[PART_CELLS];
   private long position;
+  private int grantCount;
+  private int appCount;
   private int[] ofGrants = {};
   private int[] ofApps = {};
   private boolean isCutShort;
 
-  private LostTable(NodeState origin) {
+  /** If this is set, cells are compared with it as they are read, and none is stored. */
+  private final @Nullable IntUnaryOperator rival;
+
+  private boolean exceedsRival;
+
+  private LostTable(NodeState origin, @Nullable IntUnaryOperator rival) {
+    this.rival = rival;
     this.origin = origin;
     position = origin.getPosition();
   }
@@ -109,22 +119,32 @@ public final class LostTable {
 
   /** Reads and checks all of a file. */
   public static LostTable read(Path file) throws IOException {
+    return scan(file, null);
+  }
+
+  /** Whether a file shows nothing that these cells lack. It needs no room for a table. */
+  public static boolean addsNothingTo(IntUnaryOperator values, Path file) throws IOException {
+    return !scan(file, values).exceedsRival;
+  }
+
+  private static LostTable scan(Path file, @Nullable IntUnaryOperator rival) throws IOException {
     try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       try {
         in.mark(HEADING.length);
         if (Arrays.equals(in.readNBytes(HEADING.length), HEADING)) {
-          return read(in);
+          return readFormat2(in, rival);
         }
         in.reset();
-        return readFormat1(new BufferedInputStream(new GZIPInputStream(in)));
+        return readFormat1(new BufferedInputStream(new GZIPInputStream(in)), rival);
       } catch (IOException | IllegalArgumentException e) {
         throw new IOException(file + " is damaged, or is no table that an agent has saved", e);
       }
     }
   }
 
-  private static LostTable read(DataInputStream in) throws IOException {
-    var table = new LostTable(NodeState.parseFrom(next(in)));
+  private static LostTable readFormat2(DataInputStream in, @Nullable IntUnaryOperator rival)
+      throws IOException {
+    var table = new LostTable(NodeState.parseFrom(next(in)), rival);
     for (var part = TablePart.parseFrom(next(in));
         !part.getLast();
         part = TablePart.parseFrom(next(in))) {
@@ -149,11 +169,12 @@ public final class LostTable {
     return bytes;
   }
 
-  private static LostTable readFormat1(InputStream in) throws IOException {
+  private static LostTable readFormat1(InputStream in, @Nullable IntUnaryOperator rival)
+      throws IOException {
     require(Arrays.equals(in.readNBytes(HEADING_OF_FORMAT_1.length), HEADING_OF_FORMAT_1));
     NodeState origin = NodeState.parseDelimitedFrom(in);
     require(origin != null);
-    var table = new LostTable(origin);
+    var table = new LostTable(origin, rival);
     for (TablePart part; (part = TablePart.parseDelimitedFrom(in)) != null; ) {
       table.add(part);
     }
@@ -174,10 +195,14 @@ public final class LostTable {
   }
 
   private void add(int grants, int apps, PackedCells packed) throws IOException {
-    ofGrants = grown(ofGrants, grants);
-    ofApps = grown(ofApps, apps);
+    grantCount = Math.max(grantCount, grants);
+    appCount = Math.max(appCount, apps);
+    if (rival == null) {
+      ofGrants = grown(ofGrants, grants);
+      ofApps = grown(ofApps, apps);
+    }
     for (RunReader run : RunReader.of(packed)) {
-      require(run.isWithin(-ofApps.length, ofGrants.length));
+      require(run.isWithin(-appCount, grantCount));
       for (int count = run.read(batch); count > 0; count = run.read(batch)) {
         for (int i = 0; i < count; i++) {
           raise(batch[i], run.epoch());
@@ -193,9 +218,13 @@ public final class LostTable {
   }
 
   private void raise(int cell, int value) throws IOException {
+    require(-appCount <= cell && cell < grantCount);
+    if (rival != null) {
+      exceedsRival |= !isWithin(value, cell, rival);
+      return;
+    }
     int[] cells = cell < 0 ? ofApps : ofGrants;
     int index = cell < 0 ? -1 - cell : cell;
-    require(index < cells.length);
     cells[index] = CellValues.later(cells[index], value);
   }
 
@@ -223,9 +252,30 @@ public final class LostTable {
                 earlier -> earlier.getCluster() == cluster && earlier.getPosition() >= position);
   }
 
-  /** Whether the other is of the same log, and goes no further. */
+  /**
+   * Whether the other is of the same log, and shows nothing more. Positions alone do not tell,
+   * since nodes that all come back on old disks use them again.
+   */
   public boolean includes(LostTable other) {
-    return cluster() == other.cluster() && position >= other.position;
+    return cluster() == other.cluster()
+        && position >= other.position
+        && other.isAllWithin(cell -> cell < 0 ? ofApp(-1 - cell) : ofGrant(cell));
+  }
+
+  /** Whether no cell is later here than among these, which are numbered as in a feed. */
+  private boolean isAllWithin(IntUnaryOperator values) {
+    return IntStream.range(-ofApps.length, ofGrants.length)
+        .allMatch(cell -> isWithin(cell < 0 ? ofApps[-1 - cell] : ofGrants[cell], cell, values));
+  }
+
+  private static boolean isWithin(int value, int cell, IntUnaryOperator values) {
+    int other = values.applyAsInt(cell);
+    return CellValues.later(value, other) == other;
+  }
+
+  /** How many recoveries its log had been through. */
+  public int generation() {
+    return origin.getTicketKey().getEarlierCount();
   }
 
   public long cluster() {

@@ -187,16 +187,22 @@ final class Incarnation implements Links.Listener, AutoCloseable {
 
   /** Begins an orderly stop, and returns whether it is over. */
   boolean stop(boolean drainFirst) {
-    if (!stopping && !stopped && core.status().nodesInTouch() == 0 && !core.status().serving()) {
-      RecoveredLog.saveInCase(resources.table.writer.table(), directory);
-    }
     stopping = true;
     if (drainFirst) {
       core.drain(false);
     }
     core.stop(() -> Standby.isWaitingIn(new HostDirectory(directory)));
     tick();
-    return stopped || core.hasStopped();
+    if (stopped || !core.hasStopped()) {
+      return stopped;
+    }
+    // Only now is it clear whether the log is away, since a lease outlasts its loss.
+    boolean isRelieved =
+        core.status().nodesInTouch() > 0 && Standby.isWaitingIn(new HostDirectory(directory));
+    if (!core.isKnownToHaveLeft() && !isRelieved) {
+      RecoveredLog.saveInCase(resources.table.writer.table(), directory);
+    }
+    return true;
   }
 
   void retireTable() {

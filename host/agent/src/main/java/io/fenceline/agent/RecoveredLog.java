@@ -1,5 +1,7 @@
 package io.fenceline.agent;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
@@ -11,7 +13,10 @@ import io.fenceline.protocol.RecoverySignature;
 import io.fenceline.protocol.pb.NodeState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
+import java.util.function.IntUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +27,9 @@ import org.slf4j.LoggerFactory;
  */
 final class RecoveredLog {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveredLog.class);
+
+  private static final String KEPT = "-kept-";
+  private static final Interner<Path> BEING_WRITTEN = Interners.newWeakInterner();
 
   private RecoveredLog() {}
 
@@ -64,8 +72,10 @@ final class RecoveredLog {
   /**
    * Any thread may call it. Returns the position that the file has, or 0 if there is nothing to
    * save.
+   *
+   * @param isOwn whether the file is known to have been written from this table
    */
-  static long write(Table table, Path file) throws IOException {
+  static long write(Table table, Path file, boolean isOwn) throws IOException {
     TicketTags tags = table.tags();
     long position = table.position();
     int grants = table.grants();
@@ -74,18 +84,54 @@ final class RecoveredLog {
       return 0;
     }
     int generation = tags.earlier().size();
+    IntUnaryOperator cells = cell -> evidence(table, cell, generation);
     try {
-      LostTable.write(
-          file, tags, position, grants, apps, cell -> evidence(table, cell, generation));
+      synchronized (BEING_WRITTEN.intern(file)) {
+        if (!isOwn && Files.exists(file) && !addsNothingTo(cells, file)) {
+          setAside(file);
+        }
+        LostTable.write(file, tags, position, grants, apps, cells);
+        dropOvertaken(file, cells);
+      }
     } catch (UncheckedIOException closed) {
       throw closed.getCause();
     }
     return position;
   }
 
+  /**
+   * A table that was fetched from nodes on old disks lacks revokes that only this file may show.
+   */
+  private static void setAside(Path file) throws IOException {
+    Path kept =
+        Files.move(file, file.resolveSibling(file.getFileName() + KEPT + UUID.randomUUID()));
+    LOG.warn(
+        "An earlier table may show more than the present one, and is kept as {}. If the log has gone back, give it to 'fenceline recover apply'",
+        kept);
+  }
+
+  private static void dropOvertaken(Path file, IntUnaryOperator cells) throws IOException {
+    try (var all =
+        Files.newDirectoryStream(file.resolveSibling("."), file.getFileName() + KEPT + "*")) {
+      for (Path kept : all) {
+        if (addsNothingTo(cells, kept)) {
+          Files.deleteIfExists(kept);
+        }
+      }
+    }
+  }
+
+  private static boolean addsNothingTo(IntUnaryOperator cells, Path file) {
+    try {
+      return LostTable.addsNothingTo(cells, file);
+    } catch (IOException perhapsOfALaterRelease) {
+      return false;
+    }
+  }
+
   private static void save(Table table, Path directory) throws IOException {
     Path file = fileOf(table, directory);
-    if (write(table, file) == 0) {
+    if (write(table, file, false) == 0) {
       return;
     }
     LOG.warn(

@@ -1,5 +1,6 @@
 package io.fenceline.agent;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.shm.Table;
@@ -8,6 +9,7 @@ import io.fenceline.protocol.pb.Feed;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -18,22 +20,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a {@link LostTable} on a disk up to date, so that a recovery has it even if the host dies
- * with the log. No agent reads it, so an old copy lets nothing out. It has a thread of its own, and
- * a slow or full disk costs only the copy.
+ * Keeps a {@link LostTable} up to date, so that a recovery has it even if the agent dies with the
+ * log. No agent takes a cell from it, so an old copy lets nothing out. It has a thread of its own,
+ * and a slow or full disk costs only the copy.
  */
 final class TableOnDisk implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(TableOnDisk.class);
   private static final long PAUSE_NANOS = 200_000_000;
-  private static final long PAUSE_AFTER_FAILURE_NANOS = 60_000_000_000L;
+  private static final long WARNING_SPACING_NANOS = 60_000_000_000L;
+  private static final Duration CLOSING_PATIENCE = Duration.ofMillis(200);
   private static final long MOST_WAITING_BYTES = 16 << 20;
   private static final long BYTES_BESIDE_A_FEED = 256;
 
   /** The feeds are folded into the table once they are longer than it, and than this. */
-  private static final long LEAST_BYTES_TO_FOLD = 64 << 20;
+  private static final long LEAST_BYTES_TO_FOLD = 1 << 20;
 
   private final Table table;
   private final Path directory;
+  private final Thread thread;
   private final Queue<Feed> waiting = new ConcurrentLinkedQueue<>();
   private final AtomicLong waitingBytes = new AtomicLong();
 
@@ -50,7 +54,8 @@ final class TableOnDisk implements AutoCloseable {
     this.table = table;
     this.directory = directory;
     reached = table.position();
-    Thread.ofPlatform().name("fenceline-evidence").daemon().start(this::run);
+    thread = Thread.ofPlatform().name("fenceline-evidence").daemon().unstarted(this::run);
+    thread.start();
   }
 
   /** Call after each message, with its feed, which may be empty. It never waits. */
@@ -69,18 +74,20 @@ final class TableOnDisk implements AutoCloseable {
   }
 
   private void run() {
+    long warnedNanos = System.nanoTime() - WARNING_SPACING_NANOS;
     while (!isClosed) {
+      long beganNanos = System.nanoTime();
       // An embedded agent shares its process with a write gate.
       try (Permit.Scope _ = Gate.exempt()) {
         save();
-        LockSupport.parkNanos(PAUSE_NANOS);
       } catch (IOException e) {
         savedThrough = 0;
-        if (!isClosed) {
+        if (!isClosed && beganNanos - warnedNanos >= WARNING_SPACING_NANOS) {
+          warnedNanos = beganNanos;
           LOG.warn("Cannot keep the table in {} for a recovery: {}", directory, e.toString());
-          LockSupport.parkNanos(PAUSE_AFTER_FAILURE_NANOS);
         }
       }
+      LockSupport.parkNanos(PAUSE_NANOS);
     }
   }
 
@@ -99,13 +106,18 @@ final class TableOnDisk implements AutoCloseable {
       LostTable.append(file, next);
     }
     if (savedThrough < wanted || (!next.isEmpty() && Files.size(file) > foldAtBytes)) {
-      savedThrough = RecoveredLog.write(table, file);
+      savedThrough = RecoveredLog.write(table, file, savedThrough > 0);
       foldAtBytes = savedThrough == 0 ? 0 : 2 * Files.size(file) + LEAST_BYTES_TO_FOLD;
     }
   }
 
+  /**
+   * Waits briefly for a write that is under way, since the caller may remove the directory next.
+   */
   @Override
   public void close() {
     isClosed = true;
+    LockSupport.unpark(thread);
+    Uninterruptibles.joinUninterruptibly(thread, CLOSING_PATIENCE);
   }
 }

@@ -2,12 +2,16 @@ package io.fenceline.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fenceline.harness.KnownBug;
+import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.LostTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The log is lost, and only the table of a host with no component shows its last revoke. */
@@ -24,7 +28,6 @@ class SavedTableIT extends OnLiveHost {
   }
 
   @Test
-  @KnownBug(name = "killed-agent-saves-no-table", failsWith = "a killed agent's table")
   void soDoesOneThatIsKilled() throws IOException {
     revokeAndLoseTheLog();
 
@@ -63,6 +66,70 @@ class SavedTableIT extends OnLiveHost {
     LostTable torn = LostTable.read(file);
     assertThat(torn.isCutShort()).isTrue();
     assertThat(new int[] {torn.ofGrant(REVOKED), torn.ofGrant(GRANTS)}).containsOnly(1);
+  }
+
+  @Test
+  void anAgentThatIsStoppedBeforeItsLeaseIsOutSavesItsTable() throws IOException {
+    try (Agent agent = restartWithEvidenceIn(null)) {
+      long position = log.revoke(REVOKED);
+      await().until(agent::status, status -> status.position() == position && status.serving());
+      host.setCutOff(true);
+    }
+
+    assertThat(LostTable.read(savedTable()).ofGrant(REVOKED)).isOne();
+  }
+
+  @Test
+  void aFailedWriteIsMadeUpForAtOnce() throws IOException {
+    try (Agent _ = restartWithEvidenceIn(host.directory)) {
+      awaitSaved(log.revoke(REVOKED));
+      Files.delete(savedTable());
+
+      awaitSaved(log.revoke(REVOKED));
+    }
+    assertThat(LostTable.read(savedTable()).ofGrant(REVOKED)).isEqualTo(2);
+  }
+
+  @Test
+  void aFileThatShowsMoreThanTheLogIsKeptUntilTheLogShowsAsMuch() throws IOException {
+    host.agent().halt();
+    TicketTags tags = new TicketTags(FakeLog.CLUSTER, 1, 2, 0, 0);
+    LostTable.write(savedTable(), tags, 1_000, GRANTS, 1, cell -> cell == REVOKED ? 1 : 0);
+
+    try (Agent _ = restartWithEvidenceIn(host.directory)) {
+      awaitSaved(log.revoke(REVOKED + 1));
+    }
+    assertThat(revokesInEachFile()).containsExactlyInAnyOrder(0, 1);
+
+    long position = log.revoke(REVOKED);
+    try (Agent _ = restartWithEvidenceIn(host.directory)) {
+      awaitSaved(position);
+      host.setCutOff(true);
+    }
+    assertThat(revokesInEachFile()).containsExactly(1);
+  }
+
+  private Agent restartWithEvidenceIn(@Nullable Path evidence) throws IOException {
+    host.agent().halt();
+    log.sendTicketKey();
+    return Agent.start(host.options().withEvidence(evidence));
+  }
+
+  private void awaitSaved(long position) {
+    await()
+        .atMost(Duration.ofSeconds(20))
+        .until(() ->
+            Files.exists(savedTable()) && LostTable.read(savedTable()).position() == position);
+  }
+
+  private List<Integer> revokesInEachFile() throws IOException {
+    List<Integer> counts = new ArrayList<>();
+    try (var files = Files.newDirectoryStream(host.directory, "lost-table-*")) {
+      for (Path file : files) {
+        counts.add(LostTable.read(file).ofGrant(REVOKED));
+      }
+    }
+    return counts;
   }
 
   private void revokeAndLoseTheLog() throws IOException {

@@ -112,6 +112,8 @@ final class FleetHostsCommand implements Callable<Integer> {
         .parallel()
         .mapToObj(number -> "host-" + plan.startEpochSeconds + "-" + number)
         .map(name -> AgentOptions.of(directory.resolve(name), logs, authority.issueHost(name)))
+        // Thousands of these hosts share one process, which cannot give each a thread and a file.
+        .map(host -> host.withEvidence(null))
         .map(host ->
             host.withThreads(threads).withFeeders(feeders.stream().map(Addresses::parse).toList()))
         .toList();

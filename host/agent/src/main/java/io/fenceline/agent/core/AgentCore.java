@@ -341,6 +341,11 @@ public final class AgentCore {
     return leaving instanceof Drain drain && drain.hasLeft();
   }
 
+  /** Whether the log is in touch, and has recorded that this agent has gone. */
+  public boolean isKnownToHaveLeft() {
+    return !isJoined() && status().nodesInTouch() > 0;
+  }
+
   public boolean hasStopped() {
     return leaving != null && leaving.isOver();
   }

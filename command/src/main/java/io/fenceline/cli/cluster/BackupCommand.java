@@ -59,7 +59,10 @@ public final class BackupCommand extends ClientCommand {
               + ". No running node has them, so the backup lacks them too. Keep your earlier backups.");
     }
     if (backup.archiveLoss() != null) {
-      note("The backup is written, but " + backup.archiveLoss() + ". Put a copy back.");
+      note(
+          "The backup is written, but "
+              + backup.archiveLoss()
+              + ". Put a copy back, or mount the earlier backup storage that has one and repeat 'backup --to'.");
     }
     boolean lacksArchive = !withoutArchive && !archived.isEmpty();
     if (lacksArchive && backup.archiveLoss() == null) {

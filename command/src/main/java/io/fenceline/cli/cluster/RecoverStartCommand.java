@@ -45,6 +45,7 @@ public final class RecoverStartCommand extends BaseCommand {
           "Your word that no node of the lost log runs, or will run again. Receipts rest on it.")
   boolean oldLogIsOff;
 
+  @Mixin final ArchiveOption archive = new ArchiveOption();
   @Mixin final DirectoryOption directory = new DirectoryOption();
 
   @Override
@@ -55,13 +56,14 @@ public final class RecoverStartCommand extends BaseCommand {
     Instant off = Instant.now();
     ClusterFiles files = directory.open();
     Recover recover = Recover.run(files, source, off);
-    List<String> hosts =
-        FleetCredentials.issueAgain(files, recover.restore().replaced(), recover.hosts());
+    FleetCredentials.Issued fleet =
+        FleetCredentials.issueAgain(files, recover.hosts(), recover.withdrawn());
+    files.finishRefounding();
     RecoveryState state = recover.state();
     Result result =
         new Result(
             recover.restore().nodes(),
-            hosts,
+            fleet.hosts(),
             state.getRecovered(),
             state.getKeptThrough(),
             Moment.instant(state.getStatement().getFromMicros()),
@@ -70,7 +72,16 @@ public final class RecoverStartCommand extends BaseCommand {
     if (recover.restore().lost() != null) {
       note("A damaged disk had lost " + recover.restore().lost() + ". The rest is recovered.");
     }
-    return recover.restore().lost() == null ? Exit.DONE : Exit.LOOK_AGAIN;
+    if (!fleet.unconfigured().isEmpty()) {
+      note(
+          "These hosts have their own agent.json, so copy their new files beside it: "
+              + String.join(", ", fleet.unconfigured()));
+    }
+    if (!fleet.withdrawn().isEmpty()) {
+      note("These were withdrawn, and get no credential: " + String.join(", ", fleet.withdrawn()));
+    }
+    boolean findsArchive = archive.finds(recover.restore().archive(), source, this::note);
+    return findsArchive && recover.restore().lost() == null ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
   private String describe(Result result) {

@@ -1,21 +1,21 @@
 package io.fenceline.cli.cluster;
 
-import static java.util.function.Predicate.not;
-
 import io.fenceline.api.Restore;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
-import io.fenceline.history.ArchivedFile;
-import io.fenceline.log.ArchiveList;
+import io.fenceline.log.LogNode;
+import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.RevokeRequest;
+import io.fenceline.protocol.pb.Target;
+import io.fenceline.receipt.Printable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -26,26 +26,22 @@ import picocli.CommandLine.Parameters;
           + " know which were revoked or withdrawn later. To keep stored data, see 'recover'."
     })
 public final class RestoreCommand extends BaseCommand {
+  private record Result(List<String> nodes, Path replaced, @Nullable String lost) {}
+
   @Parameters(
       paramLabel = "BACKUP",
       description =
           "A directory from 'fenceline backup', or a surviving node's 'data', which is newer.")
   Path backup = Path.of("");
 
-  @Option(
-      names = "--archive",
-      split = ",",
-      paramLabel = "DIR",
-      description = "Where this machine finds the archive's files. Default: where they were.")
-  List<Path> archive = List.of();
-
+  @Mixin final ArchiveOption archive = new ArchiveOption();
   @Mixin final DirectoryOption directory = new DirectoryOption();
 
   @Override
   protected Exit run() throws IOException {
     Restore restore = Restore.run(directory.open(), backup);
     print(
-        restore,
+        new Result(restore.nodes(), restore.replaced(), restore.lost()),
         () ->
             """
             Restored %s, with new keys. The former keys and hosts are in %s.
@@ -63,36 +59,50 @@ public final class RestoreCommand extends BaseCommand {
               + restore.lost()
               + ". The rest is restored.");
     }
-    return findsArchive(ArchiveList.read(backup)) && restore.lost() == null
+    List<String> dropped = restore.dropped().stream().flatMap(RestoreCommand::describe).toList();
+    for (String request : dropped) {
+      note(
+          Printable.of(
+              "NOT RESTORED, since the node did not know whether it was accepted: "
+                  + request
+                  + ". Send it again."));
+    }
+    return archive.finds(restore.archive(), backup, this::note)
+            && restore.lost() == null
+            && dropped.isEmpty()
         ? Exit.DONE
         : Exit.LOOK_AGAIN;
   }
 
-  /** A missing file must not keep a cluster down, since it can be put back at any time. */
-  private boolean findsArchive(ArchiveList needed) {
-    List<Path> places =
-        archive.isEmpty() ? needed.directories().stream().map(Path::of).toList() : archive;
-    List<ArchivedFile> missing = needed.missingFrom(places);
-    for (ArchivedFile file : missing) {
-      note("Missing: " + file.describe());
-    }
-    if (!missing.isEmpty()) {
-      Path own = ArchiveList.copiesIn(backup);
-      Path copies = Files.isDirectory(own) ? own : ArchiveList.copiesIn(backup.resolve(".."));
-      long held =
-          missing.stream().filter(not(needed.missingFrom(List.of(copies))::contains)).count();
-      note(
-          "This machine finds no such files in %s. The nodes cannot serve those receipts until the files are in %s. %s"
-              .formatted(
-                  places,
-                  needed.directories(),
-                  held == 0
-                      ? "The backup does not hold them."
-                      : "Copy them there from %s, which holds %d of those %d."
-                          .formatted(copies, held, missing.size())));
-    }
-    Optional<String> unsound = needed.describeUnsound();
-    unsound.ifPresent(files -> note("When the backup was taken, " + files + "."));
-    return missing.isEmpty() && unsound.isEmpty();
+  /** What a request would have taken away or set. A restore ends all that one can give. */
+  private static Stream<String> describe(Request request) {
+    return switch (request.getKindCase()) {
+      case REVOKE -> describe(request.getRevoke());
+      case GROUP -> request.getGroup().getRevokesList().stream().flatMap(RestoreCommand::describe);
+      case HOLD -> describe("a hold", request.getHold().getTargetsList());
+      case LIFT ->
+          request.getLift().getHoldsList().stream()
+              .map(id ->
+                  (request.getLift().getRevoke() ? "the revoke of hold " : "the lift of hold ")
+                      + id
+                      + (request.getLift().getBar() ? ", with a bar" : ""));
+      case SETTING ->
+          Stream.of(request.getSetting())
+              .filter(set -> List.of(LogNode.ARCHIVE, LogNode.BACKUPS).contains(set.getKey()))
+              .map(set -> "the setting '%s', as '%s'".formatted(set.getKey(), set.getValue()));
+      case DECLARE -> Stream.of("a declaration of components");
+      default -> Stream.empty();
+    };
+  }
+
+  private static Stream<String> describe(RevokeRequest revoke) {
+    return describe(revoke.hasBar() ? "a revoke with a bar" : "a revoke", revoke.getTargetsList());
+  }
+
+  private static Stream<String> describe(String what, List<Target> targets) {
+    return targets.stream()
+        .map(target ->
+            "%s of patient '%s', app '%s', scope '%s'"
+                .formatted(what, target.getPatient(), target.getApp(), target.getScope()));
   }
 }

@@ -1,12 +1,20 @@
 package io.fenceline.cli.local;
 
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.MultimapBuilder;
+import com.google.common.collect.Sets;
 import io.fenceline.api.ClusterFiles;
+import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Issues a whole fleet's credentials again, after the cluster's authority has been replaced. */
@@ -14,37 +22,73 @@ public final class FleetCredentials {
   private FleetCredentials() {}
 
   /**
-   * Each feeder and host keeps its configuration, and a host that had none here gets the usual one.
+   * The outcome.
    *
-   * @param replaced where their former directories are
-   * @param registered further hosts, such as those that enrolled with a join token
-   * @return the hosts' names
+   * @param hosts those that have a new credential
+   * @param unconfigured those of them whose {@code agent.json} is only on their own machines
+   * @param withdrawn the hosts and feeders that were left out
    */
-  public static List<String> issueAgain(ClusterFiles files, Path replaced, List<String> registered)
-      throws IOException {
-    ClusterFiles former = new ClusterFiles(replaced);
-    for (String feeder : namesIn(former.feedersDirectory())) {
-      files.issueFeeder(feeder);
-      copyIfPresent(FeederConfig.fileOf(former, feeder), FeederConfig.fileOf(files, feeder));
+  public record Issued(List<String> hosts, List<String> unconfigured, List<String> withdrawn) {}
+
+  /**
+   * Each feeder and host keeps its configuration, also from before a run that was interrupted.
+   *
+   * @param registered further hosts, such as those that enrolled with a join token
+   * @param withdrawn the ids of credentials whose owners get no new one
+   */
+  public static Issued issueAgain(
+      ClusterFiles files, List<String> registered, Set<String> withdrawn) throws IOException {
+    ListMultimap<String, ClusterFiles> feeders =
+        MultimapBuilder.treeKeys().arrayListValues().build();
+    ListMultimap<String, ClusterFiles> hosts = MultimapBuilder.treeKeys().arrayListValues().build();
+    for (ClusterFiles former : files.replaced()) {
+      namesIn(former.feedersDirectory()).forEach(name -> feeders.put(name, former));
+      namesIn(former.hostsDirectory()).forEach(name -> hosts.put(name, former));
     }
-    Set<String> hosts = new TreeSet<>(registered);
-    hosts.addAll(namesIn(former.hostsDirectory()));
-    for (String host : hosts) {
-      files.issueHost(host);
-      Path config = AgentConfig.fileOf(files, host);
-      if (!copyIfPresent(AgentConfig.fileOf(former, host), config)) {
-        AgentConfig.of(files, host, Path.of(AgentConfig.USUAL_DIRECTORY)).write(config);
+    Issued issued = new Issued(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    for (String feeder : feeders.keySet()) {
+      if (isAmong(withdrawn, feeders.get(feeder), former -> former.feederDirectory(feeder))) {
+        issued.withdrawn.add(feeder);
+      } else {
+        files.issueFeeder(feeder);
+        copyFirst(feeders.get(feeder), files, each -> FeederConfig.fileOf(each, feeder));
       }
     }
-    return List.copyOf(hosts);
+    for (String host : new TreeSet<>(Sets.union(hosts.keySet(), Set.copyOf(registered)))) {
+      if (isAmong(withdrawn, hosts.get(host), former -> former.hostDirectory(host))) {
+        issued.withdrawn.add(host);
+        continue;
+      }
+      files.issueHost(host);
+      issued.hosts.add(host);
+      if (!copyFirst(hosts.get(host), files, each -> AgentConfig.fileOf(each, host))) {
+        issued.unconfigured.add(host);
+      }
+    }
+    return issued;
   }
 
-  private static boolean copyIfPresent(Path from, Path to) throws IOException {
-    boolean present = Files.exists(from);
-    if (present) {
-      Files.copy(from, to);
+  private static boolean isAmong(
+      Set<String> ids, List<ClusterFiles> formers, Function<ClusterFiles, Path> home) {
+    return formers.stream()
+        .map(home)
+        .anyMatch(directory -> {
+          try {
+            return ids.contains(Credential.load(directory).id());
+          } catch (IOException halfWrittenOrMovedAway) {
+            return false;
+          }
+        });
+  }
+
+  private static boolean copyFirst(
+      List<ClusterFiles> formers, ClusterFiles files, Function<ClusterFiles, Path> file)
+      throws IOException {
+    Optional<Path> found = formers.stream().map(file).filter(Files::exists).findFirst();
+    if (found.isPresent()) {
+      DurableFiles.replace(file.apply(files), Files.readAllBytes(found.get()));
     }
-    return present;
+    return found.isPresent();
   }
 
   private static List<String> namesIn(Path directory) throws IOException {

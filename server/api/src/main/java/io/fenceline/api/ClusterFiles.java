@@ -53,6 +53,7 @@ public record ClusterFiles(Path directory) {
   private static final String CONFIG_FILE = "node.json";
   private static final String HOSTS = "hosts";
   private static final String FEEDERS = "feeders";
+  private static final String UNFINISHED = "unfinished-refounding";
   private static final String ISSUED = "issued";
   private static final String SIGNING_KEYS_FILE = "signing-keys";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
@@ -316,6 +317,9 @@ public record ClusterFiles(Path directory) {
         List.of(Authority.CERTIFICATE_FILE, Authority.KEY_FILE, NodeKeys.TOKEN_KEY_FILE)) {
       Files.copy(secret(file), replaced.resolve(file));
     }
+    List<String> begun = new ArrayList<>(unfinishedRefoundings());
+    begun.addFirst(String.valueOf(replaced.getFileName()));
+    DurableFiles.replace(directory.resolve(UNFINISHED), String.join("\n", begun).getBytes(UTF_8));
     for (String ended : List.of(HOSTS, FEEDERS, ISSUED)) {
       if (Files.exists(directory.resolve(ended))) {
         Files.move(directory.resolve(ended), replaced.resolve(ended));
@@ -333,6 +337,23 @@ public record ClusterFiles(Path directory) {
     }
     writeAdminToken();
     return replaced;
+  }
+
+  /**
+   * What this refounding has replaced, and the interrupted ones before it, with the latest first.
+   */
+  public List<ClusterFiles> replaced() throws IOException {
+    return unfinishedRefoundings().stream().map(directory::resolve).map(ClusterFiles::new).toList();
+  }
+
+  /** Call once nothing more is needed of what was {@link #replaced}. */
+  public void finishRefounding() throws IOException {
+    Files.delete(directory.resolve(UNFINISHED));
+  }
+
+  private List<String> unfinishedRefoundings() throws IOException {
+    Path file = directory.resolve(UNFINISHED);
+    return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
   private Path nodeDirectory(String node) {

@@ -1,5 +1,6 @@
 package io.fenceline.api;
 
+import io.fenceline.log.ArchiveList;
 import io.fenceline.log.LostLog;
 import io.fenceline.protocol.pb.RecoveryState;
 import java.io.IOException;
@@ -7,16 +8,20 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Founds a cluster again with its grants held, where a {@link Restore} would end them. The keys are
  * replaced in the same way, which also keeps the lost log from every host that moves over.
  *
  * @param hosts those in the recovered registry
+ * @param withdrawn the ids of the credentials that the recovered state had withdrawn
  */
-public record Recover(Restore restore, RecoveryState state, List<String> hosts) {
+public record Recover(
+    Restore restore, RecoveryState state, List<String> hosts, Set<String> withdrawn) {
   /**
-   * Changes nothing in the cluster's directory unless the source can be recovered.
+   * Changes nothing in the cluster's directory unless the source can be recovered. The caller
+   * issues the fleet again, and then calls {@link ClusterFiles#finishRefounding}.
    *
    * @param off the operator's word that the lost log was off by then
    */
@@ -29,9 +34,11 @@ public record Recover(Restore restore, RecoveryState state, List<String> hosts) 
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException("cannot recover " + source + ": " + e.getMessage(), e);
       }
+      ArchiveList archive = remains.archiveOf(lost);
       Path replaced = files.refound();
       lost.signRecovery(files.authority().signRecovery(state.getStatement(), lost.firstCluster()));
-      return new Recover(Restore.install(files, lost.save(), replaced), state, lost.hosts());
+      Restore restore = Restore.install(files, lost.save(), replaced, archive, List.of());
+      return new Recover(restore, state, lost.hosts(), lost.withdrawn());
     }
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.api;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.fenceline.log.ArchiveList;
 import io.fenceline.log.Backups;
 import io.fenceline.log.LostLog;
 import java.io.IOException;
@@ -35,7 +36,7 @@ final class Remains implements AutoCloseable {
     return remains;
   }
 
-  private boolean isSurvivor() {
+  boolean isSurvivor() {
     return Files.isDirectory(raft());
   }
 
@@ -50,14 +51,14 @@ final class Remains implements AutoCloseable {
     return isSurvivor() ? LostLog.ofSurvivor(raft(), scratch) : LostLog.ofBackup(source, scratch);
   }
 
-  /** It lasts until this is closed. */
-  Path asBackup() throws IOException {
-    if (!isSurvivor()) {
-      return source;
-    }
-    try (LostLog lost = open()) {
-      return lost.save();
-    }
+  /** Only if it is no survivor's. */
+  Path asBackup() {
+    return source;
+  }
+
+  /** The archived files that it needs, given what {@link #open} returned. */
+  ArchiveList archiveOf(LostLog opened) throws IOException {
+    return isSurvivor() ? opened.archive() : ArchiveList.read(source);
   }
 
   /** Deletes the working copy, also one that an interrupted run has left. */

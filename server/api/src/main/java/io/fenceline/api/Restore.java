@@ -6,8 +6,11 @@ import static java.nio.file.StandardOpenOption.SYNC;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.fenceline.log.ArchiveList;
 import io.fenceline.log.Backups;
+import io.fenceline.log.LostLog;
 import io.fenceline.protocol.Credential;
+import io.fenceline.protocol.pb.Request;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,8 +26,15 @@ import org.jspecify.annotations.Nullable;
  * @param nodes the founders of the restored cluster
  * @param replaced where the former keys and the hosts' directories now are
  * @param lost what a damaged disk had lost of the backup's history, if anything
+ * @param archive the archived files that the history needs
+ * @param dropped a survivor's last requests, which may have been accepted and are not restored
  */
-public record Restore(List<String> nodes, Path replaced, @Nullable String lost) {
+public record Restore(
+    List<String> nodes,
+    Path replaced,
+    @Nullable String lost,
+    ArchiveList archive,
+    List<Request> dropped) {
   private static final String KEYS_FILE = "restored-keys";
 
   /** Takes that file's place at the first start, so that the token key can be replaced later. */
@@ -49,8 +59,20 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
    */
   public static Restore run(ClusterFiles files, Path given) throws IOException {
     try (Remains remains = Remains.check(files, given)) {
-      Path backup = remains.asBackup();
-      return install(files, backup, files.refound());
+      Restore done = installAsItIs(files, remains);
+      files.finishRefounding();
+      return done;
+    }
+  }
+
+  private static Restore installAsItIs(ClusterFiles files, Remains remains) throws IOException {
+    if (!remains.isSurvivor()) {
+      ArchiveList archive = ArchiveList.read(remains.asBackup());
+      return install(files, remains.asBackup(), files.refound(), archive, List.of());
+    }
+    try (LostLog lost = remains.open()) {
+      ArchiveList archive = lost.archive();
+      return install(files, lost.save(), files.refound(), archive, lost.unsettled());
     }
   }
 
@@ -70,7 +92,9 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
   }
 
   /** Call it once the nodes have their new keys. */
-  static Restore install(ClusterFiles files, Path backup, Path replaced) throws IOException {
+  static Restore install(
+      ClusterFiles files, Path backup, Path replaced, ArchiveList archive, List<Request> dropped)
+      throws IOException {
     List<ServerConfig> founders = files.configs();
     for (ServerConfig config : founders) {
       markKeys(config);
@@ -81,7 +105,9 @@ public record Restore(List<String> nodes, Path replaced, @Nullable String lost) 
     return new Restore(
         founders.stream().map(ServerConfig::name).toList(),
         replaced,
-        Backups.lostFrom(founders.getFirst().state()).orElse(null));
+        Backups.lostFrom(founders.getFirst().state()).orElse(null),
+        archive,
+        dropped);
   }
 
   /** Keys that are issued after a restore are as new as those that it made. */

@@ -51,12 +51,13 @@ final class ArchiveCheck {
     Collections.shuffle(shuffled);
     Map<Integer, ArchivedFile> files = new TreeMap<>();
     for (Era era : shuffled) {
-      files.put(
-          era.number(),
-          new ArchivedFile(
-              era.segmentName(), era.revokes().first(), era.revokes().last(), isSound(era)));
+      files.put(era.number(), fileOf(era, isSound(era)));
     }
     return List.copyOf(files.values());
+  }
+
+  static ArchivedFile fileOf(Era era, boolean sound) {
+    return new ArchivedFile(era.segmentName(), era.revokes().first(), era.revokes().last(), sound);
   }
 
   private boolean isSound(Era era) {

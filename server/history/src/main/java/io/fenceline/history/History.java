@@ -168,7 +168,15 @@ public final class History implements AutoCloseable {
     return archives.directories();
   }
 
-  /** The files that alone hold some receipts. Slow: it looks for an intact copy of each. */
+  /** The files that alone hold some receipts, which it takes to be sound. */
+  public List<ArchivedFile> archivedFiles() {
+    return writer.head().eras().stream()
+        .filter(Era::archived)
+        .map(era -> ArchiveCheck.fileOf(era, true))
+        .toList();
+  }
+
+  /** The same, but slow: it looks for an intact copy of each. */
   public List<ArchivedFile> checkArchive() {
     return new ArchiveCheck(archives).run(writer.head().eras());
   }

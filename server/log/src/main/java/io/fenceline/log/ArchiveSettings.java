@@ -28,7 +28,7 @@ final class ArchiveSettings {
     archive = nextArchive;
     backups = nextBackups;
     try {
-      history.archiveTo(directories(), dropping());
+      history.archiveTo(directories(settings), dropping());
     } catch (InvalidPathException e) {
       // This process's locale cannot spell it. The entry is committed, and will be replayed.
       LOG.error("cannot use the archive, so this node keeps its history: {}", e.getMessage());
@@ -37,7 +37,9 @@ final class ArchiveSettings {
     history.archiveSoon();
   }
 
-  private List<Path> directories() {
+  static List<Path> directories(Map<String, String> settings) {
+    String archive = settings.getOrDefault(LogNode.ARCHIVE, "");
+    String backups = settings.getOrDefault(LogNode.BACKUPS, "");
     List<Path> all = new ArrayList<>();
     Splitter.on(',')
         .omitEmptyStrings()

@@ -1,7 +1,9 @@
 package io.fenceline.log;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.fenceline.log.core.Committed;
+import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.SettledEntries;
 import io.fenceline.protocol.pb.RecoveryState;
@@ -11,7 +13,11 @@ import io.fenceline.raft.storage.StoppedLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * What is left of a log that has lost its majority, opened with no node running. It works on a copy
@@ -77,9 +83,47 @@ public final class LostLog implements AutoCloseable {
     return state.ledger().recoveries().firstCluster();
   }
 
-  /** The names of the hosts in its registry. */
+  /** The names of the hosts in its registry, but for those whose credentials are all withdrawn. */
   public List<String> hosts() {
-    return state.ledger().registry().tables().stream().map(TableRow::getHost).distinct().toList();
+    Map<String, Boolean> isWithdrawn = new HashMap<>();
+    state
+        .ledger()
+        .settings()
+        .forEach((key, value) -> {
+          if (CredentialRecords.authorityIn(key).isPresent()) {
+            CredentialRecord record =
+                CredentialRecord.parse(key.substring(key.lastIndexOf('.') + 1), value);
+            if (record.kind().equals(CredentialRecord.HOST)) {
+              isWithdrawn.merge(
+                  record.name(), state.ledger().withdrawn(record.id()), Boolean::logicalAnd);
+            }
+          }
+        });
+    return state.ledger().registry().tables().stream()
+        .map(TableRow::getHost)
+        .distinct()
+        .filter(host -> !isWithdrawn.getOrDefault(host, false))
+        .toList();
+  }
+
+  /** The ids of the credentials and tokens that it has withdrawn. */
+  public Set<String> withdrawn() {
+    return state.ledger().settings().keySet().stream()
+        .filter(key -> key.startsWith(Ledger.WITHDRAWN))
+        .map(key -> key.substring(Ledger.WITHDRAWN.length()))
+        .collect(Collectors.toSet());
+  }
+
+  /** A survivor's last requests, which the state lacks because they may never have committed. */
+  public List<Request> unsettled() {
+    return unsettled;
+  }
+
+  /** The archived files that its history needs. It looks for none of them. */
+  public ArchiveList archive() {
+    return new ArchiveList(
+        Lists.transform(ArchiveSettings.directories(state.ledger().settings()), Path::toString),
+        state.history().archivedFiles());
   }
 
   /** As {@link io.fenceline.log.ledger.Recoveries#prepare}. */

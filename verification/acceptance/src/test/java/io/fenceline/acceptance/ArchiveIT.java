@@ -78,7 +78,24 @@ class ArchiveIT extends OnSite {
     Directories.delete(storage);
     assertThat(site.run(4, "backup n2"))
         .contains("The backup is in", "no archive directory", "receipts 1 to 20");
+    Path third = Files.createDirectory(site.file("third-backups"));
+    site.run(4, "backup n2 --to " + third);
+    Files.move(site.file("gone-too"), next);
+    assertThat(site.ok("backup n2 --to " + third).get("archive_files"))
+        .as("once the former storage is mounted again")
+        .isEmpty();
+
     site.kill(FOUNDERS);
+    Directories.delete(next);
+    Directories.delete(third);
+    Path survivor = Files.move(site.data("n2"), site.file("survivor"));
+    Files.createDirectory(site.data("n2"));
+    for (String command : List.of("restore ", "recover start --old-log-is-off ")) {
+      for (String node : FOUNDERS) {
+        Directories.delete(site.data(node));
+      }
+      assertThat(site.run(4, command + survivor)).contains("receipts 1 to 20");
+    }
     for (String where : List.of("", " --archive " + away)) {
       for (String node : FOUNDERS) {
         Directories.delete(site.data(node));

@@ -31,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,8 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
 
   /** A mount can hang, and must then hold up nothing else. */
   private static final Executor STORAGE = Thread.ofPlatform().name("api-backup").daemon()::start;
+
+  private static final String FORMER_BACKUPS = "former-backups";
 
   private static final String DIRECTORY = "/[^,\\p{Cntrl}]*";
 
@@ -179,11 +182,44 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
             call,
             () ->
                 CompletableFuture.runAsync(() -> requireDirectory(storage), STORAGE)
+                    .thenRunAsync(() -> copyFromFormerStorages(storage), STORAGE)
                     .thenCompose(_ -> log.service().backUp(false))
                     .thenApplyAsync(backup -> move(backup, storage), STORAGE))
         .compose(backup ->
-            set(call, LogNode.BACKUPS, directory, "backed up to " + backup)
+            rememberStorage(call, directory)
+                .compose(_ -> set(call, LogNode.BACKUPS, directory, "backed up to " + backup))
                 .compose(_ -> call.offload(STORAGE, () -> describeStored(backup, storage))));
+  }
+
+  /** The storage that is being replaced may be unmounted, and have an era's only copy. */
+  private Future<?> rememberStorage(ApiCall call, String next) {
+    String present = log.service().settings().getOrDefault(LogNode.BACKUPS, next);
+    Set<String> former = new LinkedHashSet<>(formerStorages());
+    return present.equals(next) || !former.add(present)
+        ? Future.succeededFuture()
+        : set(call, FORMER_BACKUPS, String.join(",", former), "left the backup storage " + present);
+  }
+
+  private void copyFromFormerStorages(Path storage) {
+    List<ArchivedFile> files = receipts.history().archivedFiles();
+    try {
+      for (String former : formerStorages().reversed()) {
+        var there =
+            new ArchiveList(List.of(ArchiveList.copiesIn(Path.of(former)).toString()), files);
+        if (there.missingFrom(List.of(ArchiveList.copiesIn(storage))).isEmpty()) {
+          return;
+        }
+        there.copyInto(storage);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<String> formerStorages() {
+    return Splitter.on(',')
+        .omitEmptyStrings()
+        .splitToList(log.service().settings().getOrDefault(FORMER_BACKUPS, ""));
   }
 
   /** Until the setting changed, the nodes may have moved more eras to the former storage. */

@@ -25,10 +25,21 @@ public final class SettledEntries {
     if (!ledger.holds(index) && !entry.hasRenewals()) {
       waiting.put(index, entry);
     }
-    while (!waiting.isEmpty() && waiting.firstKey() <= entry.getSettledIndex()) {
+    while (!waiting.isEmpty() && isFirstSettledBy(entry)) {
       var settled = waiting.pollFirstEntry();
       ledger.apply(settled.getKey(), settled.getValue(), ReadAhead.NONE, false);
     }
+  }
+
+  /**
+   * A leader seals and calls only revokes that are committed. That is all the word that entries of
+   * release 0.4.0 give.
+   */
+  private boolean isFirstSettledBy(LogEntry later) {
+    return waiting.firstKey() <= later.getSettledIndex()
+        || ledger.position() < later.getRollCall().getLast()
+        || later.getSeals().getSealsList().stream()
+            .anyMatch(seal -> ledger.position() < seal.getLast());
   }
 
   /** The requests that were not applied. */

@@ -32,10 +32,16 @@ public record BulkConfirm(
     return report.outcome(dryRun, null, null);
   }
 
-  /** A period that is over says nothing of a later one, which may have followed a break. */
+  /**
+   * A period that is over says nothing of a later one, which may have followed a break. If the last
+   * one is over too, the export's own time ends a grant that an earlier run has confirmed.
+   */
   private Recovered.Standing standing(Row row, @Nullable Instant latestEnd) {
     Target target = row.target();
     Instant ends = row.isOver(exported) ? row.ends() : latestEnd;
+    if (latestEnd != null && latestEnd.isBefore(exported)) {
+      ends = exported;
+    }
     return new Recovered.Standing(
         target.patient(), target.app(), target.scope(), sinceEpoch(row.since()), sinceEpoch(ends));
   }

@@ -1,9 +1,19 @@
 package io.fenceline.cli.grants;
 
+import static io.fenceline.client.FencelineClient.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.Ticket;
+import io.fenceline.cli.grants.RecoveredGrants.Shown;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Recovered;
 import io.fenceline.client.Targets;
@@ -13,14 +23,22 @@ import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Applies what surviving hosts' tables show of a recovery's gap. A count that has risen proves a
  * revoke. A table does not show a bar, so an app that was revoked in the gap is held as well.
+ *
+ * <p>A table is compared with the state as it was recovered, so nothing that has been done since
+ * hides what it shows. It does not say which holds cover a cell, so an open hold is no reason to
+ * leave one out: the operator may close that one, and know nothing of another.
  */
 final class GapTables {
   /** How many grants and apps the tables show as revoked, and as held or perhaps barred. */
@@ -38,13 +56,16 @@ final class GapTables {
     }
   }
 
+  /** Beyond this the whole patient is held, since the log limits the holds of each. */
+  private static final int MOST_HOLDS_OF_A_PATIENT = 200;
+
   private final RecoveredGrants grants;
   private final List<LostTable> tables = new ArrayList<>();
+  private final List<Long> lost;
   private final boolean dryRun;
   private final Consumer<Object> notes;
   private long grantsRevoked;
   private long grantsHeld;
-  private long appsRevoked;
   private long appsHeld;
 
   /** Checks every file before anything is sent. */
@@ -58,19 +79,30 @@ final class GapTables {
     this.grants = new RecoveredGrants(client, state);
     this.dryRun = dryRun;
     this.notes = notes;
-    long lost = HexFormat.fromHexDigitsToLong(state.lostClusters().getLast());
+    lost = state.lostClusters().stream().map(HexFormat::fromHexDigitsToLong).toList();
+    long present =
+        HexFormat.fromHexDigitsToLong(await(client.receipt(state.recovery().id())).cluster());
     for (Path file : files) {
       LostTable table = LostTable.read(file);
+      if (table.cluster() == present) {
+        notes.accept(file + " is of the recovered log itself, so it adds nothing");
+        continue;
+      }
       if (table.isCutShort()) {
         notes.accept(file + " is cut short or damaged after receipt " + table.position());
       }
-      if (table.follows(lost, state.keptThrough())) {
+      if (table.follows(lost.getLast(), state.keptThrough())) {
         keepIfFurthest(table);
-      } else if (table.cluster() == lost) {
+      } else if (table.cluster() == lost.getLast()) {
         notes.accept(file + " is older than the recovered state, so it adds nothing");
+      } else if (lost.contains(table.cluster())) {
+        notes.accept(file + " is of a log that was lost earlier, and counts for that log's grants");
+        keepIfFurthest(table);
       } else {
         throw new IllegalArgumentException(
-            "nothing was sent: " + file + " is of another history than the recovered state");
+            "nothing was sent: "
+                + file
+                + " is of another history than the recovered state; leave it out");
       }
     }
   }
@@ -84,57 +116,112 @@ final class GapTables {
   }
 
   Result apply() {
+    List<Shown> endedApps = new ArrayList<>();
     if (!tables.isEmpty()) {
       for (Recovered.Page page : grants.pages(false)) {
-        applyToApps(page.apps());
         applyToGrants(page.grants());
+        endedApps.addAll(holdApps(page.apps()));
       }
     }
+    // Last, when they end nothing. An app's count would overtake tickets from the gap.
+    long appsRevoked = dryRun ? endedApps.size() : grants.revokeEmptied(endedApps);
     return new Result(dryRun, grantsRevoked, grantsHeld, appsRevoked, appsHeld);
   }
 
-  private void applyToApps(List<Recovered.App> apps) {
-    List<Target> revoked = new ArrayList<>();
-    List<Target> held = new ArrayList<>();
+  /** Returns those whose counts have risen. */
+  private List<Shown> holdApps(List<Recovered.App> apps) {
+    Map<Target, Shown> ended = new LinkedHashMap<>();
+    List<Shown> suspect = new ArrayList<>();
     for (Recovered.App app : apps) {
-      boolean ended = any(table -> CellValues.count(table.ofApp(app.number())) > app.revokes());
-      if (ended && !grants.state().open()) {
-        revoked.add(Targets.app(app.name()));
-      }
-      if (!app.held() && (ended || any(table -> CellValues.isHeld(table.ofApp(app.number()))))) {
-        held.add(Targets.app(app.name()));
-        notes.accept(
-            Printable.of(
-                "app '%s' was revoked or held in the gap, so it is to be held in case %s; lift that if it was not barred or held"
-                    .formatted(app.name(), grants.caseReference())));
+      for (LostTable table : tablesFrom(app.generation())) {
+        int cell = table.ofApp(app.number());
+        Shown shown = shown(Targets.app(app.name()), table, cell);
+        boolean counted = CellValues.count(cell) > app.revokes();
+        if (counted) {
+          ended.put(shown.target(), shown);
+        }
+        if (counted || isHeldOrMarked(app, table)) {
+          suspect.add(shown);
+        }
       }
     }
-    // The revoke takes an app off the list, so a second run could not make up for a missing hold.
-    if (!dryRun) {
-      grants.hold(held, "it was held, or revoked and perhaps barred, in the gap");
-      grants.revokeWhole(revoked);
+    Set<Target> held = hold(suspect, "it was held, or revoked and perhaps barred, in the gap");
+    for (Target app : held) {
+      notes.accept(
+          Printable.of(
+              "app '%s' was revoked or held in the gap, so it is to be held in case %s; lift that if it was not barred or held"
+                  .formatted(app.app(), grants.caseReference())));
     }
     appsHeld += held.size();
-    appsRevoked += revoked.size();
+    return List.copyOf(ended.values());
+  }
+
+  /** A log that was itself recovered shows some revokes of apps in the turns alone. */
+  private boolean isHeldOrMarked(Recovered.App app, LostTable table) {
+    int cell = table.ofApp(app.number());
+    int marked = CarriedCells.markedAsRevoked(app.cell(), lost.size() - 1);
+    return CellValues.count(cell) == app.revokes()
+        && (CellValues.isHeld(cell)
+            || (table.generation() > 0 && CellValues.turns(cell) >= CellValues.turns(marked)));
   }
 
   private void applyToGrants(List<Recovered.Item> listed) {
     List<Recovered.Item> revoked = new ArrayList<>();
-    List<Target> held = new ArrayList<>();
+    ListMultimap<String, Shown> heldByPatient = LinkedListMultimap.create();
     for (Recovered.Item grant : listed) {
       Ticket ticket = Ticket.parse(requireNonNull(grant.ticket()));
-      if (any(table -> stamp(table, ticket) > ticket.stamp())) {
+      List<LostTable> knowing = tablesFrom(Iterables.indexOf(lost, ticket::isOf));
+      if (knowing.stream().anyMatch(table -> stamp(table, ticket) > ticket.stamp())) {
         revoked.add(grant);
-      } else if (!grant.held() && any(table -> CellValues.isHeld(table.ofGrant(ticket.grant())))) {
-        held.add(grant.target());
+        continue;
+      }
+      for (LostTable table : knowing) {
+        int cell = table.ofGrant(ticket.grant());
+        if (CellValues.isHeld(cell) && stamp(table, ticket) == ticket.stamp()) {
+          heldByPatient.put(grant.target().patient(), shown(grant.target(), table, cell));
+        }
       }
     }
-    if (!dryRun) {
-      grants.hold(held, "it was held in the gap");
-      grants.revoke(revoked);
+    grantsRevoked += dryRun ? revoked.size() : grants.revoke(revoked);
+
+    List<Shown> asked = new ArrayList<>();
+    heldByPatient.asMap().forEach((patient, shown) -> asked.addAll(fewHolds(patient, shown)));
+    Set<Target> held = hold(asked, "it was held in the gap");
+    grantsHeld +=
+        heldByPatient.values().stream()
+            .map(Shown::target)
+            .distinct()
+            .filter(
+                grant -> held.contains(grant) || held.contains(Targets.patient(grant.patient())))
+            .count();
+  }
+
+  private static Collection<Shown> fewHolds(String patient, Collection<Shown> ofGrants) {
+    if (ofGrants.size() <= MOST_HOLDS_OF_A_PATIENT) {
+      return ofGrants;
     }
-    grantsHeld += held.size();
-    grantsRevoked += revoked.size();
+    HashCode all = Hashing.murmur3_128().hashString(ofGrants.toString(), UTF_8);
+    return List.of(new Shown(Targets.patient(patient), "gap-" + all));
+  }
+
+  /** Returns the targets that are held, and names the others. */
+  private Set<Target> hold(List<Shown> shown, String reason) {
+    List<Shown> open = dryRun ? shown : grants.hold(shown, reason);
+    Set<Target> held = new LinkedHashSet<>(Lists.transform(open, Shown::target));
+    shown.stream()
+        .map(Shown::target)
+        .distinct()
+        .filter(target -> !held.contains(target))
+        .forEach(target ->
+            notes.accept(
+                Printable.of(
+                    "patient '%s', app '%s', scope '%s' is not held again, since an earlier run held it on the same evidence"
+                        .formatted(target.patient(), target.app(), target.scope()))));
+    return held;
+  }
+
+  private static Shown shown(Target target, LostTable table, int cell) {
+    return new Shown(target, "gap-%x-%x".formatted(table.cluster(), cell));
   }
 
   private static long stamp(LostTable table, Ticket ticket) {
@@ -142,7 +229,9 @@ final class GapTables {
         + CellValues.count(table.ofApp(ticket.app()));
   }
 
-  private boolean any(Predicate<LostTable> shows) {
-    return tables.stream().anyMatch(shows);
+  /** An earlier log may have given the numbers of this generation to others. */
+  private List<LostTable> tablesFrom(int generation) {
+    List<Long> earlier = lost.subList(0, Math.max(0, generation));
+    return tables.stream().filter(table -> !earlier.contains(table.cluster())).toList();
   }
 }

@@ -13,6 +13,7 @@ import io.fenceline.client.Problem;
 import io.fenceline.client.Recovered;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** Lists, revokes and holds recovered grants. Each call has a key, so a second run repeats none. */
 record RecoveredGrants(FencelineClient client, Recovered state) {
   private static final int AT_ONCE = 500;
+
+  /**
+   * What a table shows of a target.
+   *
+   * @param evidence names the lost log and the cell's value, which every later change makes another
+   */
+  record Shown(Target target, String evidence) {}
 
   /** Each page is fetched once the one before has been dealt with. */
   Iterable<Recovered.Page> pages(boolean unconfirmed) {
@@ -36,22 +44,28 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
               return endOfData();
             }
             Recovered.Page page = await(client.recovered(place, unconfirmed));
+            if (!unconfirmed && page.grants().stream().anyMatch(grant -> grant.ticket() == null)) {
+              throw new IllegalStateException("this needs a token that also has the role lookup");
+            }
             place = page.next();
             return page;
           }
         };
   }
 
-  /** Waits for the receipts. A grant that has been given anew since it was listed is left alone. */
-  void revoke(List<Recovered.Item> grants) {
-    forAll(
-        grants,
-        grant -> {
-          String only = Objects.requireNonNullElse(grant.ticket(), ApiProtocol.NO_TICKET);
-          return client
-              .revokeOnly(grant.target(), only, key("revoke", grant.target()), null)
-              .complete();
-        });
+  /**
+   * Waits for the receipts, and returns how many there are. A grant that has been given anew since
+   * it was listed is left alone.
+   */
+  int revoke(List<Recovered.Item> grants) {
+    return done(
+            grants,
+            grant -> {
+              String only = Objects.requireNonNullElse(grant.ticket(), ApiProtocol.NO_TICKET);
+              String key = key(caseReference() + "-revoke", grant.target());
+              return client.revokeOnly(grant.target(), only, key, null).complete();
+            })
+        .size();
   }
 
   /** Revokes the recovered grants that these canonical targets cover, and none given since. */
@@ -67,41 +81,59 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
     }
   }
 
-  /** Only while nothing can have been granted since the recovery. */
-  void revokeWhole(List<Target> targets) {
-    forAll(
-        targets,
-        target -> client.revoke(target, key("revoke", target), caseReference()).complete());
+  /**
+   * Repeats revokes of whole apps whose recovered grants have been revoked, and returns how many
+   * the log took. It takes none that would end a newer grant.
+   */
+  int revokeEmptied(List<Shown> apps) {
+    return done(
+            apps,
+            app -> {
+              String key = key(app.evidence + "-revoke", app.target);
+              return client
+                  .revokeOnly(app.target, ApiProtocol.NO_TICKET, key, caseReference())
+                  .complete();
+            })
+        .size();
   }
 
-  /** A hold that an earlier run placed, and that has been lifted since, is not placed again. */
-  void hold(List<Target> targets, String reason) {
-    forAll(targets, target -> client.hold(target, caseReference(), reason, key("hold", target)));
+  /**
+   * Returns those whose holds are open. A hold that an earlier run placed on the same evidence, and
+   * that has been closed since, is not placed again.
+   */
+  List<Shown> hold(List<Shown> shown, String reason) {
+    return done(
+        shown,
+        one ->
+            client.hold(
+                one.target, caseReference(), reason, key(one.evidence + "-hold", one.target)));
   }
 
   String caseReference() {
     return "recovery-" + state.recovery().id();
   }
 
-  private String key(String verb, Target target) {
-    return caseReference()
-        + "-"
-        + verb
-        + "-"
-        + Hashing.sha256().hashBytes(ApiProtocol.encode(target));
+  private static String key(String prefix, Target target) {
+    return prefix + "-" + Hashing.sha256().hashBytes(ApiProtocol.encode(target));
   }
 
-  private static <T> void forAll(List<T> items, Function<T, CompletableFuture<Receipt>> call) {
+  /** The items whose calls stand. A key that has another case was used in an earlier recovery. */
+  private static <T> List<T> done(List<T> items, Function<T, CompletableFuture<Receipt>> call) {
+    List<T> done = new ArrayList<>();
     for (List<T> some : Lists.partition(items, AT_ONCE)) {
-      for (CompletableFuture<Receipt> receipt : some.stream().map(call).toList()) {
+      List<CompletableFuture<Receipt>> receipts = some.stream().map(call).toList();
+      for (int i = 0; i < some.size(); i++) {
         try {
-          await(receipt);
+          await(receipts.get(i));
+          done.add(some.get(i));
         } catch (FencelineException refusal) {
-          if (!refusal.problem().is(Problem.Kind.NOT_DONE)) {
+          Problem problem = refusal.problem();
+          if (!problem.is(Problem.Kind.NOT_DONE) && !problem.is(Problem.Kind.KEY_REUSED)) {
             throw refusal;
           }
         }
       }
     }
+    return done;
   }
 }

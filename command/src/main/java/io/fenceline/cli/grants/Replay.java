@@ -123,11 +123,19 @@ final class Replay {
       Predicate<Proven> isOfGap =
           one -> !requireNonNull(proven.get(one)).isBefore(recovery.recovery().from());
       List<Proven> ofGap = dropped.stream().filter(isOfGap).toList();
+      // An app's grants end one by one. Its own count would add to those that have ended already,
+      // and so overtake the tickets that they got in the gap.
+      List<Target> byGrant =
+          ofGap.stream()
+              .map(Proven::target)
+              .filter(target -> recovery.open() || target.patient().isEmpty())
+              .toList();
+      if (!dryRun && !byGrant.isEmpty()) {
+        new RecoveredGrants(client, recovery).revokeUnder(byGrant);
+      }
       if (dryRun || !recovery.open()) {
         sent += dryRun ? ofGap.size() : sendWhole(ofGap);
         dropped.removeIf(isOfGap);
-      } else if (!ofGap.isEmpty()) {
-        new RecoveredGrants(client, recovery).revokeUnder(Lists.transform(ofGap, Proven::target));
       }
     }
     for (List<Proven> some : Lists.partition(dropped, AT_ONCE)) {

@@ -80,6 +80,20 @@ public final class CarriedCells {
         : value;
   }
 
+  /** Whether the present band has room for {@link #markedAsRevoked}. */
+  public static boolean canBeMarkedAsRevoked(int value, int present) {
+    return CellValues.canBeHeld(value) && CellValues.turns(value) < BAND * (present + 1) - RESERVED;
+  }
+
+  /**
+   * An app's cell after a revoke that must leave its count alone. It is free, and has more turns
+   * than any recovery gives it, so that a host's table still shows the revoke.
+   */
+  public static int markedAsRevoked(int value, int present) {
+    int turns = CellValues.turns(CellValues.freed(value));
+    return CellValues.withTurns(value, Math.max(turns, BAND * present + 2) + 2);
+  }
+
   private static int advanced(int value, int phase) {
     int turns = CellValues.turns(value);
     int next = turns + Math.floorMod(phase - turns, CYCLE);

@@ -66,10 +66,19 @@ public record Recovered(
     public static final Place START = new Place(null, null);
   }
 
-  /** An app that has not been revoked since the recovery, and the count in its cell. */
-  public record App(String name, int number, int revokes, boolean held) {}
+  /**
+   * A recovered app.
+   *
+   * @param revokes the count in its cell, as the recovery found it
+   * @param cell all of that cell
+   * @param generation the index of the first of the lost clusters in which it had this number
+   */
+  public record App(String name, int number, int revokes, boolean held, int cell, int generation) {}
 
-  /** A recovered grant. It has a ticket if it is live, and is held if a hold names its patient. */
+  /**
+   * A recovered grant. It has a ticket if it is live and the caller may look tickets up. It is held
+   * if a hold names its patient.
+   */
   public record Item(Target target, @Nullable String ticket, boolean held) {}
 
   /** A page may be empty and still have a next one. */

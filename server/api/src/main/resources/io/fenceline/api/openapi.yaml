@@ -1131,7 +1131,7 @@ paths:
                       app: { $ref: "#/components/schemas/Text" }
                       scope: { $ref: "#/components/schemas/Scope" }
                       since: { type: string, format: date-time }
-                      ends: { type: string, format: date-time, description: It counts if it is earlier than the grant's. }
+                      ends: { type: string, format: date-time, description: "It counts if it is earlier than the grant's. For a grant that is confirmed already, it must also be earlier than every end that confirmed it, and not before `exported`. Give that time to end such a grant at once." }
       responses:
         "200":
           description: One outcome for each item.
@@ -1148,7 +1148,7 @@ paths:
   /v1/recovery/grants:
     post:
       operationId: listRecovered
-      summary: List the apps and live grants that no revoke has touched since the recovery
+      summary: List the recovered apps, and the live grants that no revoke has touched since
       security: [token: [audit]]
       parameters:
         - { name: unconfirmed, in: query, schema: { type: boolean, default: false }, description: List what the recovery still holds instead. }
@@ -1173,15 +1173,17 @@ paths:
                       properties:
                         name: { type: string }
                         number: { type: integer }
-                        revokes: { type: integer }
+                        revokes: { type: integer, description: "The count in its cell, as the recovery found it." }
                         held: { type: boolean }
+                        cell: { type: integer, description: All of that cell. }
+                        generation: { type: integer, description: The index of the first lost cluster in which it had this number. }
                   grants:
                     type: array
                     items:
                       type: object
                       properties:
                         target: { $ref: "#/components/schemas/Grant" }
-                        ticket: { type: string }
+                        ticket: { type: string, description: Only for a token that also has the role grant or lookup. }
                         held: { type: boolean, description: A hold names its patient and covers it. }
                   next: { $ref: "#/components/schemas/RecoveredPlace" }
         default: { $ref: "#/components/responses/Problem" }

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.log.core.Committed;
+import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.SettledEntries;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ConfirmOutcome;
 import io.fenceline.protocol.pb.HoldRequest;
 import io.fenceline.protocol.pb.LiftRequest;
+import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
@@ -87,6 +91,47 @@ class RecoveryTest {
     assertThat(node.ledger.position()).isLessThan(1L << 48);
   }
 
+  @Test
+  void aSecondExportShortensAConfirmedGrantButNoRepeatUndoesARenewal() throws IOException {
+    recover();
+    confirm();
+    long end = node.wallMicros() + 1_000_000_000L;
+
+    confirmUntil(node.wallMicros() - 1);
+    assertThat(node.grant(LABS, 0).getEndsMicros()).as("after a period that is over").isZero();
+    confirmUntil(end);
+    assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end);
+
+    Request.Builder renewal = OneNode.granting(LABS, 0).toBuilder();
+    renewal.getGrantBuilder().getItemsBuilder(0).setExtendsMicros(end).setEndsMicros(end + 5);
+    node.ask(renewal.build());
+    confirmUntil(end);
+    assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end + 5);
+    confirmUntil(end - 5);
+    assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end - 5);
+  }
+
+  @Test
+  void aSealShowsThatASurvivorsRevokeIsCommittedThoughNoEntrySaysSo() throws IOException {
+    long sealed = node.revoke(LABS);
+    node.pass(10_000);
+    assertThat(node.sealOf(sealed)).isPresent();
+    node.commits = false;
+    var _ = node.offer(OneNode.revoking("", OneNode.target("bob", "diary", "labs")));
+    node.pass(10);
+
+    OneNode survivor = new OneNode(directory.resolve("survivor"));
+    nodes.add(survivor);
+    SettledEntries entries = new SettledEntries(survivor.ledger);
+    for (var entry : node.entries) {
+      LogEntry decoded = Committed.decode(entry, _ -> ReadAhead.NONE).entry();
+      entries.add(entry.index(), decoded.toBuilder().clearSettledIndex().build());
+    }
+
+    assertThat(survivor.ledger.position()).isEqualTo(sealed);
+    assertThat(entries.unsettled()).hasSize(1);
+  }
+
   private void recover() throws IOException {
     foundAgain(true);
     node.ask(Request.newBuilder().setOpenRecovery(true).build());
@@ -107,13 +152,18 @@ class RecoveryTest {
   }
 
   private ConfirmOutcome confirm() {
+    return confirmUntil(0);
+  }
+
+  private ConfirmOutcome confirmUntil(long endsMicros) {
     Request.Builder request = Request.newBuilder();
     request
         .getConfirmBuilder()
         .setExportedMicros(node.wallMicros())
         .addItemsBuilder()
         .setTarget(LABS)
-        .setSinceMicros(1);
+        .setSinceMicros(1)
+        .setEndsMicros(endsMicros);
     return node.ask(request.build()).getConfirmed(0);
   }
 

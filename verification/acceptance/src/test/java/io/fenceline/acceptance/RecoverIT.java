@@ -158,7 +158,7 @@ class RecoverIT extends OnSite {
     try (Stream<Path> files = Files.list(site.shared("h1"))) {
       return files
           .map(Path::toString)
-          .filter(name -> name.contains("lost-table"))
+          .filter(name -> name.contains("/lost-table"))
           .collect(Collectors.joining(" "));
     }
   }

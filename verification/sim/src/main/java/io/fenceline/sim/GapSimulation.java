@@ -55,6 +55,7 @@ final class GapSimulation {
   private final @Nullable Consumer<String> trace;
   private final List<Saved> saved = new ArrayList<>();
   private final Map<Ticket, Life> issued = new LinkedHashMap<>();
+  private final Map<Life, Lineage> origins = new HashMap<>();
 
   /** The consent system, which no loss touches: since when each grant has stood. */
   private final Map<Target, Long> standing = new HashMap<>();
@@ -108,6 +109,7 @@ final class GapSimulation {
   void forgetGap() {
     if (ask(Request.newBuilder().setForgetGap(true)).hasRecovery()) {
       lineage.mayBePurged.addAll(issued.values());
+      lineage.pinnedApps.clear();
     }
   }
 
@@ -182,6 +184,8 @@ final class GapSimulation {
           Kind.LOST_EPOCH,
           () -> "issued twice: " + ticket);
       lineage.known.add(life);
+      lineage.apps.add(target.getApp());
+      origins.put(life, lineage.copy());
       lineage.live.put(target, life);
       standing.put(target, nowMicros);
     }
@@ -202,12 +206,13 @@ final class GapSimulation {
   }
 
   private void revoked(Target target) {
+    int counted = lineage.appRevokes.size();
     lineage.revoke(target);
     standing.keySet().removeIf(grant -> Lineage.covers(target, grant));
-    if (target.getPatient().isEmpty()) {
+    if (lineage.appRevokes.size() > counted) {
       issued.values().stream()
           .filter(life -> Lineage.covers(target, life.target()))
-          .forEach(lineage.mayBePurged::add);
+          .forEach(lineage.revokedWithApp::add);
     }
   }
 
@@ -244,6 +249,8 @@ final class GapSimulation {
         && lineage.unconfirmed.remove(target)) {
       lineage.endBy(target, endsMicros);
       tally.add("confirmed");
+    } else if (lineage.recovered.contains(life) && !lineage.unconfirmed.contains(target)) {
+      lineage.endBy(target, endsMicros);
     }
   }
 
@@ -313,6 +320,8 @@ final class GapSimulation {
     store = from.store().copy();
     ledger = open(store);
     lineage = from.lineage().copy();
+    lineage.pinnedApps.addAll(lineage.apps);
+    lineage.recovered.addAll(lineage.live.values());
     lineage.unconfirmed.addAll(lineage.live.keySet());
 
     // The survivor's last entries are ones that the lost majority replaced by others.
@@ -389,7 +398,7 @@ final class GapSimulation {
       boolean overtaken =
           due == Verdict.FOREIGN
               && verdict == Verdict.REVOKED
-              && lineage.mayBePurged.contains(life);
+              && lineage.mayPurge(life, Objects.requireNonNull(origins.get(life)));
       Violation.unless(
           (verdict == due || overtaken) && purged == (verdict == Verdict.REVOKED),
           verdict == Verdict.CURRENT ? Kind.LATE_EFFECT : Kind.WRONG_REFUSAL,

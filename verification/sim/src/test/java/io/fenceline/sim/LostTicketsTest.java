@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.Table.Verdict;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Target;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,7 +85,6 @@ class LostTicketsTest {
   }
 
   @Test
-  @KnownBug(name = "lost-ticket-can-count-as-revoked", failsWith = "after a second replay")
   void herTicketFromAfterARevokeOfTheAppOutlastsTwoReplays() {
     Ticket lost = grantAdaAfterHerAppsRevokeAndRecover();
 

@@ -24,6 +24,7 @@ import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Recovery;
 import io.vertx.core.Future;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -119,6 +120,11 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
                       .forEach(fields -> request.addItems(item(fields)));
                   return Request.newBuilder().setConfirm(request);
                 }))
+        .onSuccess(_ -> {
+          if (!request.getPreview()) {
+            AdminEndpoints.note(call, "confirmed recovered grants by the export of " + exported);
+          }
+        })
         .compose(answer -> call.offload(workers, () -> Reply.json(outcomes(answer))));
   }
 
@@ -148,6 +154,8 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
   private Future<Reply> list(ApiCall call) {
     RecoveredQuery.Builder query =
         RecoveredQuery.newBuilder().setUnconfirmed(isSet(call, "unconfirmed"));
+    boolean mayLookUp =
+        !Collections.disjoint(call.token().roles(), Set.of(Role.GRANT, Role.LOOKUP));
     return call.body()
         .compose(body -> {
           RequestFields place = RequestReader.fields(body, List.of("from_app", "after_patient"));
@@ -155,21 +163,28 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
           query.setAfterPatient(place.text("after_patient").orElse(""));
           return log.submit(call, Request.newBuilder().setListRecovered(query));
         })
-        .compose(answer -> call.offload(workers, () -> Reply.json(page(answer.getRecovered()))));
+        .compose(answer ->
+            call.offload(workers, () -> Reply.json(page(answer.getRecovered(), mayLookUp))));
   }
 
-  private static Recovered.Page page(RecoveredPage page) {
+  private static Recovered.Page page(RecoveredPage page, boolean withTickets) {
     RecoveredQuery next = page.getNext();
     return new Recovered.Page(
         page.getAppsList().stream()
             .map(app ->
-                new Recovered.App(app.getName(), app.getNumber(), app.getRevokes(), app.getHeld()))
+                new Recovered.App(
+                    app.getName(),
+                    app.getNumber(),
+                    app.getRevokes(),
+                    app.getHeld(),
+                    app.getCell(),
+                    app.getGeneration()))
             .toList(),
         page.getGrantsList().stream()
             .map(grant ->
                 new Recovered.Item(
                     RevokeReplies.named(grant.getTarget()),
-                    Strings.emptyToNull(grant.getTicket()),
+                    withTickets ? Strings.emptyToNull(grant.getTicket()) : null,
                     grant.getHeld()))
             .toList(),
         page.hasNext()

@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.protocol.pb.AppRow;
+import org.jspecify.annotations.Nullable;
 
 /** An app that has a number, and so a cell in the epoch table. Only {@link Apps} changes it. */
 final class App {
@@ -14,6 +15,12 @@ final class App {
   boolean granted;
   int liveGrants;
 
+  /** Its revokes that its cell does not count, since a recovery had pinned that. */
+  int uncounted;
+
+  /** Its cell as the last recovery found it. Release 0.5.0 did not record that. */
+  @Nullable Integer recoveredCell;
+
   App(AppRow row) {
     name = row.getName();
     number = row.getNumber();
@@ -21,16 +28,22 @@ final class App {
     cell = row.getRevokes();
     granted = row.getGranted();
     liveGrants = row.getLiveGrants();
+    uncounted = row.getUncounted();
+    recoveredCell = row.hasRecoveredCell() ? row.getRecoveredCell() : null;
   }
 
   AppRow row() {
-    return AppRow.newBuilder()
-        .setName(name)
+    AppRow.Builder row = AppRow.newBuilder();
+    if (recoveredCell != null) {
+      row.setRecoveredCell(recoveredCell);
+    }
+    return row.setName(name)
         .setNumber(number)
         .setBase(base)
         .setRevokes(cell)
         .setGranted(granted)
         .setLiveGrants(liveGrants)
+        .setUncounted(uncounted)
         .build();
   }
 }

@@ -47,7 +47,7 @@ public final class Apps {
 
   /** How often it has been revoked as a whole. */
   int wholeRevokes(App app) {
-    return app.base + stamps.revokes(app.cell);
+    return app.base + app.uncounted + stamps.revokes(app.cell);
   }
 
   App get(int number) {
@@ -92,6 +92,17 @@ public final class Apps {
     addLiveGrants(app, -ended);
     setCell(app, stamps.raised(app.cell));
     return ended;
+  }
+
+  /** Counts a revoke in the row of an app that has no live grant, and gives it this cell. */
+  void revokeInRow(App app, int cell) {
+    app.uncounted = TicketMaker.oneMore(app.uncounted);
+    setCell(app, cell);
+  }
+
+  void noteRecovered(App app) {
+    app.recoveredCell = app.cell;
+    changed.add(app);
   }
 
   void setCell(App app, int cell) {

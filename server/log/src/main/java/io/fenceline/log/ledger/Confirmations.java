@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
@@ -8,6 +9,7 @@ import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ConfirmItem;
 import io.fenceline.protocol.pb.ConfirmOutcome;
 import io.fenceline.protocol.pb.ConfirmRequest;
+import io.fenceline.protocol.pb.EarlierKey;
 import io.fenceline.protocol.pb.GrantItem;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.HoldMark;
@@ -23,6 +25,7 @@ import io.fenceline.protocol.pb.Target;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -37,6 +40,7 @@ record Confirmations(
     OpenHolds holds,
     EndDates ends,
     RevokeRequests revokes) {
+  private static final int FIRST_VERSION_OF_CORRECTED_ENDS = 6;
   private static final int PAGE_APPS = 5_000;
   private static final int PAGE_PATIENTS = 2_000;
   private static final int PAGE_BYTES = 1 << 20;
@@ -63,6 +67,8 @@ record Confirmations(
       answer.addConfirmed(outcome);
       if (outcome == ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED) {
         confirmed += free(item, patients.of(i), ordered.getEarliestMicros());
+      } else if (outcome == ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED_EARLIER) {
+        correctEnd(item, patients.of(i), request.getExportedMicros(), ordered.getEarliestMicros());
       }
     }
     patients.write();
@@ -147,12 +153,47 @@ record Confirmations(
       epochs.cells().raiseTo(number, cell);
       revokes.recent().change(number, cell);
       if (item.getEndsMicros() != 0) {
-        GrantItem ending =
-            GrantItem.newBuilder().setTarget(target).setEndsMicros(item.getEndsMicros()).build();
-        ends.set(patient, place, ending, false, nowMicros);
+        end(item, patient, place, nowMicros);
       }
     }
     return places.size();
+  }
+
+  /**
+   * Gives a confirmed grant an end that is earlier than any export has given it. A mere repeat
+   * changes nothing, since the grant may have been renewed meanwhile. Nor does an end from before
+   * the export, which may be that of an earlier period.
+   */
+  private void correctEnd(ConfirmItem item, Patient patient, long exportedMicros, long nowMicros) {
+    long asked = item.getEndsMicros();
+    if (!correctsEnds() || asked == 0 || asked < exportedMicros) {
+      return;
+    }
+    for (int place : carried(patient, item.getTarget())) {
+      GrantRow grant = patient.get(place);
+      if (!EndDates.hasPassed(grant.getEndsMicros(), asked)) {
+        byte[] given = rows.get(Rows.key(Rows.CONFIRMED_END, grant.getNumber()));
+        if (given == null || asked < Rows.parse(ConfirmItem.parser(), given).getEndsMicros()) {
+          end(item, patient, place, nowMicros);
+        }
+      }
+    }
+  }
+
+  private void end(ConfirmItem item, Patient patient, int place, long nowMicros) {
+    long asked = item.getEndsMicros();
+    GrantItem ending =
+        GrantItem.newBuilder().setTarget(item.getTarget()).setEndsMicros(asked).build();
+    ends.set(patient, place, ending, false, nowMicros);
+    if (correctsEnds()) {
+      rows.put(
+          Rows.key(Rows.CONFIRMED_END, patient.get(place).getNumber()),
+          ConfirmItem.newBuilder().setEndsMicros(asked).build());
+    }
+  }
+
+  private boolean correctsEnds() {
+    return RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_CORRECTED_ENDS;
   }
 
   private long record(ConfirmRequest request, int confirmed, Moment ordered) {
@@ -194,14 +235,20 @@ record Confirmations(
     return (patients.isEmpty() && next.getFromApp() == apps ? page : page.setNext(next)).build();
   }
 
+  /** Lists a recovered app as it was found, whatever has become of it since. */
   private void add(App app, RecoveredPage.Builder page) {
-    if (CarriedCells.isCarried(app.cell, epochs.head().getEarlierKeysCount())) {
+    List<EarlierKey> lost = epochs.head().getEarlierKeysList();
+    int generation = Iterables.indexOf(lost, key -> app.number < key.getAppCount());
+    if (generation >= 0) {
       String name = Texts.canonical(app.name);
+      int found = Objects.requireNonNullElse(app.recoveredCell, app.cell);
       page.addApps(
           RecoveredApp.newBuilder()
               .setName(name)
               .setNumber(app.number)
-              .setRevokes(CellValues.count(app.cell))
+              .setRevokes(CellValues.count(found))
+              .setCell(found)
+              .setGeneration(generation)
               .setHeld(holds.ofApps().over(name, "") != null));
     }
   }

@@ -26,7 +26,8 @@ import java.util.List;
  * anyone, at any higher stamp, and a cell that passed that stamp would have their data purged. So a
  * pinned cell rises only to end the grant that was recovered in it, and no new ticket has its
  * number. That lasts until the operator {@linkplain Recoveries#forgetGap forgets the gap}.
- * verification/models/pinned.pml checks this.
+ * verification/models/pinned.pml checks this. Likewise, a recovered app's count rises only to end a
+ * live grant, so a lost revoke can be repeated any number of times.
  *
  * <p>Invariant: each number below the count of grants is that of one patient's grant, or is in one
  * queue, or else is counted as retired.
@@ -37,6 +38,8 @@ final class GrantNumbers {
 
   /** So many cells are raised with each revoke. Every host hears of each. */
   private static final int RAISED_PER_REVOKE = 4;
+
+  private static final int FIRST_VERSION_OF_PINNED_APPS = 6;
 
   private final Epochs epochs;
   private final RecentRevokes recent;
@@ -73,6 +76,21 @@ final class GrantNumbers {
   /** Whether a revoke of this grant must leave its cell's count, and be counted in its row. */
   boolean isSpent(GrantRow grant) {
     return isPinned(grant) && !epochs.isLive(grant);
+  }
+
+  /** The same for an app. A cell that has no turns left to show the revoke must count it. */
+  boolean isSpent(App app) {
+    int present = epochs.head().getEarlierKeysCount();
+    return pinned() > 0
+        && RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_PINNED_APPS
+        && app.number < epochs.head().getEarlierKeys(present - 1).getAppCount()
+        && app.liveGrants == 0
+        && CarriedCells.canBeMarkedAsRevoked(app.cell, present);
+  }
+
+  /** The cell of such an app after a revoke. */
+  int markedAsRevoked(App app) {
+    return CarriedCells.markedAsRevoked(app.cell, epochs.head().getEarlierKeysCount());
   }
 
   /** Such a revoke still frees the cell, which is carried if the grant ended with its app. */

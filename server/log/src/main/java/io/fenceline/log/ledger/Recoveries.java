@@ -95,6 +95,7 @@ public final class Recoveries {
                     : CarriedCells.leftBehind(cell, present),
             commit);
     carryApps(present);
+    rows.deleteRange(new byte[] {Rows.CONFIRMED_END}, new byte[] {Rows.CONFIRMED_END + 1});
 
     List<Request> owed =
         new ArrayList<>(unsettled.stream().filter(Recoveries::onlyTakesAway).toList());
@@ -189,6 +190,7 @@ public final class Recoveries {
   private void carryApps(int present) {
     for (int number = 0; number < epochs.apps().count(); number++) {
       App app = epochs.apps().get(number);
+      epochs.apps().noteRecovered(app);
       if (CellValues.turns(app.cell) == 0 && CellValues.canBeHeld(app.cell)) {
         epochs.apps().setCell(app, CellValues.freed(CarriedCells.held(app.cell, present)));
       }

@@ -171,7 +171,12 @@ record Revokes(
   private void revokeApp(Target target, RevokedItem.Builder item) {
     List<App> numbered = apps.named(target.getApp());
     for (App app : numbered) {
-      item.setEnded(item.getEnded() + apps.revoke(app)).setKnown(item.getKnown() || app.granted);
+      if (numbers.isSpent(app)) {
+        apps.revokeInRow(app, numbers.markedAsRevoked(app));
+      } else {
+        item.setEnded(item.getEnded() + apps.revoke(app));
+      }
+      item.setKnown(item.getKnown() || app.granted);
       recent.change(-1 - app.number, app.cell);
     }
     item.setEpoch(numbered.isEmpty() ? early.add(target) : epochs.revokesOfApp(target.getApp()));

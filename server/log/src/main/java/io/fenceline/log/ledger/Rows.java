@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The store's key layout, and the changes that one log entry has made so far. */
 final class Rows {
+  static final byte CONFIRMED_END = 'C';
   static final byte DOUBTED_END = 'D';
   static final byte MOVED_END = 'M';
   static final byte OWED = 'R';

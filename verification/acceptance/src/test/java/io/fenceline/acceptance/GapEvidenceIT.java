@@ -1,0 +1,181 @@
+package io.fenceline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.api.ClusterFiles;
+import io.fenceline.api.Role;
+import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
+import io.fenceline.client.Hold;
+import io.fenceline.client.Profile;
+import io.fenceline.client.Recovered;
+import io.fenceline.client.Targets;
+import io.fenceline.guard.Guard;
+import io.fenceline.harness.Wait;
+import io.fenceline.protocol.LostTable;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/** A recovery in which the operator's steps come late, twice and in the wrong order. */
+class GapEvidenceIT extends OnSite {
+  private static final Target BOB = Targets.grant("bob", "sleep", "labs");
+  private static final Target ANN = Targets.grant("ann", "revoked", "labs");
+
+  private final SoftAssertions softly = new SoftAssertions();
+
+  @Test
+  void noStepHidesWhatALaterOneShows() throws Exception {
+    site.addHost("h1");
+    site.ok("credential issue spare");
+    site.ok("credential withdraw " + site.ok("credential issue stolen").get("id").asText());
+    Guard guard = site.guard("h1");
+    List.of("bob", "cy", "di").forEach(this::grant);
+    for (String app : List.of("revoked", "suspected", "late")) {
+      client.grant(Grant.of("ann", app, "labs")).get();
+      client.grant(Grant.of("eve", app, "labs")).get();
+    }
+    long ofBob = client.hold(BOB, "old", "suspected").get().id();
+    long ofApp = client.hold(Targets.app("suspected"), "old", "suspected").get().id();
+    Path backup = new Recovery(site).backUp();
+
+    Receipt first = client.revoke(Targets.app("revoked")).await();
+    Files.write(site.file("first.json"), client.receiptFile(first.id()).get());
+    Ticket ofGap = Ticket.parse(client.grant(new Grant(ANN, 1)).get());
+    client.hold(Targets.app("revoked"), "new", "suspected").get();
+    client.hold(BOB, "new", "stolen account").get();
+    client.lift(ofBob, "cleared").get();
+    client.revokeAndBarHeld(ofApp, "confirmed").get();
+    Receipt held = client.hold(Targets.app("late"), "new", "suspected").get();
+    keepTable(held, "early");
+    keepTable(client.revokeAndBarHeld(held.id(), "confirmed").get(), "late");
+    keepTable(client.revoke(Targets.patient("cy")).await(), "last");
+
+    loseTheLog();
+    startTwice(backup);
+    site.startAgent("h1");
+    client.revoke(ANN).await();
+    site.ok("recover apply --evidence first.json --table early");
+    client.lift(ofBob, "as in the gap").get();
+    client.revokeHeld(ofApp, "as in the gap").get();
+    softly
+        .assertThat(held())
+        .containsOnly(BOB, Targets.app("revoked"), Targets.app("suspected"), Targets.app("late"));
+
+    liftAll();
+    softly
+        .assertThat(site.run(0, "recover apply --table early"))
+        .contains("held 0 grants and 0 apps");
+    site.ok("recover apply --evidence first.json --table late");
+    softly.assertThat(held()).containsExactly(Targets.app("late"));
+    Ticket fresh = grant("fresh");
+    Wait.until(
+        "the host to move over",
+        Site.PATIENCE,
+        () -> !guard.isForeign(fresh) && job(guard, fresh).equals("RAN"));
+    softly.assertThat(guard.findRevoked(List.of(ofGap)).isEmpty()).as("kept from purgers").isTrue();
+    assertAuditorGetsNoTicket();
+    assertCorrectedExportEndsGrant();
+
+    liftAll();
+    Path second = new Recovery(site).backUp();
+    keepTable(client.revokeAndBar("revoked", "newer", "breach", "bar").get(), "second");
+    loseTheLog();
+    start(second);
+    site.ok("recover apply --table last second");
+    softly.assertThat(client.lookUp(Targets.grant("cy", "sleep", "labs")).get().ticket()).isNull();
+    softly.assertThat(held()).containsExactly(Targets.app("revoked"));
+    softly.assertAll();
+  }
+
+  private void keepTable(Receipt last, String name) throws Exception {
+    Path file = site.shared("h1").resolve("lost-table-" + last.cluster());
+    Wait.until(
+        "the saved table",
+        Site.PATIENCE,
+        () -> Files.exists(file) && LostTable.read(file).position() == last.id());
+    Files.copy(file, site.file(name));
+  }
+
+  private void loseTheLog() throws Exception {
+    site.kill(List.of("h1"));
+    site.kill(FOUNDERS);
+    moveDataAway();
+  }
+
+  private void moveDataAway() throws Exception {
+    Path lost = Files.createTempDirectory(site.file(""), "lost");
+    for (String node : FOUNDERS) {
+      Files.move(site.data(node), lost.resolve(node));
+    }
+  }
+
+  /** A stray directory stops the first run after it has moved the hosts' directories away. */
+  private void startTwice(Path backup) throws Exception {
+    String config = Files.readString(site.file(Site.agentFile("h1")));
+    Files.createDirectory(site.file(".fenceline/hosts/a stray"));
+    site.run(2, "recover start --old-log-is-off " + backup);
+    try (var replaced = Files.newDirectoryStream(site.file(".fenceline"), "replaced-*")) {
+      Files.delete(replaced.iterator().next().resolve("hosts/a stray"));
+    }
+    moveDataAway();
+    start(backup);
+    assertThat(site.file(Site.agentFile("h1"))).hasContent(config);
+    softly.assertThat(site.file(Site.agentFile("spare"))).exists();
+    softly.assertThat(site.file(".fenceline/hosts/stolen")).doesNotExist();
+  }
+
+  private void start(Path backup) throws Exception {
+    site.run(0, "recover start --old-log-is-off " + backup);
+    site.startNodes(FOUNDERS);
+    openClient();
+  }
+
+  private List<Target> held() throws Exception {
+    return client.holds(0, null).get().holds().stream().map(Hold::target).toList();
+  }
+
+  private void liftAll() throws Exception {
+    for (Hold hold : client.holds(0, null).get().holds()) {
+      client.lift(hold.id(), "cleared").get();
+    }
+  }
+
+  private void assertAuditorGetsNoTicket() throws Exception {
+    ClusterFiles files = ClusterFiles.open(site.file(".fenceline"));
+    Profile admin = files.profile();
+    String token = files.issueToken("auditor", Set.of(Role.AUDIT)).text();
+    try (var auditor = FencelineClient.open(new Profile(admin.nodes(), admin.authority(), token))) {
+      softly
+          .assertThat(auditor.recovered(Recovered.Place.START, false).get().grants())
+          .isNotEmpty()
+          .allMatch(grant -> grant.ticket() == null);
+    }
+  }
+
+  private void assertCorrectedExportEndsGrant() throws Exception {
+    for (String ends : List.of("", "2021-01-01T00:00:00Z")) {
+      Files.writeString(
+          site.file("export.csv"),
+          "patient,app,scope,since,ends\ndi,sleep,labs,2020-01-01T00:00:00Z," + ends + "\n");
+      site.ok("recover confirm export.csv --exported " + Instant.now());
+    }
+    Wait.until(
+        "the corrected end",
+        Site.PATIENCE,
+        () -> client.lookUp(Targets.grant("di", "sleep", "labs")).get().ticket() == null);
+    List<String> logs = new ArrayList<>();
+    for (String node : FOUNDERS) {
+      logs.add(site.process(node).output());
+    }
+    softly.assertThat(logs).anyMatch(log -> log.contains("confirmed recovered grants"));
+  }
+}

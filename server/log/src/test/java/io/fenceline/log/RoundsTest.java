@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.protocol.pb.Amend;
 import io.fenceline.protocol.pb.ClockAnswer;
+import io.fenceline.protocol.pb.ClockQuestion;
 import io.fenceline.protocol.pb.ComponentInfo;
 import io.fenceline.protocol.pb.Enrolment;
 import io.fenceline.protocol.pb.Feed;
@@ -125,12 +126,7 @@ class RoundsTest {
   @CsvSource({"30, 1", "0, 30"})
   void roundsOverlapForDistanceButNotForAQueue(int distanceMillis, int gapMillis) {
     List<OneNode.Agent> fleet = subscribe(100, false);
-    fleet.forEach(agent -> agent.heard.clear());
-    while (fleet.getFirst().heard.stream().noneMatch(ToAgent::hasClockQuestion)) {
-      node.pass(1);
-    }
-    var question =
-        fleet.getFirst().heard(ToAgent::hasClockQuestion, ToAgent::getClockQuestion).getFirst();
+    ClockQuestion question = nextQuestionOnlyForFirst(fleet);
     node.pass(distanceMillis);
     fleet
         .getFirst()
@@ -280,6 +276,20 @@ class RoundsTest {
     host.say(FromAgent.newBuilder().setUnsubscribe(Unsubscribe.getDefaultInstance()));
     host.say(FromAgent.newBuilder().setRenew(renewal()));
     return host;
+  }
+
+  /** A question that goes to many hosts at once measures the fan-out, and not the distance. */
+  private ClockQuestion nextQuestionOnlyForFirst(List<OneNode.Agent> fleet) {
+    while (true) {
+      fleet.forEach(agent -> agent.heard.clear());
+      node.pass(1);
+      for (ToAgent message : fleet.getFirst().heard) {
+        if (message.hasClockQuestion()
+            && fleet.stream().filter(agent -> agent.heard.contains(message)).count() == 1) {
+          return message.getClockQuestion();
+        }
+      }
+    }
   }
 
   private Renew.Builder renewal() {

@@ -4,8 +4,10 @@ import static io.fenceline.raft.TestCluster.await;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import io.fenceline.raft.TestCluster.Node;
@@ -20,6 +22,33 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MembershipTest {
   @TempDir Path root;
+
+  @Test
+  @KnownBug(
+      name = "majority-cannot-elect-a-newer-member",
+      failsWith = "a leader among two of three")
+  void aNodeThatMissedAReplacementElectsTheNewcomer() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
+      cluster.commit(5);
+      Node leader = cluster.leader();
+      Node away = cluster.others(leader).getFirst();
+      Node replaced = cluster.others(leader).getLast();
+      Node newcomer = cluster.nodes.get(3);
+      newcomer.start();
+      await().until(() -> newcomer.trouble().endsWith("waiting to be added"));
+      cluster.isolate(away);
+      leader.log.addNode(newcomer.name, newcomer.address()).get(20, SECONDS);
+      leader.log.removeNode(replaced.name).get(20, SECONDS);
+      replaced.stop();
+      cluster.isolate(leader);
+      leader.stop();
+      cluster.heal();
+
+      assertThatCode(() -> await().atMost(5, SECONDS).until(() -> newcomer.leads() || away.leads()))
+          .as("a leader among two of three")
+          .doesNotThrowAnyException();
+    }
+  }
 
   @Test
   void replacesADeadNodeAndThenTheLeaderUnderLoad() throws Exception {

@@ -163,6 +163,7 @@ class SnapshotTest {
       cluster.assertAgree(cluster.nodes, accepted);
       assertThat(away.replica.loads).hasValue(0);
       assertThat(away.replica.texts()).doesNotContain("stranded");
+      cluster.assertStoredAlike();
     }
   }
 
@@ -187,6 +188,7 @@ class SnapshotTest {
         node.start();
         cluster.assertAgree(cluster.running(), accepted);
       }
+      cluster.assertStoredAlike();
     }
   }
 
@@ -243,6 +245,7 @@ class SnapshotTest {
       cluster.assertAgree(cluster.nodes, accepted);
       assertThat(Files.mismatch(sameFile, root.resolve("table"))).isNegative();
       assertThat(empty.replica.loads).hasValue(1);
+      cluster.assertStoredAlike();
     }
   }
 

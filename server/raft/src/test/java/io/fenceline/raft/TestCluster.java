@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.alipay.sofa.jraft.entity.LogEntry;
+import com.alipay.sofa.jraft.entity.LogId;
 import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Latency;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
+import io.fenceline.raft.storage.StoredEntries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -165,6 +168,22 @@ final class TestCluster implements AutoCloseable {
     proxies.values().forEach(FaultProxy::close);
     for (Node node : nodes) {
       node.loseMemory();
+    }
+  }
+
+  /** Stops the nodes. None may have stopped by itself, or hold other bytes under an entry's id. */
+  void assertStoredAlike() throws IOException {
+    List<Node> stopping = running();
+    stopping.forEach(node -> assertThat(node.fatal).isNotDone());
+    stopping.stream().sorted(Comparator.comparing(Node::leads)).forEach(Node::stop);
+    Map<LogId, LogEntry> seen = new HashMap<>();
+    for (Node node : stopping) {
+      for (LogEntry entry : new StoredEntries(node.directory).withData()) {
+        assertThat(entry.hasChecksum() && !entry.isCorrupted())
+            .as("%s on %s", entry, node)
+            .isTrue();
+        assertThat(seen.computeIfAbsent(entry.getId(), _ -> entry)).isEqualTo(entry);
+      }
     }
   }
 

@@ -69,7 +69,8 @@ public record BulkSummary(
   }
 
   public boolean needsAttention() {
-    return results.keySet().stream().anyMatch(status -> status.needsAttention);
+    return results.keySet().stream().anyMatch(status -> status.needsAttention)
+        || (receipts != null && receipts.mostAbsent() > 0);
   }
 
   public String describe() {

@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
 import io.fenceline.base.Texts;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Preview;
 import io.fenceline.client.StillLive;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
@@ -29,10 +30,15 @@ public final class OverlappingScopes {
 
   /** Each such grant, on the line of the row that it resembles. */
   static CompletableFuture<List<Row>> beside(FencelineClient client, List<Row> rows) {
+    return beside(client, rows, ROWS_AT_ONCE);
+  }
+
+  private static CompletableFuture<List<Row>> beside(
+      FencelineClient client, List<Row> rows, int atOnce) {
     List<Row> found = new ArrayList<>();
     CompletableFuture<?> done = CompletableFuture.completedFuture(null);
     List<Row> scoped = rows.stream().filter(row -> !row.target().scope().isEmpty()).toList();
-    for (List<Row> part : Lists.partition(scoped, ROWS_AT_ONCE)) {
+    for (List<Row> part : Lists.partition(scoped, atOnce)) {
       done =
           done.thenCompose(_ -> BatchSplitter.call(part, some -> look(client, some)))
               .thenAccept(found::addAll);
@@ -43,11 +49,17 @@ public final class OverlappingScopes {
   private static CompletableFuture<List<Row>> look(FencelineClient client, List<Row> rows) {
     return client
         .preview(Lists.transform(rows, Row::target))
-        .thenApply(preview ->
-            preview.stillLive().stream()
-                .filter(live -> overlaps(live, rows.get(live.index())))
-                .map(live -> new Row(rows.get(live.index()).line(), live.target(), 0, null))
-                .toList());
+        .thenCompose(preview ->
+            preview.stillLiveIncomplete() && rows.size() > 1
+                ? beside(client, rows, rows.size() / 2)
+                : CompletableFuture.completedFuture(found(preview, rows)));
+  }
+
+  private static List<Row> found(Preview preview, List<Row> rows) {
+    return preview.stillLive().stream()
+        .filter(live -> overlaps(live, rows.get(live.index())))
+        .map(live -> new Row(rows.get(live.index()).line(), live.target(), 0, null))
+        .toList();
   }
 
   private static boolean overlaps(StillLive live, Row row) {

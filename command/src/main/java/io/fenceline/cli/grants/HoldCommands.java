@@ -77,7 +77,9 @@ public final class HoldCommands {
           await(client.hold(target, caseReference, reason, RevokeCommand.keyOrNew(key)));
       print(receipt, () -> text(client, receipt, null));
       boolean alone = RevokeCommand.leavesNothingAlike(client, target, this::note);
-      return alone && requireNonNull(receipt.hold()).covered() > 0 ? Exit.DONE : Exit.LOOK_AGAIN;
+      return alone && requireNonNull(receipt.hold()).covered() > 0 && receipt.absent() == null
+          ? Exit.DONE
+          : Exit.LOOK_AGAIN;
     }
   }
 

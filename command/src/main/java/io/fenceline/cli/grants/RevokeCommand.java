@@ -139,7 +139,7 @@ public final class RevokeCommand extends TargetCommand {
     FencelineClient client = client();
     Receipt receipt = await(client.revokeAndBar(app, caseReference, reason, keyOrNew(key)));
     print(receipt, () -> text(client, receipt, null));
-    return receipt.known() ? Exit.DONE : Exit.LOOK_AGAIN;
+    return receipt.known() && receipt.absent() == null ? Exit.DONE : Exit.LOOK_AGAIN;
   }
 
   static String keyOrNew(@Nullable String key) {
@@ -180,7 +180,7 @@ public final class RevokeCommand extends TargetCommand {
           "It has been GRANTED AGAIN since, and covers %s. To revoke that, give another key or none."
               .formatted(liveGrants(live.grants())));
     }
-    return !endedNothing && accepted.liveAgain().isEmpty();
+    return !endedNothing && accepted.liveAgain().isEmpty() && receipt.absent() == null;
   }
 
   private static String nothingEnded(boolean known) {
@@ -196,7 +196,9 @@ public final class RevokeCommand extends TargetCommand {
     if (endedNothing) {
       notes.accept(nothingEnded(receipt.known()));
     }
-    return looksClear(client, receipt.target(), true, notes) && !endedNothing;
+    return looksClear(client, receipt.target(), true, notes)
+        && !endedNothing
+        && receipt.absent() == null;
   }
 
   static boolean leavesNothingAlike(FencelineClient client, Target target, Consumer<Object> notes) {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * @param liveAgainChecked null, unless a repeated key's patients have gained so many grants that
  *     only so many of its first targets were checked for {@code liveAgain}. A preview tells of the
  *     rest.
+ * @param stillLiveIncomplete the log stopped looking, so {@code stillLive} may lack some. Previews
+ *     of fewer targets find them.
  */
 public record Accepted(
     long first,
@@ -28,7 +30,8 @@ public record Accepted(
     List<Missed> endedNothing,
     List<LiveAgain> liveAgain,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StillLive> stillLive,
-    @Nullable Integer liveAgainChecked) {
+    @Nullable Integer liveAgainChecked,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stillLiveIncomplete) {
   public Accepted {
     stillLive = Objects.requireNonNullElse(stillLive, List.of());
   }
@@ -52,5 +55,17 @@ public record Accepted(
       List<LiveAgain> liveAgain,
       List<StillLive> stillLive) {
     this(first, last, repeated, ended, endedNothing, liveAgain, stillLive, null);
+  }
+
+  public Accepted(
+      long first,
+      long last,
+      boolean repeated,
+      long ended,
+      List<Missed> endedNothing,
+      List<LiveAgain> liveAgain,
+      List<StillLive> stillLive,
+      @Nullable Integer liveAgainChecked) {
+    this(first, last, repeated, ended, endedNothing, liveAgain, stillLive, liveAgainChecked, false);
   }
 }

@@ -82,7 +82,8 @@ public final class GroupReplies {
       return accepted != null
           && other.first() == accepted.first() + 1 + next.size()
           && !other.repeated()
-          && other.stillLive().isEmpty();
+          && other.stillLive().isEmpty()
+          && !other.stillLiveIncomplete();
     }
   }
 

@@ -63,7 +63,7 @@ class AuditorIT {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> Files.readString(shell.file("background.log")).contains("listens"));
-      sh(steps.get(2)).expect(0);
+      assertThat(sh(steps.get(2)).expect(4).out()).contains("ABSENT", "This ended 50,000");
       assertThat(sh(steps.get(3)).expect(0).out()).contains("ABSENT");
       verified = sh(steps.get(4));
       verifiedAgain = sh(steps.get(5));

@@ -115,6 +115,7 @@ paths:
                   counts: { type: array, items: { type: integer }, description: The same for each target. }
                   ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
                   still_live: { $ref: "#/components/schemas/StillLive" }
+                  still_live_incomplete: { type: boolean, description: Present if the log stopped looking for those. }
         default: { $ref: "#/components/responses/Problem" }
   /v1/calls:
     post:
@@ -1530,6 +1531,7 @@ components:
         ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
         still_live: { $ref: "#/components/schemas/StillLive" }
+        still_live_incomplete: { type: boolean, description: Present if the log stopped looking for those. }
         live_again_checked: { type: integer, description: "Present if only so many of the first targets were checked for `live_again`." }
     EndedNothing:
       description: The targets that covered no live grant.
@@ -1571,6 +1573,7 @@ components:
         ended_nothing: { $ref: "#/components/schemas/EndedNothing" }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
         still_live: { $ref: "#/components/schemas/StillLive" }
+        still_live_incomplete: { type: boolean, description: Present if the log stopped looking for those. }
         live_again_checked: { type: integer, description: "Present if only so many of the first targets were checked for `live_again`." }
         complete: { type: boolean }
     Completion:
@@ -1681,6 +1684,7 @@ components:
         repeated: { type: boolean, description: Only in the reply to a revoke whose key had been seen. }
         live_again: { $ref: "#/components/schemas/LiveAgain" }
         still_live: { $ref: "#/components/schemas/StillLive" }
+        still_live_incomplete: { type: boolean, description: Present if the log stopped looking for those. }
         case: { type: string }
         hold:
           description: Absent for a plain revoke. With the action `hold` or `lift`, nothing was revoked.

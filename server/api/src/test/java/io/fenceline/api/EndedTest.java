@@ -74,6 +74,21 @@ class EndedTest extends OnThreeNodes {
   }
 
   @Test
+  void aReplySaysIfTheLogStoppedLookingForSimilarGrants() {
+    var targets =
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> Targets.grant("many" + i, "diary", "labs"))
+            .toList();
+    grant("many1999", "diary", "labs meds", 0);
+
+    assertThat(await(client.preview(targets)).stillLiveIncomplete()).isTrue();
+    assertThat(client.revokeBatch(targets).await().stillLiveIncomplete()).isTrue();
+    var fewer = await(client.preview(targets.subList(1_900, 2_000)));
+    assertThat(fewer.stillLiveIncomplete()).isFalse();
+    assertThat(fewer.stillLive()).hasSize(1);
+  }
+
+  @Test
   void aScopeIsASetAndEqualUnicodeIsOneName() {
     grant("Zo\u00eb", "caf\u00e9", "labs meds", 0);
     client.revoke(Targets.grant("Zo\u00eb", "caf\u00e9", "labs meds")).await();

@@ -48,7 +48,8 @@ public record RevokeEndpoints(
       @JsonUnwrapped Receipt receipt,
       @Nullable Boolean repeated,
       @Nullable List<LiveAgain> liveAgain,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StillLive> stillLive) {}
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<StillLive> stillLive,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean stillLiveIncomplete) {}
 
   /** The reply to a batch, unless its acceptance has been sent ahead. */
   private record Batch(@JsonUnwrapped Accepted accepted, boolean complete) {}
@@ -89,11 +90,16 @@ public record RevokeEndpoints(
 
   private static Object remarked(Receipt receipt, Accepted accepted) {
     if (accepted.repeated()) {
-      return new Remarked(receipt, true, accepted.liveAgain(), accepted.stillLive());
+      return new Remarked(
+          receipt,
+          true,
+          accepted.liveAgain(),
+          accepted.stillLive(),
+          accepted.stillLiveIncomplete());
     }
-    return accepted.stillLive().isEmpty()
+    return accepted.stillLive().isEmpty() && !accepted.stillLiveIncomplete()
         ? receipt
-        : new Remarked(receipt, null, null, accepted.stillLive());
+        : new Remarked(receipt, null, null, accepted.stillLive(), accepted.stillLiveIncomplete());
   }
 
   private Future<Reply> revokeBatch(ApiCall call) {

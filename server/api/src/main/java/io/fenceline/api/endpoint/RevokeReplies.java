@@ -35,13 +35,18 @@ final class RevokeReplies {
         stillLive(answer),
         answer.getRepeated() && targets.size() > Math.max(1, answer.getLiveCount())
             ? Integer.valueOf(answer.getLiveCount())
-            : null);
+            : null,
+        answer.getStillLiveIncomplete());
   }
 
   static Preview preview(Answer answer, List<Target> targets) {
     Tally tally = answer.getTally();
     return new Preview(
-        tally.getEnded(), answer.getLiveList(), missed(tally, targets), stillLive(answer));
+        tally.getEnded(),
+        answer.getLiveList(),
+        missed(tally, targets),
+        stillLive(answer),
+        answer.getStillLiveIncomplete());
   }
 
   static List<StillLive> stillLive(Answer answer) {

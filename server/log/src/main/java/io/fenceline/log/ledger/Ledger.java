@@ -25,7 +25,6 @@ import io.fenceline.protocol.pb.RollCall;
 import io.fenceline.protocol.pb.Seal;
 import io.fenceline.protocol.pb.Sealed;
 import io.fenceline.protocol.pb.TableRow;
-import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.TicketKey;
 import io.fenceline.receipt.Receipt;
 import java.util.List;
@@ -297,8 +296,7 @@ public final class Ledger {
       answer.setRejection(EndDates.STILL_ENDING);
     } else if (request.hasList()) {
       answer.addAllListed(grants.list(request.getList())).setPosition(position());
-      answer.addAllStillLive(
-          revokes.nearMisses().ofAll(List.of(request.getList()), Tally.getDefaultInstance()));
+      revokes.nearMisses().addTo(answer, List.of(request.getList()), ReadAhead.NONE::patient);
     } else if (!request.getListHolds().getPatient().isEmpty()) {
       holdRequests.listOfPatient(request.getListHolds(), answer);
     } else if (request.hasListHolds()) {
@@ -318,8 +316,7 @@ public final class Ledger {
       List<RevokedItem> items = revokes.preview(request.getPreview().getTargetsList(), ahead);
       answer.setTally(Revokes.tally(items));
       items.forEach(item -> answer.addLive(item.getEnded()));
-      answer.addAllStillLive(
-          revokes.nearMisses().ofAll(Requests.targets(request), answer.getTally()));
+      revokes.nearMisses().addTo(answer, Requests.targets(request), ReadAhead.NONE::patient);
     }
     if (request.hasSync() || request.hasList()) {
       answer.addAllGaps(gaps.all());

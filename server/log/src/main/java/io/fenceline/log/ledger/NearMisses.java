@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import io.fenceline.base.PatientIds;
+import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.StillLive;
 import io.fenceline.protocol.pb.Tally;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * target was never granted, every scope counts. It changes nothing, and names no other app, since a
  * caller who may revoke need not be allowed to list.
  *
- * <p>One instance serves one request. It stops looking once it has read or found its share.
+ * <p>One instance serves one request. It stops looking once it has read or found its share, and the
+ * answer then says so.
  *
  * <p>Only a leader runs this, so it first runs just after a failover. That is why it uses no
  * streams: linking them held up the new leader's first answers.
@@ -35,6 +37,7 @@ final class NearMisses {
   private int loadLeft = 1_000 * RequestCosts.OF_AN_ITEM;
 
   private int bytesLeft = 512 << 10;
+  private boolean hasSkipped;
 
   NearMisses(Rows rows, Epochs epochs) {
     this.rows = rows;
@@ -46,7 +49,8 @@ final class NearMisses {
    *
    * @param read the row of each target's patient, if it has been read already
    */
-  List<StillLive> of(List<Target> targets, Tally tally, IntFunction<@Nullable Patient> read) {
+  void addTo(Answer.Builder answer, List<Target> targets, IntFunction<@Nullable Patient> read) {
+    Tally tally = answer.getTally();
     BitSet neverGranted = BitSet.valueOf(tally.getNeverGranted().toByteArray());
     BitSet missed = BitSet.valueOf(tally.getEndedNothing().toByteArray());
     missed.or(neverGranted);
@@ -60,11 +64,7 @@ final class NearMisses {
     if (found.size() > 1) {
       found.sort(Comparator.comparingInt(StillLive::getIndex));
     }
-    return found;
-  }
-
-  List<StillLive> ofAll(List<Target> targets, Tally tally) {
-    return of(targets, tally, ReadAhead.NONE::patient);
+    answer.addAllStillLive(found).setStillLiveIncomplete(hasSkipped);
   }
 
   private void lookBeside(
@@ -75,6 +75,7 @@ final class NearMisses {
       List<StillLive> found) {
     for (int i = wanted.nextSetBit(0); i >= 0; i = wanted.nextSetBit(i + 1)) {
       if (loadLeft <= 0 || bytesLeft <= 0) {
+        hasSkipped = true;
         return;
       }
       Target target = targets.get(i);
@@ -120,6 +121,8 @@ final class NearMisses {
     bytesLeft -= live.getSerializedSize();
     if (bytesLeft > 0) {
       found.add(live);
+    } else {
+      hasSkipped = true;
     }
   }
 

@@ -13,7 +13,6 @@ import io.fenceline.protocol.pb.RevokeGroup;
 import io.fenceline.protocol.pb.RevokeRequest;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
-import io.fenceline.protocol.pb.StillLive;
 import io.fenceline.protocol.pb.Tally;
 import io.fenceline.protocol.pb.Target;
 import java.util.ArrayList;
@@ -60,7 +59,7 @@ record RevokeRequests(
       answer.mergeFrom(repeated(key.requireOwn(earlier)).build());
       if (answered) {
         answer.addAllLive(revokes.liveUnder(targets));
-        answer.addAllStillLive(revokes.nearMisses().of(targets, answer.getTally(), ahead::patient));
+        revokes.nearMisses().addTo(answer, targets, ahead::patient);
       }
       return;
     }
@@ -76,7 +75,7 @@ record RevokeRequests(
     event.addAllItems(items);
     answer.setTally(outcome.setTally(Revokes.tally(items)).getTally());
     if (answered) {
-      answer.addAllStillLive(revokes.nearMisses().of(targets, answer.getTally(), ahead::patient));
+      revokes.nearMisses().addTo(answer, targets, ahead::patient);
     }
 
     if (key != null) {
@@ -116,7 +115,7 @@ record RevokeRequests(
       while (RequestCosts.excess(costs.of(revoking(counted), Map.of()) / 2) != null) {
         counted = counted.subList(0, counted.size() / 2);
       }
-      answer.addAllLive(revokes.liveUnder(counted));
+      answer.addAllLive(revokes.liveUnder(counted)).setStillLiveIncomplete(true);
     }
   }
 
@@ -195,14 +194,11 @@ record RevokeRequests(
         outcome = again(key, requireNonNull(usedHere.get(key.hash())), 0);
       }
       int item = i;
-      List<StillLive> near =
-          !outcome.hasRejection()
-              ? nearMisses.of(
-                  group.getRevokes(i).getTargetsList(),
-                  outcome.getTally(),
-                  _ -> ahead.patient(item))
-              : List.of();
-      answer.addEach(near.isEmpty() ? outcome : outcome.toBuilder().addAllStillLive(near).build());
+      Answer.Builder remarked = outcome.toBuilder();
+      if (!outcome.hasRejection()) {
+        nearMisses.addTo(remarked, group.getRevokes(i).getTargetsList(), _ -> ahead.patient(item));
+      }
+      answer.addEach(remarked);
     }
     if (!items.isEmpty()) {
       revoked.accept(event.addAllItems(items));

@@ -233,6 +233,18 @@ class GuardedCacheIT {
     }
   }
 
+  /** After a recovery, the tickets of its gap are foreign, and the older ones are not. */
+  @Test
+  void anEntryIsDroppedIfOnlyALaterTicketIsForeign() throws Exception {
+    Ticket ofGap = cluster.grant("gap", "fitness");
+    InvocationHandler recovered =
+        (unused, method, arguments) -> method.getName().equals("isForeign") ? ofGap.equals(arguments[0]) : method.invoke(guard, arguments);
+    var cache = cache(Reflection.newProxy(Guard.class, recovered));
+    source.put("key", Ticketed.of(List.of(cluster.grant("gap", "labs"), ofGap), "old"));
+    cache.read("key", handedOver::add);
+    assertThat(cache.purge()).isEqualTo(1);
+  }
+
   @Test
   void aPurgerEndsWithItsGuard() throws Exception {
     Guard closing = cluster.addHost("closing").guard("purged");

@@ -182,12 +182,15 @@ final class DataSources
 
   @Override
   public @Nullable List<Ticket> ofNewData() {
-    return new Inheritance().ofStatement();
+    if (Flush.isSendingOnlyWhatWasSaid()) {
+      return List.of();
+    }
+    return reads.get().isUnfollowed() ? null : new Inheritance().ofStatement();
   }
 
   @Override
   public boolean knowsReaders() {
-    return !new Inheritance().hasWriters();
+    return !Flush.isSendingWhatWasSaid() && new Inheritance().mayAddToAnyRow();
   }
 
   @Override

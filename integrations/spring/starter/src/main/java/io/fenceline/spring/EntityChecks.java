@@ -2,9 +2,6 @@ package io.fenceline.spring;
 
 import io.fenceline.guard.Refused;
 import jakarta.persistence.EntityManagerFactory;
-import java.sql.Types;
-import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.hibernate.CacheMode;
 import org.hibernate.Hibernate;
 import org.hibernate.Session;
@@ -19,10 +16,6 @@ import org.hibernate.event.spi.MergeEvent;
 import org.hibernate.event.spi.MergeEventListener;
 import org.hibernate.event.spi.PostLoadEvent;
 import org.hibernate.event.spi.PostLoadEventListener;
-import org.hibernate.metamodel.mapping.SelectableMapping;
-import org.hibernate.persister.collection.CollectionPersister;
-import org.hibernate.persister.entity.AbstractEntityPersister;
-import org.hibernate.persister.entity.EntityPersister;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,13 +33,8 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
 
   static void install(Reads reads, EntityManagerFactory entityManagers) {
     var factory = entityManagers.unwrap(SessionFactoryImplementor.class);
-    if (factory.getSessionFactoryOptions().isQueryCacheEnabled()) {
-      throw new UnsafeWiringException(
-          "Hibernate's query cache keeps results without their tickets, so its hits cannot be checked",
-          "Set hibernate.cache.use_query_cache to false, and use @Cacheable methods instead.");
-    }
-    factory.getMappingMetamodel().forEachEntityDescriptor(EntityChecks::requireCheckable);
-    factory.getMappingMetamodel().forEachCollectionDescriptor(EntityChecks::requireOwnTickets);
+    var tables = new ProtectedTables(factory);
+    Mappings.requireFollowable(factory, tables);
     var checks = new EntityChecks(reads, factory);
     var registry = factory.getServiceRegistry().requireService(EventListenerRegistry.class);
     registry.getEventListenerGroup(EventType.LOAD).appendListener(checks);
@@ -54,6 +42,11 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
         .getEventListenerGroup(EventType.LOAD)
         .prependListener(EntityChecks::avoidCacheIfRefused);
     registry.getEventListenerGroup(EventType.MERGE).appendListener(checks);
+    registry
+        .getEventListenerGroup(EventType.PRE_LOAD)
+        .appendListener(
+            event -> PartEntities.loading(event.getSession(), event.getPersister(), tables));
+    new EntityWrites(reads, tables).listenTo(registry);
     // First, so that no @PostLoad method sees a revoked entity.
     registry.getEventListenerGroup(EventType.POST_LOAD).prependListener(checks);
   }
@@ -79,9 +72,12 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
   /** Hibernate follows an association to an entity in its context with no event. */
   private static void noteOtherParts(Session session, Object entity) {
     Work work = Work.orNull();
-    if (work != null && work.havePartsLeftEntities()) {
-      work.holdings()
-          .mayHaveRead(Contexts.reachedInOtherParts((SessionImplementor) session, entity));
+    if (work != null && !work.holdings().leftovers().isEmpty()) {
+      for (Object other : Associations.of((SessionImplementor) session, entity).targets()) {
+        if (other instanceof GuardedEntity row) {
+          work.holdings().mayHaveReached(row.tickets());
+        }
+      }
     }
   }
 
@@ -122,62 +118,5 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
         throw Work.refusal(refused);
       }
     }
-  }
-
-  private static void requireOwnTickets(CollectionPersister collection) {
-    if (hasTickets(collection.getOwnerEntityPersister())
-        && !collection.isInverse()
-        && !collection.isOneToMany()) {
-      throw new UnsafeWiringException(
-          collection.getRole() + " is kept in a table without tickets, where it outlives a revoke",
-          "Map it as an array or JSON column, or as entities that extend GuardedEntity.");
-    }
-  }
-
-  private static void requireCheckable(EntityPersister entity) {
-    if (hasTickets(entity)
-        && entity instanceof AbstractEntityPersister mapped
-        && mapped.getTableSpan() > 1) {
-      throw new UnsafeWiringException(
-          entity.getEntityName()
-              + " has a secondary table or a joined one, whose rows outlive a revoke",
-          "Keep all its columns in the table that has its tickets.");
-    }
-    if (hasTickets(entity)) {
-      entity.forEachSelectable((index, column) -> requireInRow(entity, column));
-    }
-    if (!entity.canWriteToCache() || !hasTickets(entity)) {
-      return;
-    }
-    if (!GuardedEntity.class.isAssignableFrom(entity.getMappedClass())) {
-      throw new UnsafeWiringException(
-          entity.getEntityName()
-              + " has tickets and is in the second-level cache, where its hits cannot be checked",
-          "Make it extend GuardedEntity, or do not cache it.");
-    }
-    if (entity.canUseReferenceCacheEntries()) {
-      throw new UnsafeWiringException(
-          "the second-level cache hands out " + entity.getEntityName() + " without loading it",
-          "Set hibernate.cache.use_reference_entries to false.");
-    }
-  }
-
-  private static void requireInRow(EntityPersister entity, SelectableMapping column) {
-    int type = column.getJdbcMapping().getJdbcType().getDefaultSqlTypeCode();
-    if (type == Types.BLOB || type == Types.CLOB || type == Types.NCLOB) {
-      throw new UnsafeWiringException(
-          "%s keeps '%s' in a large object, which has no tickets and outlives a revoke"
-              .formatted(entity.getEntityName(), column.getSelectionExpression()),
-          "Remove @Lob, and use a column of the type text or bytea.");
-    }
-  }
-
-  private static boolean hasTickets(EntityPersister entity) {
-    return entity instanceof AbstractEntityPersister mapped
-        && IntStream.range(0, mapped.getPropertyNames().length)
-            .mapToObj(mapped::getPropertyColumnNames)
-            .flatMap(Arrays::stream)
-            .anyMatch(
-                column -> column != null && column.replace("\"", "").equalsIgnoreCase("tickets"));
   }
 }

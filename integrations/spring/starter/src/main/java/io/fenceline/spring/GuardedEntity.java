@@ -46,9 +46,6 @@ public abstract class GuardedEntity {
 
   private transient boolean loaded;
 
-  /** The part of some work that loaded it. */
-  private transient @Nullable Object part;
-
   /** The tickets of the grants that its data came under. */
   public List<Ticket> tickets() {
     return managed == null ? carried : Work.union(carried, managed.carried);
@@ -94,7 +91,6 @@ public abstract class GuardedEntity {
   void inheritTicketsIfNew() {
     carried = tickets();
     managed = null;
-    part = Work.identityOfPart();
     if (carried.isEmpty()) {
       carried =
           Inheritance.require(
@@ -115,6 +111,19 @@ public abstract class GuardedEntity {
       carried = inherited;
     }
     noteStored();
+  }
+
+  /** For a stateless session. */
+  void inheritTicketsWithNoContext(boolean isNew, boolean isUnfollowed) {
+    if (isUnfollowed && !isSaid()) {
+      throw new Inheritance.Unknown(
+          "this thread belongs to no request, listener or task, so the sources of a %s are unknown: %s"
+              .formatted(getClass().getSimpleName(), REMEDY));
+    } else if (isNew) {
+      inheritTicketsIfNew();
+    } else {
+      inheritTickets();
+    }
   }
 
   /**
@@ -138,15 +147,6 @@ public abstract class GuardedEntity {
 
   void noteLoaded() {
     loaded = true;
-    part = Work.identityOfPart();
-  }
-
-  boolean cameIn(Object work) {
-    return work.equals(part);
-  }
-
-  boolean cameInPartBesides(@Nullable Object work) {
-    return part != null && !part.equals(work);
   }
 
   /** Takes on the tickets that the next flush would give it. */
@@ -157,7 +157,7 @@ public abstract class GuardedEntity {
     }
   }
 
-  private boolean isSaid() {
+  boolean isSaid() {
     return said && (saidFor == null || saidFor.equals(Work.identityOfOutermost()));
   }
 

@@ -40,6 +40,9 @@ final class Holdings {
 
   private final Sources sources = new Sources();
 
+  /** One serves the outermost work and all inside it. */
+  private final Leftovers leftovers;
+
   /** For a listener's call, those of its parts that have ended. */
   private final Set<Ticket> ofParts = ConcurrentHashMap.newKeySet(1);
 
@@ -60,9 +63,26 @@ final class Holdings {
     this.outer = outer;
     this.reportsBack = reportsBack;
     this.unit = unit;
+    leftovers = outer == null ? new Leftovers() : outer.leftovers;
     principal = outer == null ? alone : outer.principal;
     readable = reportsBack && outer != null ? outer.readable : null;
     actFor(principal);
+  }
+
+  Leftovers leftovers() {
+    return leftovers;
+  }
+
+  /** For a part of a transaction that no work is around, and whose reads no other unit shows. */
+  void showOuterReads() {
+    for (Holdings each = outer; each != null; each = each.outer) {
+      show(List.copyOf(each.ticketsRead()));
+    }
+  }
+
+  /** Those of all that it may have read itself. */
+  Set<Ticket> ticketsRead() {
+    return sources.ofReads();
   }
 
   Principal principal() {
@@ -109,6 +129,14 @@ final class Holdings {
       each.show(row);
       each.sources.addRead(source, row);
     });
+    mayHaveReached(row);
+  }
+
+  /** Notes all that an entity leads to, if an ended part has left one with these tickets. */
+  void mayHaveReached(List<Ticket> entity) {
+    if (!leftovers.isEmpty() && leftovers.has(Set.copyOf(entity))) {
+      mayHaveRead(leftovers.reachedFrom(List.of(Set.copyOf(entity))));
+    }
   }
 
   /** Notes a value that may hold data of any of these tickets, so no row can inherit from it. */
@@ -130,9 +158,16 @@ final class Holdings {
     report(each -> each.sources.addStored(row));
   }
 
-  /** As {@link #stored}, for data whose tickets no connection sees, and its commit needs. */
+  /**
+   * As {@link #stored}, for data whose tickets no connection sees, and its commit needs. They are a
+   * guess for its other rows, which would otherwise gain them from the unit.
+   */
   void writes(List<Ticket> data) {
-    report(each -> each.depend(data));
+    List<Ticket> gained = data.stream().filter(t -> !principal.readers().contains(t)).toList();
+    report(each -> {
+      each.depend(data);
+      each.sources.addGuess(gained);
+    });
     stored(data);
   }
 

@@ -61,12 +61,18 @@ final class Inheritance {
     }
   }
 
-  /** Whether a change may hold what a reader sent. */
-  boolean hasWriters() {
-    return !principal.writers().isEmpty();
+  /**
+   * Whether an update in SQL may add {@link #ofStatement} to its rows. They may be any patients',
+   * so they gain only the tickets of a job or of an open effect, and none that was merely read.
+   */
+  boolean mayAddToAnyRow() {
+    List<Ticket> ofJob = withoutReaders(principal.input());
+    return principal.writers().isEmpty()
+        && findSource(ofJob, any -> true) == null
+        && (work == null || !work.holdings().hasGuessBeyond(Set.copyOf(ofJob)));
   }
 
-  /** For an update in SQL. If it {@link #hasWriters}, a row must have all of these already. */
+  /** For an update in SQL. Unless it {@link #mayAddToAnyRow}, a row must have these already. */
   @Nullable List<Ticket> ofStatement() {
     List<Ticket> data = ofChangedRow(List.of());
     return data == null ? null : union(data, principal.writers());
@@ -130,18 +136,10 @@ final class Inheritance {
       known = union(known, source);
     }
     Set<Ticket> all = Set.copyOf(union(known, own));
-    if (work != null
-        && (work.holdings().hasGuessBeyond(all) || !all.containsAll(leftByParts(work)))) {
+    if (work != null && work.holdings().hasGuessBeyond(all)) {
       return null;
     }
     return union(known, withoutReaders(Tickets.withCurrent(List.of())));
-  }
-
-  /** A query fires no event for an entity that an earlier part has left in the context. */
-  private static List<Ticket> leftByParts(Work work) {
-    return work.havePartsLeftEntities()
-        ? Contexts.reachedFrom(tickets -> work.holdings().findSource(tickets::equals) != null)
-        : List.of();
   }
 
   private Set<Ticket> withJobs(Set<Ticket> source) {

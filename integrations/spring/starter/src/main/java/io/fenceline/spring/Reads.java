@@ -3,6 +3,7 @@ package io.fenceline.spring;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.util.List;
 import java.util.Set;
@@ -87,6 +88,14 @@ final class Reads {
   boolean hasLostTrack() {
     Work work = Work.orNull();
     return (work == null || work.isStandaloneTransaction()) && unrecorded.get();
+  }
+
+  /** Whether the thread may run a task of some work, without knowing that work's tickets. */
+  boolean isUnfollowed() {
+    Work work = Work.orNull();
+    return (work == null || work.isStandaloneTransaction())
+        && Permit.current() == null
+        && !isStartingThread();
   }
 
   boolean isStartingThread() {

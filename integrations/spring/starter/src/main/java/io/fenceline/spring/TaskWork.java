@@ -8,10 +8,12 @@ import io.fenceline.guard.spi.TaskOwner;
 import java.util.function.Supplier;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.Advised;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.task.SimpleAsyncTaskExecutor;
 import org.springframework.core.task.TaskDecorator;
+import org.springframework.core.task.support.TaskExecutorAdapter;
 import org.springframework.scheduling.TaskScheduler;
 import org.springframework.scheduling.Trigger;
 import org.springframework.scheduling.concurrent.ThreadPoolTaskExecutor;
@@ -35,18 +37,24 @@ final class TaskWork implements BeanPostProcessor {
       executor.setTaskDecorator(around(bean));
     } else if (bean instanceof ThreadPoolTaskScheduler scheduler) {
       scheduler.setTaskDecorator(around(bean));
+    } else if (bean instanceof TaskExecutorAdapter executor) {
+      executor.setTaskDecorator(around(bean));
     }
     return bean;
   }
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String name) {
+    if (bean instanceof Advised proxy) {
+      new AsyncMethods(guard).follow(proxy);
+    }
     return bean instanceof TaskScheduler ? Proxies.around(bean, this::schedule) : bean;
   }
 
   /**
-   * A recurring task is wrapped once, and scheduled outside all work. Each run then starts from its
-   * submitter's tickets, and not from those of the run before.
+   * A task is wrapped here, and scheduled outside all work, since a scheduler may decorate it only
+   * when it is due. Each run of a recurring one starts from its submitter's tickets, and not from
+   * those of the run before.
    */
   private @Nullable Object schedule(MethodInvocation call) throws Throwable {
     Object[] arguments = call.getArguments();
@@ -55,10 +63,14 @@ final class TaskWork implements BeanPostProcessor {
         method.equals("scheduleAtFixedRate")
             || method.equals("scheduleWithFixedDelay")
             || (method.equals("schedule") && arguments[1] instanceof Trigger);
-    if (!recurs) {
+    if (!recurs && !method.equals("schedule")) {
       return call.proceed();
     }
     Runnable task = (Runnable) arguments[0];
+    if (!recurs) {
+      arguments[0] = carry(task, mayBeRefused() && Futures.isOrWraps(task));
+      return Work.proceedOutside(call);
+    }
     Work submitter = Work.orNull();
     Permit permit = Permit.current();
     Runnable held = Work.isInEffect() ? HandOff.runnable(task) : task;

@@ -85,7 +85,6 @@ public final class Work {
 
   private volatile @Nullable Consumer<Refused> onSpoiled;
   private volatile @Nullable Response response;
-  private volatile boolean partsLeftEntities;
 
   private enum Role {
     /** Begun by the application. */
@@ -214,9 +213,14 @@ public final class Work {
       work.nameByEffect();
     }
     work.role = Role.PART;
+    if (work.outer != null && work.outer.isStandaloneTransaction()) {
+      work.holdings.showOuterReads();
+    }
+    Permit.Scope entities = Libraries.HIBERNATE ? work.followEntities() : () -> {};
     Permit.Scope scope = work.enterUntilEnd();
     return () -> {
-      try (scope) {
+      try (scope;
+          entities) {
         work.endPart();
       }
     };
@@ -308,15 +312,6 @@ public final class Work {
   static Object identityOfOutermost() {
     Work work = CURRENT.get();
     return work == null ? NO_WORK : work.outermost().identity;
-  }
-
-  /** Stands for the part that this thread is in, or is null. */
-  static @Nullable Object identityOfPart() {
-    Work work = CURRENT.get();
-    while (work != null && work.role != Role.PART) {
-      work = work.outer;
-    }
-    return work == null ? null : work.identity;
   }
 
   /**
@@ -586,11 +581,6 @@ public final class Work {
     return work != null;
   }
 
-  /** Whether entities that an ended part has loaded are still in a persistence context. */
-  boolean havePartsLeftEntities() {
-    return outermost().partsLeftEntities;
-  }
-
   @Nullable Refused lastRefusal() {
     return lastRefusal;
   }
@@ -703,16 +693,12 @@ public final class Work {
     if (answer != null) {
       answer.partEnds(this);
     }
-    if (Libraries.HIBERNATE) {
-      Contexts.flush();
-      List<Ticket> kept = Contexts.release(identity);
-      if (!kept.isEmpty()) {
-        outermost().partsLeftEntities = true;
-      }
-      if (answer != null) {
-        answer.hold(kept);
-      }
-    }
+  }
+
+  private Permit.Scope followEntities() {
+    var entities = new PartEntities(this);
+    Response answer = outermost().response;
+    return () -> entities.end(answer == null ? kept -> {} : answer::hold);
   }
 
   /** A listener's task may have caught a refusal that only its unit knows of. */

@@ -59,6 +59,32 @@ class EncryptedColumnsIT {
 
   @ParameterizedTest
   @EnumSource
+  void aSharedCacheTellsApartKeysThatPrintAlike(Boot boot) throws Exception {
+    App app = site.app(boot);
+    for (String text : List.of("first", "second")) {
+      Ticket ticket = site.patient().ticket();
+      String id = app.post("/letters?text=" + text, ticket).body();
+      for (int i = 0; i < 2; i++) {
+        assertThat(app.get("/letters/" + id + "/masked", ticket).body()).isEqualTo(text);
+      }
+      assertThat(app.said("missed " + id)).isOne();
+    }
+    app.post("/clear");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSharedCacheRefusesAValueWhoseCopyWouldNotOpen(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient patient = site.patient();
+    long before = raw.dbSize();
+    app.get("/letters/" + add(app, patient) + "/closed", patient.ticket());
+    assertThat(raw.dbSize()).isEqualTo(before);
+    app.child.awaitOutput("cannot store an EncryptedText");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aValueIsReadOnlyThroughItsGuardAndIsPurgedOnceRevoked(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient patient = site.patient();

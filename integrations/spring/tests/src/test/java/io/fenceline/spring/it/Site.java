@@ -169,7 +169,7 @@ final class Site implements AutoCloseable {
     return carries("chart", id, tickets);
   }
 
-  private boolean carries(String table, String id, Ticket... tickets) throws SQLException {
+  boolean carries(String table, String id, Ticket... tickets) throws SQLException {
     String array = List.of(tickets).toString().replace('[', '{').replace(']', '}');
     return postgres.number(
             "SELECT count(*) FROM %3$s WHERE id = '%1$s' AND tickets @> '%2$s' AND tickets <@ '%2$s'"

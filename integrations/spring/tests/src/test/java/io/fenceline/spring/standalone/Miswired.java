@@ -8,6 +8,7 @@ import io.fenceline.jdbc.GuardedDataSource;
 import io.fenceline.spring.EncryptedAs;
 import io.fenceline.spring.EncryptedText;
 import io.fenceline.spring.GuardedEntity;
+import jakarta.persistence.Cacheable;
 import jakarta.persistence.Column;
 import jakarta.persistence.ElementCollection;
 import jakarta.persistence.Entity;
@@ -16,8 +17,11 @@ import jakarta.persistence.GenerationType;
 import jakarta.persistence.Id;
 import jakarta.persistence.Inheritance;
 import jakarta.persistence.InheritanceType;
+import jakarta.persistence.JoinColumn;
 import jakarta.persistence.Lob;
+import jakarta.persistence.OneToMany;
 import jakarta.persistence.SecondaryTable;
+import jakarta.persistence.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +31,9 @@ import org.apache.ibatis.annotations.CacheNamespace;
 import org.apache.ibatis.session.Configuration;
 import org.apache.ibatis.session.SqlSessionFactory;
 import org.apache.ibatis.session.SqlSessionFactoryBuilder;
+import org.hibernate.annotations.CacheConcurrencyStrategy;
+import org.hibernate.annotations.Formula;
+import org.hibernate.annotations.Subselect;
 import org.springframework.batch.core.repository.JobRepository;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.ApplicationRunner;
@@ -202,6 +209,53 @@ public final class Miswired {
     String finding;
   }
 
+  @Entity
+  @Cacheable
+  @Table(name = "note")
+  static class Brief {
+    @Id String id;
+    String body;
+  }
+
+  @Entity
+  @Cacheable
+  @Subselect("select id, body from note")
+  static class Selected {
+    @Id String id;
+    String body;
+  }
+
+  @Entity
+  @Cacheable
+  @Table(name = "profile")
+  static class Derived extends GuardedEntity {
+    @Id String id;
+
+    @Formula("(select n.body from note n where n.id = id)")
+    String note;
+  }
+
+  @Entity
+  @Cacheable
+  @Table(name = "visit")
+  static class Harmless {
+    @Id String id;
+
+    @Formula("upper(id)")
+    String loud;
+  }
+
+  @Entity
+  @Table(name = "note")
+  static class Listing extends GuardedEntity {
+    @Id String id;
+
+    @OneToMany
+    @JoinColumn(name = "patient")
+    @org.hibernate.annotations.Cache(usage = CacheConcurrencyStrategy.READ_WRITE)
+    List<Listing> notes;
+  }
+
   /** Takes the place of the scan, which would find every entity here. */
   static class Entities {
     @Bean
@@ -212,7 +266,10 @@ public final class Miswired {
 
   /** The arguments go to each. */
   public static void main(String[] arguments) {
-    start("sound", Listener.class, arguments);
+    start("sound", Listener.class, arguments, "--entities=" + Harmless.class.getName());
+    for (Class<?> cached : List.of(Brief.class, Selected.class, Derived.class, Listing.class)) {
+      start(cached.getSimpleName(), Listener.class, arguments, "--entities=" + cached.getName());
+    }
     start(
         "flyway",
         Listener.class,

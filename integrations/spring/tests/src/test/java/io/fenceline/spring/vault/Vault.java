@@ -129,6 +129,25 @@ public class Vault {
     return read(id).getBody();
   }
 
+  /** A key that hides its value from logs. */
+  public record Masked(UUID id) {
+    @Override
+    public String toString() { return "****"; }
+  }
+
+  @GetMapping("/letters/{id}/masked")
+  @Cacheable(cacheNames = "bodies", key = "new io.fenceline.spring.vault.Vault$Masked(#id)")
+  public String masked(@PathVariable UUID id) {
+    return body(id);
+  }
+
+  @GetMapping("/letters/{id}/closed")
+  @Cacheable("bodies")
+  public EncryptedText closed(@PathVariable UUID id) {
+    var unused = body(id);
+    return read(id).body;
+  }
+
   @PostMapping("/clear")
   @CacheEvict(cacheNames = "bodies", allEntries = true)
   public void clear() {}

@@ -1,0 +1,253 @@
+package io.fenceline.spring.it;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import io.fenceline.base.Ticket;
+import io.fenceline.spring.it.Site.Patient;
+import io.fenceline.spring.ward.Ward;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Crosses each way to hand work on, and each way to load data, with each output. */
+class WardIT {
+  private static final String UNFOLLOWED = "/hand-off?way=queue";
+  private static final List<String> WAYS =
+      List.of(
+          "/hand-off?way=async",
+          "/hand-off?way=scheduler",
+          "/hand-off?way=executor",
+          UNFOLLOWED,
+          "/parts?way=found",
+          "/parts?way=listed",
+          "/parts?way=embedded",
+          "/parts?way=queried",
+          "/parts?way=plain-entity",
+          "/parts?way=own-context");
+
+  private static final Set<String> POSTS = ConcurrentHashMap.newKeySet();
+  private static Site site;
+  private static HttpServer partner;
+
+  /** One way, which waits to let the source's name out, also into the target's row. */
+  private record Cell(String way, Patient target, CompletableFuture<String> response) {}
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    partner = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    partner.createContext(
+        "/",
+        call -> {
+          POSTS.add(new String(call.getRequestBody().readAllBytes(), UTF_8));
+          call.sendResponseHeaders(204, -1);
+          call.close();
+        });
+    partner.start();
+    site = new Site(directory);
+    site.postgres.execute(
+        """
+        CREATE TABLE person (id text PRIMARY KEY, name text, tickets text[] NOT NULL);
+        CREATE TABLE stay (id text PRIMARY KEY, person_id text, tickets text[] NOT NULL);
+        GRANT SELECT, INSERT, UPDATE, DELETE ON person, stay TO notes
+        """);
+    site.postgres.protect("notes", "person", "stay");
+    site.startApps(
+        Ward.class,
+        boot ->
+            List.of(
+                "--partner=http://127.0.0.1:" + partner.getAddress().getPort(),
+                "--spring.threads.virtual.enabled=true",
+                "--spring.datasource.hikari.maximum-pool-size=20",
+                "--spring.jpa.properties.hibernate.jdbc.batch_size=10"));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    site.close();
+    partner.stop(0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nothingComesOutAfterTheRevoke(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient source = person();
+    List<Cell> cells = begin(app, source);
+    site.revoke(source);
+    finish(app, cells);
+    var each = new SoftAssertions();
+    for (Cell cell : cells) {
+      each.assertThat(wasPosted(cell, source)).as("a call: " + cell.way()).isFalse();
+      each.assertThat(cell.response().join())
+          .as("a response: " + cell.way())
+          .doesNotContain(nameOf(source));
+      assertNothingKept(each, app, cell, source);
+    }
+    each.assertAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void whatCameOutBeforeTheRevokeEndsWithItAndTakesNoOtherRow(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient source = person();
+    List<Cell> cells = begin(app, source);
+    finish(app, cells);
+    site.revoke(source);
+    var each = new SoftAssertions();
+    for (Cell cell : cells) {
+      each.assertThat(wasPosted(cell, source))
+          .as("a call: " + cell.way())
+          .isEqualTo(!cell.way().equals(UNFOLLOWED));
+      each.assertThat(cell.response().join())
+          .as("a response: " + cell.way())
+          .isEqualTo(cell.way().startsWith("/parts") ? nameOf(source) : "");
+      assertNothingKept(each, app, cell, source);
+    }
+    each.assertAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aBulkUpdateGivesNoRowATicketThatWasOnlyRead(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient ann = person();
+    Patient bob = person();
+    Ticket viewer = site.reader(ann, "viewer");
+    String path = "/file-all?read=" + ann.id() + "&other=";
+    assertThat(app.post(path + bob.id(), viewer).statusCode()).isEqualTo(500);
+    assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
+    app.child.awaitOutput("this update of person_stored needs a ticket");
+    assertThat(app.post(path + ann.id(), viewer).statusCode())
+        .as("of the row that was read")
+        .isEqualTo(200);
+    assertThat(isNamed(ann.id(), "filed")).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anUpdateThatLeavesTheColumnOutKeepsWhatWasSaid(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient ann = person();
+    Patient bob = person();
+    Ticket desk = site.reader(ann, "desk");
+    assertThat(app.post("/book?id=" + ann.id() + "&ticket=" + desk, desk).statusCode())
+        .isEqualTo(200);
+    assertThat(site.carries("stay", "new-" + ann.id(), desk)).isTrue();
+    assertThat(
+            site.postgres.number("SELECT count(*) FROM stay WHERE person_id = '" + ann.id() + "'"))
+        .isOne();
+    app.post("/rename-other?read=" + ann.id() + "&other=" + bob.id(), desk);
+    assertThat(isNamed(bob.id(), "renamed")).as("a dynamic update").isTrue();
+    assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theEndOfAPartDropsNoChange(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient ann = person();
+    addStays(ann, ann.ticket());
+    assertThat(app.post("/rename-after-part?id=" + ann.id(), ann.ticket()).statusCode())
+        .isEqualTo(200);
+    assertThat(app.post("/add-in-part?id=" + ann.id(), ann.ticket()).statusCode()).isEqualTo(200);
+    assertThat(List.of(isNamed(ann.id(), "renamed"), site.rows("stay", "new-" + ann.id()) == 1))
+        .containsOnly(true);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aStatelessSessionStoresItsSourcesTickets(Boot boot) throws Exception {
+    for (String way : List.of("update", "insert", "upsert")) {
+      Patient ann = person();
+      Ticket lab = site.reader(ann, "source");
+      site.app(boot)
+          .post("/stateless?way=%s&id=%s&ticket=%s".formatted(way, ann.id(), lab), ann.ticket());
+      if (way.equals("insert")) {
+        assertThat(site.carries("person", "new-" + ann.id(), lab)).as(way).isTrue();
+      } else {
+        assertThat(isNamed(ann.id(), way)).as(way).isTrue();
+        assertThat(site.carries("person", ann.id(), ann.ticket(), lab)).as(way).isTrue();
+      }
+    }
+  }
+
+  private static List<Cell> begin(App app, Patient source) throws Exception {
+    addStays(source, site.reader(source, "desk"));
+    Ticket viewer = site.reader(source, "viewer");
+    List<Cell> cells = new ArrayList<>();
+    for (String way : WAYS) {
+      Patient target = person();
+      var response = app.send("POST", way + "&from=" + source.id() + "&to=" + target.id(), viewer);
+      cells.add(
+          new Cell(
+              way, target, response.thenApply(HttpResponse::body).exceptionally(reset -> "reset")));
+      app.awaitSaid("at " + target.id());
+    }
+    return cells;
+  }
+
+  private static void finish(App app, List<Cell> cells) throws Exception {
+    for (Cell cell : cells) {
+      site.open(cell.target().id());
+      app.awaitSaid("done " + cell.target().id());
+      cell.response().join();
+    }
+  }
+
+  private static void assertNothingKept(SoftAssertions each, App app, Cell cell, Patient source)
+      throws SQLException {
+    Patient target = cell.target();
+    each.assertThat(app.get("/cached?id=" + target.id(), target.ticket()).body())
+        .as("a cache: " + cell.way())
+        .isEqualTo("null");
+    each.assertThat(isNamed(target.id(), nameOf(source))).as("a row: " + cell.way()).isFalse();
+    each.assertThat(site.carries("person", target.id(), target.ticket()))
+        .as("another's row stays: " + cell.way())
+        .isTrue();
+  }
+
+  private static boolean wasPosted(Cell cell, Patient source) {
+    return POSTS.contains(cell.target().id() + ":" + nameOf(source));
+  }
+
+  private static Patient person() throws SQLException {
+    Patient patient = site.patient();
+    site.postgres.execute(
+        "INSERT INTO person VALUES ('%s', '%s', '{%s}')"
+            .formatted(patient.id(), nameOf(patient), patient.ticket()));
+    return patient;
+  }
+
+  private static void addStays(Patient patient, Ticket ticket) throws SQLException {
+    site.postgres.execute(
+        "INSERT INTO stay VALUES ('a%1$s', '%1$s', '{%2$s}'), ('b%1$s', '%1$s', '{%2$s}')"
+            .formatted(patient.id(), ticket));
+  }
+
+  private static String nameOf(Patient patient) {
+    return "of-" + patient.id();
+  }
+
+  private static boolean isNamed(String id, String name) throws SQLException {
+    return site.postgres.number(
+            "SELECT count(*) FROM person WHERE id = '%s' AND name = '%s'".formatted(id, name))
+        == 1;
+  }
+}

@@ -3,6 +3,7 @@ package io.fenceline.cache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Standing;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
@@ -147,9 +148,8 @@ public final class GuardedCache<K, V> {
     }
   }
 
-  /** After a restore from backup, an entry's tickets are another cluster's. */
   private boolean dropIfDead(K key, Ticketed<V> entry) {
-    boolean dead = entry.isKnownRevoked(guard) || guard.isForeign(entry.tickets().get(0));
+    boolean dead = Standing.of(guard, entry.tickets()) == Standing.DEAD;
     if (dead) {
       entries.asMap().remove(key, entry);
     }

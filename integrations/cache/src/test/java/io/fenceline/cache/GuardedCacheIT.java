@@ -238,7 +238,10 @@ class GuardedCacheIT {
   void anEntryIsDroppedIfOnlyALaterTicketIsForeign() throws Exception {
     Ticket ofGap = cluster.grant("gap", "fitness");
     InvocationHandler recovered =
-        (unused, method, arguments) -> method.getName().equals("isForeign") ? ofGap.equals(arguments[0]) : method.invoke(guard, arguments);
+        (unused, method, arguments) ->
+            method.getName().equals("isForeign")
+                ? ofGap.equals(arguments[0])
+                : method.invoke(guard, arguments);
     var cache = cache(Reflection.newProxy(Guard.class, recovered));
     source.put("key", Ticketed.of(List.of(cluster.grant("gap", "labs"), ofGap), "old"));
     cache.read("key", handedOver::add);

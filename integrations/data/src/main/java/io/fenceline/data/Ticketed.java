@@ -6,6 +6,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.spi.Integration;
+import io.fenceline.guard.spi.TaskOwner;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -144,7 +145,16 @@ public final class Ticketed<T> {
   /** Hands the value over as a direct effect, which must be over when {@code effect} returns. */
   public <X extends Exception> void use(Guard checker, Guard.HandOver<? super T, X> effect)
       throws Refused, X {
-    checker.<X>run(tickets, EffectOptions.DEFAULT, permit -> effect.accept(uncheckedValue()));
+    checker.<X>run(
+        tickets,
+        EffectOptions.DEFAULT,
+        permit -> {
+          TaskOwner owner = TaskOwner.of(permit);
+          if (owner != null) {
+            owner.dataHandedOver(ticketsToStore());
+          }
+          effect.accept(uncheckedValue());
+        });
   }
 
   /** Whether it can be dropped already. False permits nothing. */

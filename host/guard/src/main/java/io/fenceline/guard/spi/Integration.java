@@ -4,6 +4,7 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.OpenGuards;
 import io.fenceline.guard.internal.core.Origin;
@@ -33,6 +34,11 @@ public final class Integration {
   /** An open guard that may be of the ticket's cluster, and if possible has a lease, or null. */
   public static @Nullable Guard guardFor(Ticket ticket) {
     return OpenGuards.forTicket(ticket);
+  }
+
+  /** The tickets that an effect was begun with, without those of the permits around it. */
+  public static List<Ticket> namedTickets(Permit effect) {
+    return effect instanceof NestedPermit nested ? nested.namedTickets() : effect.tickets();
   }
 
   /** Keeps an abort from interrupting this thread until the scope is closed. */

@@ -56,6 +56,9 @@ public interface TaskOwner {
    */
   default void taskNeverStarted() {}
 
+  /** An effect on this thread is given a value that came under just these tickets. */
+  default void dataHandedOver(List<Ticket> tickets) {}
+
   /** Called on a task's thread, for as long as it runs under these tickets. */
   Permit.Scope enterTask(List<Ticket> tickets);
 

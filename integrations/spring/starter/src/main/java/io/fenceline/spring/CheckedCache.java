@@ -1,6 +1,7 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Standing;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -21,7 +22,7 @@ import org.springframework.cache.support.SimpleValueWrapper;
 
 /**
  * A Spring cache whose entries keep the tickets of the work that filled them. Every hit is checked,
- * and a revoked entry is a miss. So is a value that reached a local cache some other way.
+ * and a dead or held entry is a miss. So is a value that reached a local cache some other way.
  */
 final class CheckedCache implements Cache {
   private final Cache cache;
@@ -87,8 +88,12 @@ final class CheckedCache implements Cache {
       // Any other cache is given only values that have no tickets.
       return takesEntries() ? null : found;
     }
-    if (entry.hasChanged().getAsBoolean()) {
+    Standing standing = reads.standingOf(entry.tickets());
+    if (standing == Standing.DEAD || entry.hasChanged().getAsBoolean()) {
       cache.evictIfPresent(key);
+      return null;
+    } else if (standing == Standing.HELD) {
+      // The ticket may be another patient's, whom the same work had read.
       return null;
     }
     try {
@@ -180,6 +185,8 @@ final class CheckedCache implements Cache {
           read != null
               ? work.holdings().ticketsOfData()
               : Work.union(work.tickets(), work.holdings().ticketsOfData());
+    } else if (work != null) {
+      tickets = Work.union(tickets, work.holdings().ticketsOfData());
     }
     Set<Set<Ticket>> exact = new LinkedHashSet<>();
     Set<Ticket> guessed = new HashSet<>(tickets);
@@ -196,7 +203,7 @@ final class CheckedCache implements Cache {
       List<Ticket> known = new Inheritance().ofNewRow();
       if (known != null) {
         exact.add(Set.copyOf(known));
-        guessed.clear();
+        guessed.removeIf(ticket -> work == null || !work.holdings().hasStored(ticket));
       }
     }
     if (entities != null) {

@@ -58,8 +58,7 @@ final class DataSources
   @Override
   public Object postProcessAfterInitialization(Object bean, String name) {
     if (Libraries.isA(bean, "org.springframework.batch.core.repository.JobRepository")) {
-      // It must be able to record the failure of a job whose tickets are revoked.
-      return Proxies.around(bean, Work::proceedOutside);
+      return Proxies.around(bean, new BatchRecords());
     }
     if (bean.getClass().getName().equals("org.flywaydb.core.Flyway")) {
       // It may connect as a user of its own, and rows that it changes stay in their database.

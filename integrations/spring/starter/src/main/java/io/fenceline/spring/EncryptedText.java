@@ -68,8 +68,13 @@ public final class EncryptedText implements Serializable {
 
   /** Says that the text comes under these grants and no others. */
   public static EncryptedText of(String text, Collection<Ticket> tickets) {
-    return new EncryptedText(
-        Ticketed.of(tickets.stream().distinct().toList(), text.getBytes(UTF_8)));
+    var plain = Ticketed.of(tickets.stream().distinct().toList(), text.getBytes(UTF_8));
+    Work work = Work.orNull();
+    if (work != null) {
+      // A cache may be given the text before the flush that encrypts it.
+      work.holdings().stored(plain.tickets());
+    }
+    return new EncryptedText(plain);
   }
 
   /**

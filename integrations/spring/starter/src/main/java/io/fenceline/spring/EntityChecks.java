@@ -1,5 +1,6 @@
 package io.fenceline.spring;
 
+import io.fenceline.data.Standing;
 import io.fenceline.guard.Refused;
 import jakarta.persistence.EntityManagerFactory;
 import org.hibernate.CacheMode;
@@ -112,11 +113,18 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
       try {
         reads.found(entity.tickets());
       } catch (Refused refused) {
-        if (refused.ticket() != null && entity.tickets().contains(refused.ticket())) {
-          factory.getCache().evictEntityData(entity.getClass(), id);
-        }
+        evictIfDead(entity, id);
         throw Work.refusal(refused);
+      } catch (IllegalArgumentException foreign) {
+        evictIfDead(entity, id);
+        throw foreign;
       }
+    }
+  }
+
+  private void evictIfDead(GuardedEntity entity, Object id) {
+    if (reads.standingOf(entity.tickets()) == Standing.DEAD) {
+      factory.getCache().evictEntityData(entity.getClass(), id);
     }
   }
 }

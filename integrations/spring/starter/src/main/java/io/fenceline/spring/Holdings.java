@@ -178,7 +178,15 @@ final class Holdings {
       guest = effect;
     }
     List<Ticket> tickets = effect.tickets();
-    report(each -> each.sources.addEffect(tickets));
+    List<Ticket> named = Integration.namedTickets(effect);
+    report(each -> each.sources.addEffect(tickets, named));
+  }
+
+  /** A value of the reader's own is a source too, although its effect brings no new ticket. */
+  void addHandedOver(List<Ticket> value) {
+    if (principal.readers().containsAll(value)) {
+      report(each -> each.sources.addHandedOver(value));
+    }
   }
 
   void addEndedPart(Holdings part) {
@@ -221,6 +229,11 @@ final class Holdings {
   /** Its own tickets in the order that it got them, from the nth on. */
   List<Ticket> ticketsFrom(int index) {
     return sources.ticketsFrom(index);
+  }
+
+  /** Whether it, or the work that it is part of, has saved data under the ticket. */
+  boolean hasStored(Ticket ticket) {
+    return sources.hasStored(ticket) || (outer != null && outer.hasStored(ticket));
   }
 
   boolean hasOwn(Ticket ticket) {

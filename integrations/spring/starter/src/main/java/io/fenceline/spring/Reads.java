@@ -1,15 +1,17 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Standing;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.UnitOfWork;
 import java.util.List;
 import java.util.Set;
 
 /** Adds what is read to the thread's work, and refuses a read whose tickets would be lost. */
-final class Reads {
+final class Reads implements AutoCloseable {
   /** Whether the thread has read guarded data that no work remembers. */
   private final ThreadLocal<Boolean> unrecorded = ThreadLocal.withInitial(() -> false);
 
@@ -17,9 +19,36 @@ final class Reads {
   private final Thread startingThread = Thread.currentThread();
 
   private final Guard guard;
+  private final Permit.Scope watch;
+
+  /** Whether the starting thread has run an effect outside all work. Only that thread sets it. */
+  private volatile boolean hasStartedEffect;
 
   Reads(Guard guard) {
     this.guard = guard;
+    watch =
+        Permit.watch(permit -> {
+          if (!(permit instanceof UnitOfWork) && Work.orNull() == null) {
+            hasStartedEffect = true;
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    watch.close();
+  }
+
+  Standing standingOf(List<Ticket> tickets) {
+    return tickets.isEmpty() ? Standing.PLAUSIBLE : Standing.of(guard, tickets);
+  }
+
+  /** The thread keeps what a transaction has handled, though no work around it remembers that. */
+  void transactionEnded(Work transaction) {
+    if (transaction.isStandaloneTransaction()
+        && !Tickets.withCurrent(List.of()).containsAll(transaction.holdings().ticketsOfData())) {
+      unrecorded.set(true);
+    }
   }
 
   /** For a row that was checked as it was fetched. */
@@ -87,7 +116,8 @@ final class Reads {
   /** Whether the thread may hold guarded data whose tickets are not known. */
   boolean hasLostTrack() {
     Work work = Work.orNull();
-    return (work == null || work.isStandaloneTransaction()) && unrecorded.get();
+    return (work == null || work.isStandaloneTransaction())
+        && (unrecorded.get() || isUnfollowed() || (hasStartedEffect && !Work.isInEffect()));
   }
 
   /** Whether the thread may run a task of some work, without knowing that work's tickets. */

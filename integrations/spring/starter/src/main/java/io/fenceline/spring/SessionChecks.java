@@ -3,6 +3,7 @@ package io.fenceline.spring;
 import static java.util.Objects.requireNonNullElse;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Standing;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
@@ -106,7 +107,7 @@ final class SessionChecks extends HttpServletRequestWrapper {
       return;
     }
     List<Ticket> tickets = Tickets.parse(text);
-    if (!guard.findRevoked(tickets).isEmpty()) {
+    if (Standing.of(guard, tickets) == Standing.DEAD) {
       session.removeAttribute(name);
       session.removeAttribute(TICKETS_OF + name);
       return;

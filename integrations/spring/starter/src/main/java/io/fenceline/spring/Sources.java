@@ -28,13 +28,14 @@ final class Sources {
   private final Map<Set<Ticket>, Long> effects = new HashMap<>();
   private final Map<Set<Ticket>, Long> guesses = new HashMap<>();
   private final Map<Ticket, Long> usedAgain = new HashMap<>();
+  private final Map<Ticket, Long> stored = new HashMap<>();
 
   /** Each cache's entry that is being filled, with the number of its miss. */
   private final Map<Object, Long> missed = new HashMap<>();
 
   private final Set<Ticket> seen = new HashSet<>();
   private final List<Ticket> inOrder = new ArrayList<>();
-  private final Set<Ticket> stored = new HashSet<>();
+  private final Set<Ticket> namedByEffects = new HashSet<>();
   private long misses;
 
   synchronized void addRead(Set<Ticket> source, List<Ticket> row) {
@@ -48,7 +49,8 @@ final class Sources {
   }
 
   /** An effect's tickets include those of the work, so only new ones make it a source. */
-  synchronized void addEffect(List<Ticket> tickets) {
+  synchronized void addEffect(List<Ticket> tickets, List<Ticket> named) {
+    namedByEffects.addAll(named);
     int before = inOrder.size();
     addOther(tickets);
     if (inOrder.size() > before) {
@@ -57,6 +59,10 @@ final class Sources {
       // Such as a call to another service, whose answer may be about any of them.
       tickets.forEach(ticket -> usedAgain.put(ticket, misses));
     }
+  }
+
+  synchronized void addHandedOver(List<Ticket> value) {
+    effects.put(Set.copyOf(value), misses);
   }
 
   synchronized void addOther(List<Ticket> tickets) {
@@ -90,7 +96,7 @@ final class Sources {
   }
 
   synchronized void addStored(List<Ticket> row) {
-    stored.addAll(row);
+    row.forEach(ticket -> stored.put(ticket, misses));
   }
 
   synchronized void addMissed(Object entry) {
@@ -104,15 +110,21 @@ final class Sources {
       return null;
     }
     Set<Ticket> guessed = new HashSet<>(since(usedAgain, miss).toList());
+    since(stored, miss).forEach(guessed::add);
     since(guesses, miss).forEach(guessed::addAll);
     return new Origin(Stream.concat(since(rows, miss), since(effects, miss)).toList(), guessed);
   }
 
-  /** Those of all that it has read or stored. */
+  /** Those of all that it has read or stored, or may have been given inside an effect. */
   synchronized Set<Ticket> ofData() {
     Set<Ticket> all = ofReads();
-    all.addAll(stored);
+    all.addAll(stored.keySet());
+    all.addAll(namedByEffects);
     return all;
+  }
+
+  synchronized boolean hasStored(Ticket ticket) {
+    return stored.containsKey(ticket);
   }
 
   synchronized @Nullable Set<Ticket> find(Predicate<Set<Ticket>> wanted, boolean withEffects) {

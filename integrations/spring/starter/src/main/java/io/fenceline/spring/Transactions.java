@@ -64,8 +64,8 @@ final class Transactions implements BeanPostProcessor, PriorityOrdered {
           || !TransactionSynchronizationManager.isSynchronizationActive()) {
         return;
       }
-      Permit.Scope work =
-          Work.ofTransaction(guard.get(), reads.get().isStartingThread()).enterUntilEnd();
+      Work own = Work.ofTransaction(guard.get(), reads.get().isStartingThread());
+      Permit.Scope work = own.enterUntilEnd();
       TransactionSynchronizationManager.registerSynchronization(
           new TransactionSynchronization() {
             /** An unguarded data source would not ask. */
@@ -85,6 +85,7 @@ final class Transactions implements BeanPostProcessor, PriorityOrdered {
             @Override
             public void afterCompletion(int status) {
               work.close();
+              reads.get().transactionEnded(own);
             }
           });
     }

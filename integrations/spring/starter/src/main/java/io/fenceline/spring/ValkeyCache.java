@@ -19,6 +19,7 @@ import java.io.ObjectOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -27,9 +28,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.cache.Cache;
-import org.springframework.cache.interceptor.SimpleKey;
 import org.springframework.cache.support.SimpleValueWrapper;
 import org.springframework.core.ConfigurableObjectInputStream;
 import org.springframework.util.ClassUtils;
@@ -68,14 +67,25 @@ public final class ValkeyCache implements Cache {
   @Override
   public @Nullable ValueWrapper get(Object key) {
     try {
-      Ticketed<byte[]> found = store.get(digestOf(key)).orElse(null);
-      return found == null ? null : new SimpleValueWrapper(parse(found));
-    } catch (Refused refused) {
-      throw refused.unchecked();
+      Ticketed<byte[]> found = fetch(digestOf(key));
+      CheckedCache.Entry entry = found == null ? null : parse(key, found);
+      return entry == null ? null : new SimpleValueWrapper(entry);
     } catch (Unopened | IOException | ClassNotFoundException unusable) {
       LogFactory.getLog(ValkeyCache.class)
           .warn("the cache '" + name + "' takes an entry for a miss: " + unusable);
       return null;
+    }
+  }
+
+  /** A held entry is a miss, and no refusal of the work's, which may not need the held data. */
+  private @Nullable Ticketed<byte[]> fetch(String digest) throws Unopened {
+    try (Permit.Scope noWork = Work.unheard()) {
+      return store.get(digest).orElse(null);
+    } catch (Refused refused) {
+      if (refused.isHeld()) {
+        return null;
+      }
+      throw Work.refusal(refused);
     }
   }
 
@@ -97,11 +107,16 @@ public final class ValkeyCache implements Cache {
     boolean isStored = false;
     try {
       if (!entry.tickets().isEmpty()) {
-        store.put(digestOf(key), Ticketed.of(entry.tickets(), format(entry)), lifetime);
+        String digest = digestOf(key);
+        var bytes = Ticketed.of(entry.tickets(), format(key, entry));
+        // The write's effect names the reader too, and brings the work no data.
+        try (Permit.Scope noWork = Work.unheard()) {
+          store.put(digest, bytes, lifetime);
+        }
         isStored = true;
       }
     } catch (Refused refused) {
-      throw refused.unchecked();
+      throw Work.refusal(refused);
     } finally {
       if (!isStored) {
         evict(key);
@@ -129,17 +144,15 @@ public final class ValkeyCache implements Cache {
         "nothing checks the cache '" + name + "': get it from a CacheManager that is a bean");
   }
 
-  private byte[] format(CheckedCache.Entry entry) {
+  private byte[] format(Object key, CheckedCache.Entry entry) {
     var bytes = new ByteArrayOutputStream();
-    try (var out = new ObjectOutputStream(bytes)) {
+    try (var out = new EntryStream(bytes)) {
       Stream<Set<Ticket>> sources =
           Stream.concat(Stream.of(entry.origin().guessed()), entry.origin().exact().stream());
       out.writeObject(
           sources.map(each -> Tickets.format(List.copyOf(each))).toArray(String[]::new));
-      if (Libraries.HIBERNATE && !new CachedEntities(entry.value()).tickets().isEmpty()) {
-        throw new NotSerializableException("a GuardedEntity, whose copy would have no tickets");
-      }
       out.writeObject(entry.value());
+      out.writeObject(CacheKeys.stateOf(key));
     } catch (IOException failure) {
       throw Objections.raise(
           new IllegalStateException(
@@ -150,8 +163,29 @@ public final class ValkeyCache implements Cache {
     return bytes.toByteArray();
   }
 
-  /** Only a holder of the ring can have written the bytes. */
-  private static CheckedCache.Entry parse(Ticketed<byte[]> found)
+  /** Refuses the objects whose copies would not work. */
+  private static final class EntryStream extends ObjectOutputStream {
+    EntryStream(ByteArrayOutputStream bytes) throws IOException {
+      super(bytes);
+      enableReplaceObject(true);
+    }
+
+    @Override
+    protected Object replaceObject(Object part) throws IOException {
+      if (part instanceof GuardedEntity) {
+        throw new NotSerializableException("a GuardedEntity, whose copy would have no tickets");
+      } else if (part instanceof EncryptedText) {
+        throw new NotSerializableException("an EncryptedText, whose copy would not open");
+      }
+      return part;
+    }
+  }
+
+  /**
+   * Null if the entry is that of another key which prints alike. Only a holder of the ring can have
+   * written the bytes.
+   */
+  private static CheckedCache.@Nullable Entry parse(Object key, Ticketed<byte[]> found)
       throws IOException, ClassNotFoundException {
     var bytes = new ByteArrayInputStream(found.uncheckedValue());
     try (ObjectInputStream in =
@@ -161,14 +195,14 @@ public final class ValkeyCache implements Cache {
               .map(text -> text.isEmpty() ? Set.<Ticket>of() : Set.copyOf(Tickets.parse(text)))
               .toList();
       var origin = new Origin(sources.subList(1, sources.size()), sources.get(0));
-      return new CheckedCache.Entry(in.readObject(), found.tickets(), origin, () -> false);
+      var entry = new CheckedCache.Entry(in.readObject(), found.tickets(), origin, () -> false);
+      return Arrays.equals((byte[]) in.readObject(), CacheKeys.stateOf(key)) ? entry : null;
     }
   }
 
   /** Each part has its length before it, since ("a, b", "c") and ("a", "b, c") print alike. */
   private String textOf(@Nullable Object key) {
-    Object whole =
-        key instanceof SimpleKey ? new DirectFieldAccessor(key).getPropertyValue("params") : key;
+    Object whole = CacheKeys.partsOf(key);
     if (whole == null) {
       return "-";
     } else if (whole instanceof List<?> || whole.getClass().isArray()) {

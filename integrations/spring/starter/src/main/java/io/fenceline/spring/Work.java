@@ -153,6 +153,14 @@ public final class Work {
     }
 
     @Override
+    public void dataHandedOver(List<Ticket> tickets) {
+      Work user = CURRENT.get();
+      if (user != null) {
+        user.holdings.addHandedOver(tickets);
+      }
+    }
+
+    @Override
     public Runnable taskGiven() {
       return recurs ? UNAWAITED : work.taskGiven();
     }
@@ -299,13 +307,17 @@ public final class Work {
 
   /** Advice that makes a call with no work and no permit, for an object that serves everyone. */
   static @Nullable Object proceedOutside(MethodInvocation call) throws Throwable {
+    try (Permit.Scope noWork = unheard();
+        Permit.Scope noPermit = Permit.outside()) {
+      return call.proceed();
+    }
+  }
+
+  /** Keeps this thread's work from hearing of effects and refusals, until the scope is closed. */
+  static Permit.Scope unheard() {
     Work before = CURRENT.get();
     CURRENT.set(null);
-    try (Permit.Scope noPermit = Permit.outside()) {
-      return call.proceed();
-    } finally {
-      CURRENT.set(before);
-    }
+    return () -> CURRENT.set(before);
   }
 
   /** Stands for this thread's outermost work. */

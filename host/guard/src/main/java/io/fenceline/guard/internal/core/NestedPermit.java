@@ -92,6 +92,11 @@ public abstract class NestedPermit implements Permit {
 
   protected abstract List<Ticket> ownTickets();
 
+  /** Without those of the permits that it is nested in. */
+  public final List<Ticket> namedTickets() {
+    return ownTickets();
+  }
+
   /** Told of each effect that was cut short anywhere inside this permit. */
   protected void innerEffectAborted(Refused why) {}
 

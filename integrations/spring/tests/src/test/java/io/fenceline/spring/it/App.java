@@ -106,6 +106,12 @@ final class App implements AutoCloseable {
     return http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString()).join();
   }
 
+  /** The headers are names and values in turn. */
+  CompletableFuture<HttpResponse<String>> getWith(String path, Ticket reader, String... headers) {
+    return http.sendAsync(
+        request(path, reader).headers(headers).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
   /** Returns once the response has begun. */
   HttpResponse<InputStream> open(String path, Ticket... reader) {
     return http.sendAsync(request(path, reader).build(), HttpResponse.BodyHandlers.ofInputStream())

@@ -215,11 +215,12 @@ class EncryptedColumnsIT {
 
     long hold = site.hold(patient);
     assertThat(second.get(path, reader).statusCode()).isEqualTo(503);
+    assertThat(second.said("missed " + id)).as("a held entry is a miss").isOne();
     site.lift(hold);
     site.revoke(patient);
 
     assertThat(second.get(path, reader).body()).isEmpty();
-    assertThat(second.said("missed " + id)).isOne();
+    assertThat(second.said("missed " + id)).isEqualTo(2);
     Patient next = site.patient();
     assertThat(
             first.get("/letters/" + add(first, next) + "/body", site.reader(next, "viewer")).body())

@@ -72,6 +72,7 @@ class WardIT {
         boot ->
             List.of(
                 "--partner=http://127.0.0.1:" + partner.getAddress().getPort(),
+                "--server.forward-headers-strategy=native",
                 "--spring.threads.virtual.enabled=true",
                 "--spring.datasource.hikari.maximum-pool-size=20",
                 "--spring.jpa.properties.hibernate.jdbc.batch_size=10"));
@@ -186,6 +187,41 @@ class WardIT {
         assertThat(site.carries("person", ann.id(), ann.ticket(), lab)).as(way).isTrue();
       }
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aKeptValueThatNoQueryHasReadEndsWithItsGrant(Boot boot) throws Exception {
+    App app = site.app(boot);
+    var each = new SoftAssertions();
+    for (String way : List.of("used", "effect", "session", "unflushed")) {
+      Patient ann = site.patient();
+      Ticket viewer = site.reader(ann, "viewer");
+      app.post(
+          "/memo?way=%s&id=%s&ticket=%s".formatted(way, ann.id(), ann.ticket()),
+          way.equals("unflushed") ? viewer : ann.ticket());
+      String path = (way.equals("session") ? "/session" : "/cached") + "?id=" + ann.id();
+      each.assertThat(app.get(path, viewer).body()).as(way).isEqualTo("secret");
+      site.revoke(ann);
+      each.assertThat(app.get(path, viewer).body())
+          .as("after the revoke: " + way)
+          .isEqualTo("null");
+    }
+    each.assertAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aHoldStopsNoOtherPatientsCachedMethod(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient ann = person();
+    Patient bob = person();
+    Ticket viewer = site.reader(bob, "viewer");
+    assertThat(app.get("/names?ids=" + ann.id() + "," + bob.id(), viewer).statusCode())
+        .isEqualTo(200);
+    site.hold(ann);
+    assertThat(app.get("/names?ids=" + bob.id(), viewer).body()).contains(nameOf(bob));
+    assertThat(app.get("/names?ids=" + ann.id(), viewer).statusCode()).isEqualTo(503);
   }
 
   private static List<Cell> begin(App app, Patient source) throws Exception {

@@ -22,6 +22,8 @@ import jakarta.persistence.Lob;
 import jakarta.persistence.OneToMany;
 import jakarta.persistence.SecondaryTable;
 import jakarta.persistence.Table;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +36,7 @@ import org.apache.ibatis.session.SqlSessionFactoryBuilder;
 import org.hibernate.annotations.CacheConcurrencyStrategy;
 import org.hibernate.annotations.Formula;
 import org.hibernate.annotations.Subselect;
+import org.springframework.batch.core.Entity.ExitStatus;
 import org.springframework.batch.core.repository.JobRepository;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.ApplicationRunner;
@@ -122,15 +125,24 @@ public final class Miswired {
   static class Batch {
     @Bean
     JobRepository repository() {
-      return status ->
-          System.out.println(status + " under " + Tickets.withCurrent(List.of()).size());
+      return execution ->
+          System.out.println(
+              "the job is recorded under "
+                  + Tickets.withCurrent(List.of()).size()
+                  + " as "
+                  + execution.getExitStatus());
     }
 
     @Bean
     ApplicationRunner job(
         Guard guard, JobRepository repository, @Value("${ticket}") String ticket) {
-      return arguments ->
-          guard.run(Ticket.parse(ticket), permit -> repository.update("the job is recorded"));
+      var trace = new StringWriter();
+      new IllegalStateException(
+              "a-quoted-value", new NumberFormatException("two lines\nof a-quoted-value"))
+          .printStackTrace(new PrintWriter(trace));
+      var execution = new org.springframework.batch.core.Entity();
+      execution.setExitStatus(new ExitStatus("FAILED", trace.toString()));
+      return arguments -> guard.run(Ticket.parse(ticket), permit -> repository.update(execution));
     }
   }
 

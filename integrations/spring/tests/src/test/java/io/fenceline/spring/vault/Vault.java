@@ -132,7 +132,9 @@ public class Vault {
   /** A key that hides its value from logs. */
   public record Masked(UUID id) {
     @Override
-    public String toString() { return "****"; }
+    public String toString() {
+      return "****";
+    }
   }
 
   @GetMapping("/letters/{id}/masked")

@@ -46,9 +46,9 @@ class Parts {
           };
       if (way.equals("queried")) {
         transactions.executeWithoutResult(status -> {
- both.run();
- status.setRollbackOnly();
- });
+          both.run();
+          status.setRollbackOnly();
+        });
       } else {
         both.run();
       }

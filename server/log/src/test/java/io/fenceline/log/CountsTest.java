@@ -91,7 +91,11 @@ class CountsTest extends OnOneNode {
     int epoch = (int) revoked.stream().filter(target -> covers(target, grant)).count();
     if (epoch > 0) {
       assertThat(node.grant(grant, epoch - 1))
-          .isEqualTo(GrantState.newBuilder().setEpoch(epoch).build());
+          .isEqualTo(
+              GrantState.newBuilder()
+                  .setEpoch(epoch)
+                  .setRefusal(GrantState.Refusal.REFUSAL_OTHER_EPOCH)
+                  .build());
     }
     assertThat(node.ask(granting(grant, epoch)).getGrants(0).getTicket()).isNotEmpty();
     live.add(grant);

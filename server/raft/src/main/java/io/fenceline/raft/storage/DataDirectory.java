@@ -171,6 +171,15 @@ public final class DataDirectory implements AutoCloseable {
     return aside;
   }
 
+  /** A crash in between leaves no entries, which the next start takes for damage. */
+  Path replaceEntries(Path next) throws IOException {
+    Path aside = Files.move(entries(), nextAside(), ATOMIC_MOVE);
+    Files.move(next, entries(), ATOMIC_MOVE);
+    DurableFiles.sync(data());
+    DurableFiles.sync(root);
+    return aside;
+  }
+
   private Path nextAside() {
     int number = 1;
     while (Files.exists(root.resolve("damaged-" + number))) {

@@ -43,6 +43,7 @@ final class Entries implements AutoCloseable {
   Entries(DataDirectory directory, boolean mayBeNew) throws IOException {
     this.directory = directory;
     tailFile = directory.entries().resolve(TAIL);
+    EntrySalvage.runIfRequested(directory);
     db = new EntryDb(directory.entries(), mayBeNew);
     try {
       if (directory.hasTail()) {

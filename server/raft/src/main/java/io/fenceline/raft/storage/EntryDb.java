@@ -161,7 +161,7 @@ final class EntryDb implements AutoCloseable {
 
   /** The same, for entries that are encoded. */
   void put(Map<Long, byte[]> entries) throws IOException {
-    use(() -> {
+    write(() -> {
       try (WriteBatch batch = new WriteBatch()) {
         for (Map.Entry<Long, byte[]> entry : entries.entrySet()) {
           batch.put(key(entry.getKey()), entry.getValue());
@@ -175,7 +175,7 @@ final class EntryDb implements AutoCloseable {
 
   /** Deletes from {@code from} up to but not including {@code to}, all or none, and syncs. */
   void delete(long from, long to) throws IOException {
-    use(() -> {
+    write(() -> {
       db.deleteRange(synced, key(from), key(to));
       return true;
     });
@@ -195,7 +195,7 @@ final class EntryDb implements AutoCloseable {
 
   /** Frees the files that hold only deleted entries, which are all those before {@code index}. */
   void reclaim(long index) throws IOException {
-    use(() -> {
+    write(() -> {
       db.deleteFilesInRanges(db.getDefaultColumnFamily(), List.of(key(0), key(index)), false);
       return true;
     });
@@ -218,6 +218,16 @@ final class EntryDb implements AutoCloseable {
     db.close();
     synced.close();
     options.close();
+  }
+
+  /** Once a merge of tables has met damage, every write fails with it. */
+  private void write(Operation<Boolean> operation) throws IOException {
+    try {
+      use(operation);
+    } catch (CorruptionException e) {
+      EntrySalvage.request(directory);
+      throw e;
+    }
   }
 
   /** A call on a closed database would crash the process. */

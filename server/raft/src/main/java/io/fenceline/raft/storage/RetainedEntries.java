@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * that it need not read these.
  */
 public final class RetainedEntries {
+  static final String END_FILE = "first";
+
   private static final long WANTED_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** Entries that were given up together. */
@@ -71,8 +73,12 @@ public final class RetainedEntries {
 
   /** An index before which the library has given up every entry, or 0 if none is known. */
   long storedEnd() throws IOException {
+    return storedEnd(endFile());
+  }
+
+  static long storedEnd(Path file) throws IOException {
     try {
-      byte[] index = Checksums.unseal(Files.readAllBytes(endFile()), endFile());
+      byte[] index = Checksums.unseal(Files.readAllBytes(file), file);
       return index.length == Long.BYTES ? Longs.fromByteArray(index) : 0;
     } catch (NoSuchFileException | CorruptionException _) {
       return 0;
@@ -118,6 +124,6 @@ public final class RetainedEntries {
   }
 
   private Path endFile() {
-    return directory.resolve("first");
+    return directory.resolve(END_FILE);
   }
 }

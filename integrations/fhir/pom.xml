@@ -51,7 +51,8 @@
       <groupId>org.apache.tomcat.embed</groupId>
       <artifactId>tomcat-embed-core</artifactId>
       <version>10.1.55</version>
-      <scope>test</scope>
+      <!-- For the servlet API, which the server brings. -->
+      <scope>provided</scope>
     </dependency>
     <dependency>
       <groupId>io.fenceline</groupId>

@@ -25,21 +25,30 @@ final class Arrivals {
   /** The ids whose denials may have been decided when they were written, and do not count so. */
   final Set<String> mayDenyAnew = new HashSet<>();
 
+  /** The ids whose denials stay only because a page is missing. */
+  final Set<String> liftsPutOff = new HashSet<>();
+
   private final Map<String, Consent> previous;
   private final Set<String> storedAtHand = new HashSet<>();
 
-  Arrivals(PatientRecord before, List<Given> versions, Standing standing) {
+  Arrivals(PatientRecord before, List<Given> versions, Standing standing, Instant now) {
     previous = new HashMap<>(before.consents());
     for (Given one : versions) {
       String id = one.consent().id();
       Consent earlier = previous.get(id);
       Consent pending = before.provisional().get(id);
-      Consent version = one.consent().merelyRunOut(notCutShort(one, earlier, pending));
+      Consent version = one.consent().at(now).merelyRunOut(notCutShort(one, earlier, pending));
       if (version.version().isOnlyStored()) {
         storedAtHand.add(id);
       }
       if (earlier == null || !earlier.version().follows(version.version())) {
         version = asSequel(version, earlier, pending, standing.overrules().test(id));
+        if (!version.provisional()
+            && standing.source() == Standing.Source.LACKS_PAGES
+            && liftsADenial(version, earlier, before)) {
+          version = version.asProvisional();
+          liftsPutOff.add(version.id());
+        }
         if (!version.provisional()) {
           previous.put(id, version);
         }
@@ -59,6 +68,16 @@ final class Arrivals {
                 .flatMap(version -> version.permit(permit.target()).stream())
                 .anyMatch(known -> !permit.endsBefore(known.ends())))
         .toList();
+  }
+
+  /** The denial that replaces it may be on the page that is missing. */
+  private static boolean liftsADenial(
+      Consent version, @Nullable Consent earlier, PatientRecord before) {
+    return before.doubts().denials().containsKey(version.id())
+        || (earlier != null
+            && !earlier.denials().isEmpty()
+            && (!earlier.denials().stream().allMatch(version::implies)
+                || version.decided().last().isBefore(earlier.decided().last())));
   }
 
   private Consent asSequel(
@@ -101,7 +120,9 @@ final class Arrivals {
     if (pending != null && version.deniesOnlyAs(pending)) {
       return version.denyingAsOf(pending.decided().last());
     }
-    if (!version.denials().isEmpty() && version.version().number() > 1) {
+    Version own = version.version();
+    if (!version.denials().isEmpty()
+        && (own.number() > 1 || (own.updated() != null && !own.isOnlyStored()))) {
       mayDenyAnew.add(version.id());
     }
     return version;

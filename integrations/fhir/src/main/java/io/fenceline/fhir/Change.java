@@ -34,13 +34,18 @@ record Change(
   static final String NO_PLACE = "(an earlier Consent)";
 
   static Change of(
-      String patient, PatientRecord before, List<Given> given, Standing standing, Instant now) {
-    Arrivals arrivals = new Arrivals(before, given, standing);
+      String patient, PatientRecord stored, List<Given> given, Standing standing, Instant now) {
+    PatientRecord before = stored.at(now);
+    Arrivals arrivals = new Arrivals(before, given, standing, now);
     List<Consent> versions = new ArrayList<>(arrivals.given.stream().map(Given::consent).toList());
     Set<Consent> restamped = before.restamped(versions, standing);
     versions.removeAll(restamped);
-    return new Change(
-        patient, before, before.with(versions, standing, now), arrivals, restamped, false, now);
+    PatientRecord after =
+        before
+            .with(versions, standing, now)
+            .puttingOffLifts(arrivals.liftsPutOff)
+            .naming(given.stream().flatMap(one -> one.pastTheirEnds().stream()));
+    return new Change(patient, before, after, arrivals, restamped, false, now);
   }
 
   Change asWeighed() {
@@ -154,6 +159,18 @@ record Change(
   /** Whether the permit's end is new, or no run that brought it has finished. */
   boolean endsAnew(Consent consent, Permit permit) {
     return isUnfinished(consent) || known(consent).filter(old -> endsAs(old, permit)).isEmpty();
+  }
+
+  /** Whether that Consent says what it said, under the same date and with no version in between. */
+  boolean decidesNothing(String id) {
+    Consent known = before.consents().get(id);
+    Consent next = after.consents().get(id);
+    return known != null
+        && next != null
+        && !before.provisional().containsKey(id)
+        && known.version().dated().equals(next.version().dated())
+        && Set.copyOf(known.permits()).equals(Set.copyOf(next.permits()))
+        && Set.copyOf(known.denials()).equals(Set.copyOf(next.denials()));
   }
 
   boolean isUnfinished(Consent consent) {

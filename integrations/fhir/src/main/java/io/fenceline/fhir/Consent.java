@@ -5,10 +5,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +70,44 @@ record Consent(
 
   Consent withoutPermits() {
     return new Consent(id, patient, version, provisional, decided, List.of(), withdrawn, denials);
+  }
+
+  Consent withoutPermitsOf(Set<Target> grants) {
+    List<Permit> rest = permits.stream().filter(one -> !grants.contains(one.target)).toList();
+    return new Consent(id, patient, version, provisional, decided, rest, withdrawn, denials);
+  }
+
+  boolean hasExceptions() {
+    return denials.stream().anyMatch(denial -> !denial.except().isEmpty());
+  }
+
+  /** As it would be read at that time, which is without the exceptions that have ended by then. */
+  Consent at(Instant time) {
+    if (!hasExceptions()) {
+      return this;
+    }
+    Set<Target> over =
+        permits.stream()
+            .filter(one -> !one.isInForce(time))
+            .map(Permit::target)
+            .collect(Collectors.toSet());
+    List<Denial> wider = denials.stream().map(one -> one.notExcepting(over)).distinct().toList();
+    return new Consent(id, patient, version, provisional, decided, permits, withdrawn, wider);
+  }
+
+  /** The exception at whose end it begins to deny the grant, if it spares it only until then. */
+  Optional<Permit> exceptionFor(Target grant) {
+    String app = References.versionless(grant.app());
+    Map<Instant, Permit> byEnd = new TreeMap<>();
+    for (Permit permit : permits) {
+      if (permit.ends != null && permit.target.app().equals(app)) {
+        byEnd.putIfAbsent(permit.ends, permit);
+      }
+    }
+    return byEnd.entrySet().stream()
+        .filter(end -> !denies(grant) && at(end.getKey()).denies(grant))
+        .map(Map.Entry::getValue)
+        .findFirst();
   }
 
   /** Its denials also cover the apps that these permits show to be the same under another name. */

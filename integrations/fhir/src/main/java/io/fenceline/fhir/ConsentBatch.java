@@ -1,11 +1,8 @@
 package io.fenceline.fhir;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Recovered;
-import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -43,11 +40,15 @@ public final class ConsentBatch {
 
   private static final Pattern ETAG = Pattern.compile("(?:W/)?\"(.*)\"");
 
+  private static final String LACKS_A_PAGE =
+      "their links or their total show that a page is missing, which may hold a denial; give all pages to one command";
+
   private final ConsentReader reader;
   private final Outcome outcome;
   private final List<Given> versions = new ArrayList<>();
   private final Pages pages = new Pages();
   private final Map<RefusedDenial, String> refusedDenials = new LinkedHashMap<>();
+  private final List<Consent> closedDenials = new ArrayList<>();
   private boolean onlyPages = true;
 
   /** Dates without a time are taken to be in the clock's zone. */
@@ -93,6 +94,9 @@ public final class ConsentBatch {
             id -> options.contains(Option.OVERRULE),
             source(options),
             options.contains(Option.RELEASE));
+    if (standing.source() == Standing.Source.LACKS_PAGES) {
+      outcome.unmet(new Outcome.Unmet("the Bundles", Outcome.Kind.DOUBTFUL, null, LACKS_A_PAGE));
+    }
     Reconciler reconciler = new Reconciler(client, mode, standing, outcome);
     refusedDenials.forEach(reconciler::doubt);
     reconciler.run(versions, threads);
@@ -105,7 +109,7 @@ public final class ConsentBatch {
     if (pages.areIncomplete()) {
       return Standing.Source.LACKS_PAGES;
     }
-    return onlyPages || options.contains(Option.WHOLE)
+    return (onlyPages && pages.areUnfiltered()) || options.contains(Option.WHOLE)
         ? Standing.Source.WHOLE
         : Standing.Source.PERHAPS_A_PART;
   }
@@ -114,20 +118,12 @@ public final class ConsentBatch {
    * Takes all that was added for a whole export, and says since when each of its grants has stood.
    */
   public Stream<Recovered.Standing> standing(Instant exported) {
-    Map<String, List<RefusedDenial>> doubts =
-        refusedDenials.keySet().stream()
-            .filter(denial -> denial.until().isAfter(exported))
-            .collect(groupingBy(RefusedDenial::patient));
-    return UnbrokenPermits.of(versions, exported)
-        .map(row -> {
-          Target grant = new Target(row.patient(), row.app(), row.scope());
-          boolean mayBeDenied =
-              doubts.getOrDefault(row.patient(), List.of()).stream()
-                  .anyMatch(denial -> denial.touches(grant));
-          return mayBeDenied
-              ? new Recovered.Standing(row.patient(), row.app(), row.scope(), null, row.ends())
-              : row;
-        });
+    if (pages.areIncomplete()) {
+      throw new IllegalArgumentException("the Bundles confirm nothing, since " + LACKS_A_PAGE);
+    }
+    List<RefusedDenial> active =
+        refusedDenials.keySet().stream().filter(one -> !one.onlyWithdraws()).toList();
+    return new UnbrokenPermits(versions, active, closedDenials, exported).rows();
   }
 
   private void addEntry(String place, Element entry) {
@@ -176,11 +172,13 @@ public final class ConsentBatch {
   }
 
   private void take(String place, Element resource, ConsentReader.Envelope envelope) {
+    reader.onceDenied(resource, envelope).ifPresent(closedDenials::add);
     try {
       versions.add(reader.read(place, resource, envelope));
     } catch (UnsupportedConsentException unsupported) {
       refuse(place, String.valueOf(unsupported.getMessage()));
       reader.refused(resource, envelope).ifPresent(rest -> versions.add(new Given(place, rest)));
+      reader.mayWithdraw(resource, envelope).ifPresent(one -> refusedDenials.put(one, place));
       reader
           .mayDeny(resource, envelope)
           .ifPresent(denial -> {

@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
@@ -54,8 +55,10 @@ final class ConsentReader {
 
   /** The same, with what {@link Arrivals} needs. */
   Given read(String place, Element consent, Envelope envelope) {
-    String id = id(consent, envelope);
-    Version version = version(consent, envelope);
+    return read(place, consent, id(consent, envelope), version(consent, envelope));
+  }
+
+  private Given read(String place, Element consent, String id, Version version) {
     String status = consent.get("status").text();
     List<String> scopes = consent.get("scope").codes(SCOPES);
     boolean privacy = scopes.contains("patient-privacy");
@@ -76,17 +79,51 @@ final class ConsentReader {
   Optional<Consent> refused(Element consent, Envelope envelope) {
     try {
       Version version = version(consent, envelope);
+      String id = id(consent, envelope);
       return Optional.of(
-          Consent.empty(
-              id(consent, envelope),
-              "",
-              isPast(version) || isOver(consent)
-                  ? version
-                  : new Version(version.number(), null, Span.ALWAYS),
-              !isOver(consent)));
+          isPast(version) || isOver(consent)
+              ? Consent.empty(id, "", version, !isOver(consent))
+              : untimed(consent, id, version.number()));
     } catch (UnsupportedConsentException unknown) {
       return Optional.empty();
     }
+  }
+
+  /** A clock that is ahead withdraws nothing, so whatever such a version still permits stays. */
+  private Consent untimed(Element consent, String id, long number) {
+    Version version = new Version(number, null, Span.ALWAYS);
+    try {
+      Consent said = read("", consent, id, version).consent();
+      return new Consent(
+          id, said.patient(), version, true, Span.ALWAYS, said.permits(), List.of(), List.of());
+    } catch (UnsupportedConsentException forAnotherCause) {
+      return Consent.empty(id, "", version, true);
+    }
+  }
+
+  /**
+   * What a version that is not active would deny if it were, as the one before it may have been.
+   */
+  Optional<Consent> onceDenied(Element consent, Envelope envelope) {
+    if (!consent.json().isObject() || consent.json().path("status").asText().equals("active")) {
+      return Optional.empty();
+    }
+    ObjectNode copy = consent.json().deepCopy();
+    Element active = new Element(consent.path(), copy.put("status", "active"));
+    Optional<Consent> said;
+    try {
+      said = Optional.of(read(active, envelope));
+    } catch (UnsupportedConsentException unsupported) {
+      said = mayDeny(active, envelope).map(RefusedDenial::asConsent);
+    }
+    return said.filter(one -> !one.denials().isEmpty() && one.version().number() != 1);
+  }
+
+  /** All that a version which {@link #read} refuses may withdraw, if it is over. */
+  Optional<RefusedDenial> mayWithdraw(Element consent, Envelope envelope) {
+    return refused(consent, envelope)
+        .filter(named -> isOver(consent))
+        .flatMap(named -> RefusedDenial.ofWithdrawal(consent, named.id(), named.version(), clock));
   }
 
   /** All that a version which {@link #read} refuses may deny. */
@@ -159,6 +196,9 @@ final class ConsentReader {
                   grant,
                   new Permit(grant, ends, rule.aliases().getOrDefault(grant.app(), "")),
                   (a, b) -> a.endsBefore(b.ends()) ? b : a);
+        } else if (rule.aliases().containsKey(grant.app())) {
+          pastTheirEnds.put(
+              grant, new Permit(grant, Instant.EPOCH, rule.aliases().get(grant.app())));
         }
       }
       if (inForce && !rule.permits()) {

@@ -2,6 +2,7 @@ package io.fenceline.fhir;
 
 import io.fenceline.receipt.Target;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Forbids access to a patient's records.
@@ -26,6 +27,10 @@ record Denial(String app, String type, List<Target> except) {
     return (app.isEmpty() || app.equals(other.app))
         && (type.isEmpty() || type.equals(other.type))
         && other.except.containsAll(except);
+  }
+
+  Denial notExcepting(Set<Target> over) {
+    return new Denial(app, type, except.stream().filter(one -> !over.contains(one)).toList());
   }
 
   private boolean isFor(Target grant) {

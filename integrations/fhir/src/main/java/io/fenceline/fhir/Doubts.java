@@ -28,10 +28,13 @@ record Doubts(
   }
 
   /** With these denials, and without any that a later version has replaced. */
-  Doubts withDenials(List<RefusedDenial> more, PatientRecord versions) {
+  Doubts withDenials(List<RefusedDenial> more, Change change) {
     Map<String, RefusedDenial> all = new TreeMap<>(denials);
     more.forEach(one -> all.merge(one.id(), one, RefusedDenial::merge));
-    all.values().removeIf(one -> one.isReplacedBy(versions.consents().get(one.id())));
+    all.values()
+        .removeIf(one ->
+            one.isReplacedBy(change.after().consents().get(one.id()))
+                && !(denials.containsKey(one.id()) && change.decidesNothing(one.id())));
     return new Doubts(pauses, all, writes);
   }
 }

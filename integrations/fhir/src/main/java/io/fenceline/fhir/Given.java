@@ -8,7 +8,9 @@ import java.util.List;
  *
  * @param place where it came from, for messages
  * @param pastTheirEnds the permits of an active Consent that was written after their ends. It has
- *     them as withdrawn, since only an earlier version can show that they have merely run out.
+ *     them as withdrawn, since only an earlier version can show that they have merely run out. A
+ *     Consent that is not active has here the permits that give an app two names, as having always
+ *     been over.
  */
 record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) {
   static final Comparator<Given> OLDEST_FIRST =

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +79,7 @@ final class HoldKeeper {
    */
   Work plan(Plan plan, Map<RefusedDenial, String> denials, boolean expectsHolds) {
     PatientRecord record = plan.change.after();
-    Doubts doubts = record.doubts().withDenials(List.copyOf(denials.keySet()), record);
+    Doubts doubts = record.doubts().withDenials(List.copyOf(denials.keySet()), plan.change);
     Map<String, String> refusedAt = new HashMap<>();
     denials.forEach((denial, place) -> refusedAt.put(denial.id(), place));
     Pauses pauses = new Pauses(plan, doubts, standing.source(), refusedAt);
@@ -91,6 +92,7 @@ final class HoldKeeper {
     Map<String, Long> open = list(plan.change.patient());
     if (open == null) {
       pauses.all.forEach((pause, place) -> place.ifPresent(at -> reportUnheld(plan, pause, at)));
+      revokeUnheld(plan, grant -> true);
       return Work.none(record.doubts());
     }
     List<Pause> kept = new ArrayList<>();
@@ -108,12 +110,23 @@ final class HoldKeeper {
         }
       }
     });
+    revokeUnheld(plan, refused::contains);
     for (Target grant : pauses.givenAnew) {
       plan.revokes.put(grant, plan.held.isLive(grant) ? 1 : 0);
     }
     List<Pause> toPlace =
         missing(kept, open).stream().filter(one -> !plan.ends(one.grant())).toList();
     return new Work(doubts.withPauses(kept), open, toPlace, places, !pauses.givenAnew.isEmpty());
+  }
+
+  /**
+   * A withdrawal stops access even if it cannot be held. Only an export that lacks a page names its
+   * grants and leaves them.
+   */
+  private void revokeUnheld(Plan plan, Predicate<Target> cannotHold) {
+    if (standing.source() != Standing.Source.LACKS_PAGES) {
+      plan.putOff.stream().filter(cannotHold).forEach(grant -> plan.revokes.put(grant, 1));
+    }
   }
 
   /** A plan names the other doubts by itself. */

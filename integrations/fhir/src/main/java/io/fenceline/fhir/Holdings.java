@@ -43,6 +43,11 @@ final class Holdings {
     claims.put(grant, claim(grant).in(state(grant).epoch(), how));
   }
 
+  /** Has that end count as one that the Consents set. */
+  void noteEnd(Target grant, Consent.Permit permit) {
+    claims.put(grant, claim(grant).with(permit));
+  }
+
   Claim claim(Target grant) {
     return claims.getOrDefault(grant, Claim.none(grant));
   }
@@ -144,7 +149,9 @@ final class Holdings {
       listed = await(client.grantsOf(new Target(patient, "", "")));
       for (ListedGrant one : listed) {
         states.putIfAbsent(
-            one.target(), new GrantState(one.epoch(), one.live() ? "" : null, null, one.hold()));
+            one.target(),
+            new GrantState(
+                one.epoch(), one.live() ? "" : null, one.live() ? one.ends() : null, one.hold()));
       }
     }
     return listed;

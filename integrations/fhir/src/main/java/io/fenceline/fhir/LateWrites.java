@@ -29,35 +29,41 @@ record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
 
   private static final Logger LOG = LoggerFactory.getLogger(ConsentInterceptor.class);
 
-  private static final Outcome LOGGED =
-      new Outcome() {
-        @Override
-        public void held(Held held) {
-          LOG.warn("Consent/{}: a grant is held, since {}", held.place(), held.why());
-        }
+  private static final class Logged implements Outcome {
+    private boolean awaitsALift;
 
-        @Override
-        public void unmet(Unmet unmet) {
-          if (!unmet.kind().isUsualInAHistory()) {
-            LOG.warn("Consent/{}: {}", unmet.place(), unmet.why());
-          }
-        }
-      };
+    @Override
+    public void held(Held held) {
+      LOG.warn("Consent/{}: a grant is held, since {}", held.place(), held.why());
+    }
 
-  /** Sending them again changes nothing. */
-  void send(FencelineClient client, OpenWrite.@Nullable Name name) {
+    @Override
+    public void unmet(Unmet unmet) {
+      awaitsALift |= unmet.kind() == Kind.FAILED && unmet.grant() != null;
+      if (!unmet.kind().isUsualInAHistory()) {
+        LOG.warn("Consent/{}: {}", unmet.place(), unmet.why());
+      }
+    }
+  }
+
+  /**
+   * Returns false if a hold keeps a grant from being made yet. Sending them again repeats nothing.
+   */
+  boolean send(FencelineClient client, OpenWrite.@Nullable Name name) {
     List<Extension> noted = extensions == null ? List.of() : extensions;
     BiPredicate<String, Target> mayExtend =
         (id, grant) ->
             noted.stream()
                 .anyMatch(
                     one -> one.id.equals(id) && one.grant.equals(grant) && one.stands(client));
-    new Reconciler(client, Mode.APPLY, late(mayExtend), LOGGED, name).run(versions, Runnable::run);
+    Logged outcome = new Logged();
+    new Reconciler(client, Mode.APPLY, late(mayExtend), outcome, name).run(versions, Runnable::run);
+    return !outcome.awaitsALift;
   }
 
   /** For writes that were rolled back or refused. */
   static Reconciler reconciler(FencelineClient client) {
-    return new Reconciler(client, Mode.APPLY, late((id, grant) -> false), LOGGED);
+    return new Reconciler(client, Mode.APPLY, late((id, grant) -> false), new Logged());
   }
 
   /** They are no longer the latest word, so they win over nothing that their times do not beat. */

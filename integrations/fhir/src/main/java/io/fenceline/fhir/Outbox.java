@@ -119,9 +119,10 @@ final class Outbox {
   }
 
   private void send(String id, String text) {
-    RecordStore.decode(text, LateWrites.class)
-        .send(client, new OpenWrite.Name(id, table.databaseId));
-    sent(id);
+    if (RecordStore.decode(text, LateWrites.class)
+        .send(client, new OpenWrite.Name(id, table.databaseId))) {
+      sent(id);
+    }
   }
 
   private void removeSent() {

@@ -12,7 +12,9 @@ public interface Outcome {
     REFUSED,
     /** It takes away a grant that was made by other means, and perhaps later. That stays live. */
     DISPUTED,
-    /** The log turned a grant down, at one of its limits. */
+    /**
+     * The log turns a grant down, at one of its limits or under a hold. Only the latter names it.
+     */
     FAILED,
     /** The Consent is applied, but a live grant suggests that it may not do what was meant. */
     DOUBTFUL,

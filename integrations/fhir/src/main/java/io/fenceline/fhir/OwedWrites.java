@@ -1,6 +1,7 @@
 package io.fenceline.fhir;
 
 import io.fenceline.client.FencelineClient;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -36,8 +37,10 @@ final class OwedWrites {
   }
 
   private void sendAll() {
-    for (LateWrites next; (next = owed.peek()) != null; owed.remove()) {
-      next.send(client, null);
+    for (Iterator<LateWrites> each = owed.iterator(); each.hasNext(); ) {
+      if (each.next().send(client, null)) {
+        each.remove();
+      }
     }
   }
 }

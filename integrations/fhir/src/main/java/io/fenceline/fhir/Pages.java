@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,17 @@ final class Pages {
       boolean linksBack,
       boolean isWhole,
       int digest) {}
+
+  /** The path of one Consent's history, of a compartment or of an operation. */
+  private static final Pattern NARROW_PATH =
+      Pattern.compile(
+          "(^|/)(Consent|Device|Encounter|Group|Patient|Practitioner|RelatedPerson)/[^/_]|\\$|%24");
+
+  /** A parameter that leaves out none of a patient's Consents. Any other may be a filter. */
+  private static final Pattern KEEPS_ALL =
+      Pattern.compile(
+          "|(_count|_format|_pretty|_sort|_total|_type|_(rev)?include[^=]*|patient)=.*"
+              + "|_?page=[01]|_(getpages)?offset=0");
 
   private final Set<Page> pages = new HashSet<>();
   private final Set<String> linkedTo = new HashSet<>();
@@ -62,7 +75,7 @@ final class Pages {
     if (!page.isWhole) {
       entries += size;
     }
-    if (bundle.has("total") && (next != null || linksBack)) {
+    if (bundle.has("total")) {
       largestTotal = Math.max(largestTotal, page.isWhole ? 0 : total);
     }
   }
@@ -96,6 +109,20 @@ final class Pages {
         || begun > ended
         || endedAfterAPage > begun
         || (ended == 0 && !linkedTo.isEmpty());
+  }
+
+  /** Whether the link of each first page shows a query for all Consents of its patients. */
+  boolean areUnfiltered() {
+    return pages.stream()
+        .filter(page -> !page.linksBack && !linkedTo.contains(page.self))
+        .allMatch(page -> page.self != null && asksForAll(page.self));
+  }
+
+  private static boolean asksForAll(String link) {
+    String[] parts = link.split("\\?", 2);
+    return !NARROW_PATH.matcher(parts[0]).find()
+        && (parts.length == 1
+            || Stream.of(parts[1].split("&")).allMatch(KEEPS_ALL.asMatchPredicate()));
   }
 
   /** Both neighbours name such a page alike. It may still be here, under a link of its own. */

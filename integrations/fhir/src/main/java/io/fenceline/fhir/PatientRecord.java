@@ -124,6 +124,15 @@ record PatientRecord(
     }
     Map<String, Consent> firm = merged(consents, newest(versions, false, now), standing, now);
     Map<String, Consent> limits = merged(provisional, newest(versions, true, now), standing, now);
+    // A version that comes after a recovery withdraws what the remembered one gave, too.
+    notReadAgain()
+        .forEach(old ->
+            firm.computeIfPresent(
+                old.id(),
+                (id, next) ->
+                    next.version().follows(old.version())
+                        ? old.merge(next, grant -> false, now)
+                        : next));
     for (Consent consent : firm.values()) {
       limits.computeIfPresent(
           consent.id(), (id, limit) -> limit.version().follows(consent.version()) ? limit : null);
@@ -137,8 +146,26 @@ record PatientRecord(
     notReadAgain()
         .filter(one -> !limits.containsKey(one.id()))
         .forEach(one -> allSaid.remove(restored(one)));
-    keepNames(firm, versions);
-    return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid, inDoubt);
+    return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid, inDoubt)
+        .naming(
+            Stream.concat(versions(), versions.stream()).flatMap(one -> one.permits().stream()));
+  }
+
+  /** With its versions as they would be read now, so that one which is read again is not new. */
+  PatientRecord at(Instant now) {
+    Map<String, Consent> firm = new TreeMap<>(consents);
+    Map<String, Consent> limits = new TreeMap<>(provisional);
+    firm.replaceAll((id, one) -> one.at(now));
+    limits.replaceAll((id, one) -> one.at(now));
+    SortedSet<Integer> allSaid = new TreeSet<>(said);
+    firm.values().stream()
+        .filter(one -> !one.equals(consents.get(one.id())))
+        .forEach(one -> allSaid.add(one.fingerprint()));
+    return new PatientRecord(firm, limits, claims, allSaid, inDoubt);
+  }
+
+  Stream<Consent> versions() {
+    return Stream.concat(consents.values().stream(), provisional.values().stream());
   }
 
   PatientRecord with(Doubts doubts) {
@@ -182,9 +209,10 @@ record PatientRecord(
     return new PatientRecord(consents, provisional, List.copyOf(all.values()), said, inDoubt);
   }
 
-  private void keepNames(Map<String, Consent> firm, List<Consent> versions) {
-    List<Consent.Permit> names =
-        twiceNamed(Stream.concat(consents.values().stream(), versions.stream()));
+  /** The record once it knows the two names that any of these permits gives its app. */
+  PatientRecord naming(Stream<Consent.Permit> permits) {
+    List<Consent.Permit> names = namesIn(Stream.concat(twiceNamed().stream(), permits));
+    Map<String, Consent> firm = new TreeMap<>(consents);
     if (!names.isEmpty()) {
       Version none = new Version(0, null, Span.ALWAYS);
       String patient = names.get(0).target().patient();
@@ -192,11 +220,15 @@ record PatientRecord(
           NAMES,
           new Consent(NAMES, patient, none, false, Span.ALWAYS, names, List.of(), List.of()));
     }
+    return new PatientRecord(firm, provisional, claims, said, inDoubt);
   }
 
-  private static List<Consent.Permit> twiceNamed(Stream<Consent> versions) {
-    return versions
-        .flatMap(consent -> consent.permits().stream())
+  List<Consent.Permit> twiceNamed() {
+    return namesIn(consents.values().stream().flatMap(consent -> consent.permits().stream()));
+  }
+
+  private static List<Consent.Permit> namesIn(Stream<Consent.Permit> permits) {
+    return permits
         .filter(permit -> !permit.alias().isEmpty())
         .map(permit -> {
           Target grant = permit.target();
@@ -224,6 +256,24 @@ record PatientRecord(
 
   private static int mark(String id) {
     return RecordStore.digest(List.of("unfinished", id));
+  }
+
+  PatientRecord puttingOffLifts(Set<String> ids) {
+    SortedSet<Integer> marked = new TreeSet<>(said);
+    ids.stream()
+        .flatMap(id -> Stream.ofNullable(consents.get(id)))
+        .forEach(one -> marked.add(liftPutOff(one)));
+    return new PatientRecord(consents, provisional, claims, marked, inDoubt);
+  }
+
+  /** Whether a later version lifts that Consent's denials, in an export that lacked a page. */
+  boolean isLiftPutOff(String id) {
+    Consent known = consents.get(id);
+    return known != null && said.contains(liftPutOff(known));
+  }
+
+  private static int liftPutOff(Consent consent) {
+    return RecordStore.digest(List.of("lift put off", consent.id(), consent.version()));
   }
 
   /** Whether this version, with this date, came with a higher number than one that was known. */
@@ -270,7 +320,7 @@ record PatientRecord(
       all.add(limit == null ? consent : consent.limitedBy(limit, now));
     }
     provisional.values().forEach(limit -> all.add(limit.withoutPermits()));
-    List<Consent.Permit> twiceNamed = twiceNamed(consents.values().stream());
+    List<Consent.Permit> twiceNamed = twiceNamed();
     return all.stream().map(consent -> consent.denyingAliases(twiceNamed)).toList();
   }
 

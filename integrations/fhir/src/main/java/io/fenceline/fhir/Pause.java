@@ -24,7 +24,7 @@ record Pause(
   enum Kind {
     UNCOMMITTED("a FHIR server is storing its withdrawal"),
     WITHDRAWN("it is withdrawn, unless another file has a replacement"),
-    LACKS_PAGE("it is taken away by an export that lacks a page"),
+    LACKS_PAGE("it is taken away, unless a Consent that these files lack gives it"),
     DISPUTED("a Consent that may be newer takes it away"),
     TOO_WIDE("a Consent denies a part of it"),
     REFUSED("a denial that no grant can express may cover it"),

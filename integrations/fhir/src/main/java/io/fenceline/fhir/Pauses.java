@@ -150,11 +150,22 @@ final class Pauses {
     if (!held.isOpen(grant) || held.claim(grant).hold() != Hold.DISPUTED || !staysUnwanted(grant)) {
       return;
     }
-    Target named = new Target(grant.patient(), References.versionless(grant.app()), grant.scope());
+    plan.decisions.underEachName(grant).forEach(named -> ofDispute(grant, named));
+  }
+
+  private void ofDispute(Target grant, Target named) {
+    boolean isOwnName = named.app().equals(References.versionless(grant.app()));
     for (Consent consent : plan.inEffect) {
-      if (consent.withdrawn().contains(named)
-          || consent.denies(grant)
-          || consent.permit(named).filter(one -> !one.isInForce(plan.change.now())).isPresent()) {
+      boolean takesAway =
+          isOwnName
+              ? consent.withdrawn().contains(named)
+                  || consent.denies(grant)
+                  || consent
+                      .permit(named)
+                      .filter(one -> !one.isInForce(plan.change.now()))
+                      .isPresent()
+              : consent.withdrawn().contains(named) && !plan.wanted.containsKey(named);
+      if (takesAway) {
         Pause pause = pause(Kind.DISPUTED, grant, consent.id(), consent.version().dated().first());
         boolean onlyCloses =
             consent.withdrawn().contains(named)
@@ -196,7 +207,7 @@ final class Pauses {
                     .noneMatch(by -> by.consent().decided().first().isAfter(denial.decided())))
             .map(Map.Entry::getKey);
     Stream.concat(unwanted, permittedEarlier)
-        .filter(denial::touches)
+        .filter(grant -> plan.decisions.underEachName(grant).anyMatch(denial::touches))
         .forEach(grant -> ask(Kind.REFUSED, grant, denial.id(), denial.loaded(), place));
   }
 

@@ -1,12 +1,15 @@
 package io.fenceline.fhir;
 
+import static io.fenceline.client.Hold.IN_DOUBT;
 import static io.fenceline.client.Hold.UNCONFIRMED;
+import static io.fenceline.client.Hold.WITHDRAWN;
 import static io.fenceline.fhir.Outcome.Kind.DISPUTED;
 import static io.fenceline.fhir.Outcome.Kind.DOUBTFUL;
 import static io.fenceline.fhir.Outcome.Kind.REFUSED;
 
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.HeldBy;
 import io.fenceline.fhir.Consent.Permit;
 import io.fenceline.fhir.PatientRecord.Claim;
 import io.fenceline.fhir.PatientRecord.Hold;
@@ -14,12 +17,13 @@ import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +47,9 @@ final class Plan {
   static final String PART_DENIED =
       "Consent.provision.class is denied, but a live grant gives more than that type";
 
+  /** The cases of the holds that a request for a grant closes. */
+  private static final Set<String> GIVE_WAY = Set.of(IN_DOUBT, UNCONFIRMED, WITHDRAWN);
+
   /** A permit, and the Consent that has it. */
   record Wanted(Consent consent, Permit permit) {
     static Wanted longer(Wanted a, Wanted b) {
@@ -50,12 +57,10 @@ final class Plan {
     }
   }
 
-  /** A withdrawn grant or a denial, as one Consent has it. */
-  private record Restriction(String id, Object what, Instant decided) {}
-
   final Change change;
   final Holdings held;
   final Findings findings;
+  final Decisions decisions;
   final List<Consent> inEffect;
   final Map<Target, Wanted> wanted = new LinkedHashMap<>();
 
@@ -65,7 +70,7 @@ final class Plan {
   /** By id, the grants from other sources of which a Consent denies only a part. */
   final Map<String, List<Target>> tooWide = new HashMap<>();
 
-  /** The revokes that wait for a missing page. */
+  /** The revokes that wait for a Consent that this run lacks, or cannot take yet. */
   final List<Target> putOff = new ArrayList<>();
 
   /** Each target, and how many live grants it covers. */
@@ -76,8 +81,12 @@ final class Plan {
 
   private final Standing standing;
   private final RestoreGap gap;
+  private final UnreadPermits unread;
+  private final SparedGrants spared;
   private final Instant now;
-  private final Set<Restriction> seen = new HashSet<>();
+
+  /** By id, what counted before this run. */
+  private final Map<String, List<Consent>> seen;
 
   /** Permits that a revoke or a denial has overtaken, for grants that others have made since. */
   private final Map<Target, List<Wanted>> overtaken = new LinkedHashMap<>();
@@ -91,11 +100,11 @@ final class Plan {
     this.gap = gap;
     now = change.now();
     findings = new Findings(change);
-    inEffect = change.after().inEffect(now);
-    for (Consent known : change.before().inEffect(now)) {
-      known.withdrawn().forEach(target -> seen.add(withdrawal(known, target)));
-      known.denials().forEach(denial -> seen.add(denial(known, denial)));
-    }
+    decisions = new Decisions(change.after(), now);
+    inEffect = decisions.inEffect;
+    seen = change.before().inEffect(now).stream().collect(Collectors.groupingBy(Consent::id));
+    unread = new UnreadPermits(change, decisions, standing.source(), gap);
+    spared = new SparedGrants(this);
     inEffect.forEach(consent -> consent.permits().forEach(permit -> weigh(consent, permit)));
     wanted.values().forEach(this::planGrant);
     for (Consent consent : inEffect) {
@@ -103,6 +112,7 @@ final class Plan {
       consent.denials().forEach(denial -> planDenial(consent, denial));
     }
     overtaken.forEach(this::planEndOfOthersGrant);
+    spared.planEnds();
     held.claims.values().forEach(this::revokeUnlessWanted);
     disputes.forEach(this::reportDispute);
     if (standing.source() == Standing.Source.LACKS_PAGES) {
@@ -128,17 +138,22 @@ final class Plan {
   }
 
   boolean isNew(Consent consent, Denial denial) {
-    return !seen.contains(denial(consent, denial));
+    return seen(consent)
+        .noneMatch(known ->
+            known.decided().last().equals(consent.decided().last()) && known.implies(denial));
   }
 
-  Stream<Denial> denialsNotOlderThan(Span decided) {
-    return inEffect.stream()
-        .filter(other -> !decided.first().isAfter(other.decided().last()))
-        .flatMap(other -> other.denials().stream());
+  /** The provisional versions as this plan leaves them. */
+  Map<String, Consent> settle(Map<String, Consent> provisional) {
+    return spared.savedIn(unread.settledIn(provisional, wanted.keySet()));
   }
 
-  private boolean isNew(Consent consent, Target withdrawn) {
-    return !seen.contains(withdrawal(consent, withdrawn))
+  private Stream<Consent> seen(Consent consent) {
+    return seen.getOrDefault(consent.id(), List.of()).stream();
+  }
+
+  boolean isNew(Consent consent, Target withdrawn) {
+    return seen(consent).noneMatch(known -> known.withdrawn().contains(withdrawn))
         || change.withdrawsAnew(consent, withdrawn);
   }
 
@@ -147,13 +162,17 @@ final class Plan {
     if (!permit.isInForce(now)) {
       return;
     }
-    boolean denied = isDenied(consent, target);
+    boolean denied = decisions.isDenied(consent, target);
     String bar = denied ? "another Consent that is not older denies it" : bar(target, consent);
     if (bar == null) {
-      Wanted giver = new Wanted(consent, permit);
+      Wanted giver = new Wanted(consent, decisions.limited(consent, permit));
+      held.noteEnd(target, giver.permit);
       wanted.merge(target, giver, Wanted::longer);
       givers.computeIfAbsent(target, none -> new ArrayList<>()).add(giver);
       return;
+    }
+    if (bar.equals(RestoreGap.NOT_ACCEPTED)) {
+      unread.add(decisions.limited(consent, permit));
     }
     boolean ofOthers = held.isLive(target) && !held.isClaimed(target);
     if (ofOthers) {
@@ -208,11 +227,34 @@ final class Plan {
     Grant grant = new Grant(target, state.epoch()).until(one.permit.ends());
     held.hold(target, !held.isLive(target) || held.isClaimed(target) ? Hold.OWN : Hold.SHARED);
     Permit limited = SavedEnds.limit(change.after(), held, one.consent, one.permit);
-    if (!held.isLive(target)) {
+    HeldBy hold = state.hold();
+    if (!held.isLive(target)
+        && standing.source() == Standing.Source.WRITES
+        && hold != null
+        && !GIVE_WAY.contains(hold.caseReference())) {
+      String why = "it cannot be granted while " + hold.describe() + " is open";
+      givers
+          .getOrDefault(target, List.of())
+          .forEach(by -> findings.report(by.consent, Outcome.Kind.FAILED, target, why));
+    } else if (!held.isLive(target)) {
       grants.add(
           limited.endsAs(one.permit) || mayExtend(one) ? grant : grant.until(limited.ends()));
     } else if (one.permit.endsBefore(ends)) {
-      planEarlierEnd(grant, ends);
+      Permit longest =
+          unread
+              .of(target)
+              .filter(old -> !unread.areMissed && one.permit.endsBefore(old.ends()))
+              .orElse(one.permit);
+      if (!longest.endsAs(one.permit)) {
+        findings.report(
+            one.consent,
+            DOUBTFUL,
+            target,
+            "a Consent from before the recovery may still give the grant for longer, so it STAYS LIVE past this end; accept the gap, and load a whole export");
+      }
+      if (longest.endsBefore(ends)) {
+        planEarlierEnd(grant.until(longest.ends()), ends);
+      }
     } else if (ends != null && !ends.equals(grant.ends())) {
       if (mayExtend(one)) {
         grants.add(grant.extending(ends));
@@ -247,6 +289,13 @@ final class Plan {
         prevails = prevails || prevails(consent, withdrawn, target);
       }
     }
+    for (Wanted exception : decisions.exceptionsFor(target).toList()) {
+      if (Objects.equals(exception.permit.ends(), grant.ends())
+          && !causes.contains(exception.consent)) {
+        causes.add(exception.consent);
+        prevails = prevails || endPrevails(exception, target);
+      }
+    }
     if (prevails) {
       held.hold(target, Hold.OWN);
       earlierEnds.add(grant);
@@ -277,8 +326,43 @@ final class Plan {
     }
   }
 
+  /**
+   * Whether an opt-out's exception limits a grant that was made by other means. If that is in
+   * doubt, it disputes the grant.
+   *
+   * @param limitedBefore whether an exception has already set the end of this very grant
+   */
+  boolean exceptionPrevails(Wanted exception, Target live, boolean limitedBefore) {
+    Consent optOut = exception.consent;
+    if (limitedBefore || held.isOlderThan(live, denialTime(optOut))) {
+      return true;
+    }
+    boolean anew =
+        findings.isOfThisRun(optOut)
+            && (change.endsAnew(optOut, exception.permit)
+                || optOut.denials().stream().anyMatch(denial -> isNew(optOut, denial)));
+    if ((!anew && !held.isOpen(live)) || held.isMadeAgainSince(live, optOut.version().updated())) {
+      return false;
+    }
+    if (overrules(optOut)
+        || (change.endsAnew(optOut, exception.permit) && endPrevails(exception, live))) {
+      return true;
+    }
+    dispute(optOut, live);
+    return false;
+  }
+
+  private Instant denialTime(Consent consent) {
+    Instant dated = change.denial(consent).decidedAt();
+    Instant latest = consent.decided().last();
+    return dated.isAfter(latest) ? latest : dated;
+  }
+
   private boolean endPrevails(Wanted one) {
-    Target target = one.permit.target();
+    return endPrevails(one, one.permit.target());
+  }
+
+  private boolean endPrevails(Wanted one, Target target) {
     boolean timedBefore =
         !change.endsAnew(one.consent, one.permit) && change.keepsDispute(one.consent, target);
     Instant decided = change.ending(one.consent, one.permit).changedAt();
@@ -305,6 +389,26 @@ final class Plan {
       Change.Withdrawal withdrawal = change.withdrawal(consent, target);
       contest(consent, withdrawal.by(), withdrawal.decided(), grant, isNew);
     }
+    if (isNew || held.hasOpenClaims()) {
+      decisions
+          .underEachName(target)
+          .filter(other ->
+              !other.equals(target)
+                  && !wanted.containsKey(other)
+                  && held.liveGrants().contains(other))
+          .forEach(other -> contestOtherName(consent, target, other, isNew));
+    }
+  }
+
+  /**
+   * A replacement would not give the grant under this name back, so a part of an export only holds
+   * it.
+   */
+  private void contestOtherName(Consent consent, Target named, Target live, boolean isNew) {
+    Change.Withdrawal withdrawal = change.withdrawal(consent, named);
+    boolean certain =
+        standing.source() == Standing.Source.WHOLE || standing.source() == Standing.Source.WRITES;
+    contest(consent, withdrawal.by(), certain ? withdrawal.decided() : Instant.EPOCH, live, isNew);
   }
 
   private void planDenial(Consent consent, Denial denial) {
@@ -313,8 +417,7 @@ final class Plan {
       return;
     }
     Version by = change.denial(consent);
-    Instant latest = consent.decided().last();
-    Instant decided = by.decidedAt().isAfter(latest) ? latest : by.decidedAt();
+    Instant decided = denialTime(consent);
     for (Target live : held.liveGrants()) {
       if (!denial.touches(live) || wanted.containsKey(live)) {
         continue;
@@ -361,12 +464,7 @@ final class Plan {
     if (!held.isClaimed(target) || wanted.containsKey(target) || isRevoked(target)) {
       return;
     }
-    // A recovery keeps the grants, and one that nothing has taken away must not end for good.
-    if (held.isLive(target)
-        && change
-            .after()
-            .notReadAgain()
-            .anyMatch(old -> old.gives(target, now) && !isDenied(old, target))) {
+    if (held.isLive(target) && awaitsAnotherConsent(target)) {
       return;
     }
     Permit replaced = permitBeingReplaced(target).orElse(null);
@@ -375,6 +473,73 @@ final class Plan {
     } else if (replaced.endsBefore(held.state(target).ends())) {
       earlierEnds.add(new Grant(target, claim.epoch()).until(replaced.ends()));
     }
+  }
+
+  /**
+   * Whether a live grant that nothing gives must not end for good yet, since a Consent that this
+   * run cannot count may give it. If one has taken it away, it is held meanwhile.
+   */
+  private boolean awaitsAnotherConsent(Target grant) {
+    boolean waiting =
+        change.after().doubts().pauses().stream()
+            .anyMatch(one ->
+                one.kind() == Pause.Kind.LACKS_PAGE
+                    && one.stands()
+                    && one.grant().equals(grant)
+                    && one.epoch() == held.state(grant).epoch());
+    List<Consent> atHand = inEffect.stream().filter(findings::isOfThisRun).toList();
+    boolean named =
+        atHand.stream()
+            .anyMatch(one ->
+                overrules(one)
+                    || one.withdrawn().contains(grant)
+                    || one.denies(grant)
+                    || one.permit(grant).isPresent());
+    boolean waits = waiting && !named;
+    if (unread.of(grant).isPresent()) {
+      if (!waiting
+          && atHand.stream()
+              .noneMatch(one ->
+                  one.withdrawn().contains(grant) && (isNew(one, grant) || unread.areMissed))) {
+        return true;
+      }
+      waits |= !unread.areMissed;
+    } else if (isGivenOnceItsTimeHasCome(grant)
+        || (isGivenOnceDenialsAreLifted(grant) && atHand.stream().noneMatch(this::overrules))) {
+      waits = true;
+    }
+    if (waits) {
+      putOff.add(grant);
+    }
+    return waits;
+  }
+
+  /** A denial that stays only for a missing page keeps a grant from being made, and ends none. */
+  private boolean isGivenOnceDenialsAreLifted(Target grant) {
+    PatientRecord record = change.after();
+    List<Consent> denying = inEffect.stream().filter(one -> one.denies(grant)).toList();
+    return Stream.concat(
+            inEffect.stream()
+                .filter(one -> one.gives(grant, now) && decisions.isDenied(one, grant)),
+            record.provisional().values().stream()
+                .filter(one -> one.gives(grant, now) && record.isLiftPutOff(one.id())))
+        .anyMatch(permit ->
+            denying.stream()
+                .allMatch(one ->
+                    record.isLiftPutOff(one.id())
+                        || permit.decided().first().isAfter(one.decided().last())));
+  }
+
+  /** A file's permit that is provisional was refused only for a stamp that is ahead. */
+  private boolean isGivenOnceItsTimeHasCome(Target grant) {
+    return inEffect.stream().noneMatch(one -> one.denies(grant))
+        && change.given().stream()
+            .map(Given::consent)
+            .anyMatch(one ->
+                one.provisional()
+                    && one.gives(grant, now)
+                    && !overrules(one)
+                    && !change.after().consents().containsKey(one.id()));
   }
 
   /**
@@ -390,15 +555,11 @@ final class Plan {
         .filter(firm -> firm.gives(grant, now) && !hasProvisionalVersionAtHand(firm))
         .filter(firm ->
             change.after().writtenWithSuccessorOf(firm).stream()
-                .anyMatch(next -> next.gives(grant, now) && !isDenied(next, grant)))
-        .filter(firm -> !isDenied(firm, grant) && bar(grant, firm) == null)
+                .anyMatch(next -> next.gives(grant, now) && !decisions.isDenied(next, grant)))
+        .filter(firm -> !decisions.isDenied(firm, grant) && bar(grant, firm) == null)
         .flatMap(firm -> firm.permit(grant).stream().map(permit -> new Wanted(firm, permit)))
         .reduce(Wanted::longer)
         .map(Wanted::permit);
-  }
-
-  private boolean isDenied(Consent consent, Target grant) {
-    return denialsNotOlderThan(consent.decided()).anyMatch(denial -> denial.touches(grant));
   }
 
   private boolean hasProvisionalVersionAtHand(Consent consent) {
@@ -469,14 +630,17 @@ final class Plan {
     }
   }
 
-  /** Their claims are recorded, so the next run for this patient makes those that still stand. */
+  /**
+   * Their claims are recorded, so the next run with their Consents makes those that still stand.
+   */
   private void putOffRevokes() {
     revokes.forEach((target, ended) -> {
       if (ended > 0) {
         putOff.add(target);
       }
     });
-    if (revokes.keySet().removeAll(putOff)) {
+    putOff.forEach(revokes::remove);
+    if (!putOff.isEmpty()) {
       String why =
           "a page of the export is missing, and may give this patient's grants again, so THEY"
               + " STAY LIVE unless they are held; load all pages in one command, or use --overrule";
@@ -487,13 +651,5 @@ final class Plan {
   private boolean isRevoked(Target target) {
     return revokes.containsKey(new Target(change.patient(), "", ""))
         || revokes.containsKey(new Target(change.patient(), target.app(), ""));
-  }
-
-  private static Restriction withdrawal(Consent consent, Target grant) {
-    return new Restriction(consent.id(), grant, Instant.EPOCH);
-  }
-
-  private static Restriction denial(Consent consent, Denial denial) {
-    return new Restriction(consent.id(), denial, consent.decided().last());
   }
 }

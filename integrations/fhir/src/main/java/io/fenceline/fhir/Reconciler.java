@@ -460,8 +460,8 @@ final class Reconciler {
         new PatientRecord(
             kept.consents(),
             mode == Mode.WITHDRAW
-                ? SavedEnds.savedIn(kept.provisional(), plan)
-                : SavedEnds.settledIn(kept.provisional(), plan),
+                ? SavedEnds.savedIn(plan.settle(kept.provisional()), plan)
+                : SavedEnds.settledIn(plan.settle(kept.provisional()), plan),
             List.copyOf(plan.held.claims.values()),
             kept.said(),
             holds.doubts());
@@ -535,7 +535,9 @@ final class Reconciler {
           } else if (failure.problem().is(Problem.Kind.INVALID)
               || failure.problem().is(Problem.Kind.HELD)) {
             String why = "the grant failed: " + failure.getMessage();
-            outcome.unmet(new Unmet(request.plan.placeOf(target), Outcome.Kind.FAILED, null, why));
+            Target awaited = failure.problem().is(Problem.Kind.HELD) ? target : null;
+            outcome.unmet(
+                new Unmet(request.plan.placeOf(target), Outcome.Kind.FAILED, awaited, why));
           } else {
             throw failure;
           }

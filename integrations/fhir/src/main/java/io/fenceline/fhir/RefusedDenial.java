@@ -29,6 +29,8 @@ record RefusedDenial(
     Instant until,
     Instant loaded) {
 
+  private static final Span BEFORE_ALL = new Span(Instant.MIN, Instant.MIN);
+
   /** Empty if it denies nothing, or names no patient whose grants could be found. */
   static Optional<RefusedDenial> read(Element consent, String id, Version version, Clock clock) {
     JsonNode json = consent.json();
@@ -40,18 +42,52 @@ record RefusedDenial(
     }
     Element provision = consent.get("provision");
     Set<Denial> denials = new LinkedHashSet<>();
-    collect(provision, List.of(""), List.of(""), denials);
+    collect(provision, "permit", List.of(""), List.of(""), denials);
     if (orElse(() -> Rule.optsOut(consent), false) || denials.size() > Rule.MAX_PAIRS) {
       denials = Set.of(new Denial("", "", List.of()));
     }
     Instant until =
         orElse(() -> provision.get("period").get("end").time(clock.getZone()).last(), Instant.MAX);
-    String name = id.isEmpty() ? "(%s %d)".formatted(patient, RecordStore.digest(json)) : id;
+    String name = name(id, patient, json);
     return denials.isEmpty()
         ? Optional.empty()
         : Optional.of(
             new RefusedDenial(
                 name, patient, version, List.copyOf(denials), until, clock.instant()));
+  }
+
+  /**
+   * The same for a withdrawal. It is dated before every permit, since it takes nothing from another
+   * Consent, and so holds only grants that were made by other means.
+   */
+  static Optional<RefusedDenial> ofWithdrawal(
+      Element consent, String id, Version version, Clock clock) {
+    String patient = orElse(() -> References.patient(consent.get("patient")), "");
+    Set<Denial> named = new LinkedHashSet<>();
+    collect(consent.get("provision"), "deny", List.of(), List.of(""), named);
+    Version first = new Version(version.number(), version.updated(), BEFORE_ALL);
+    return patient.isEmpty() || named.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new RefusedDenial(
+                name(id, patient, consent.json()),
+                patient,
+                first,
+                List.copyOf(named),
+                Instant.MAX,
+                clock.instant()));
+  }
+
+  private static String name(String id, String patient, JsonNode json) {
+    return id.isEmpty() ? "(%s %d)".formatted(patient, RecordStore.digest(json)) : id;
+  }
+
+  boolean onlyWithdraws() {
+    return version.dated().equals(BEFORE_ALL);
+  }
+
+  Consent asConsent() {
+    return new Consent(id, patient, version, true, version.dated(), List.of(), List.of(), denials);
   }
 
   boolean touches(Target grant) {
@@ -69,8 +105,11 @@ record RefusedDenial(
   /** A copy that has been corrected by hand has the same version, and replaces it too. */
   boolean isReplacedBy(@Nullable Consent readable) {
     return readable != null
-        && (readable.version().follows(version)
-            || (readable.version().equals(version) && !readable.denials().isEmpty()));
+        && ((onlyWithdraws()
+                ? readable.version().followsByMeta(version)
+                : readable.version().follows(version))
+            || ((readable.version().equals(version) || readable.version().isNumberedAs(version))
+                && !readable.denials().isEmpty()));
   }
 
   RefusedDenial merge(RefusedDenial next) {
@@ -92,19 +131,22 @@ record RefusedDenial(
 
   /** The specification's examples use an innermost rule without a type to withhold, too. */
   private static void collect(
-      Element provision, List<String> outerApps, List<String> outerTypes, Set<Denial> found) {
+      Element provision,
+      String unless,
+      List<String> outerApps,
+      List<String> outerTypes,
+      Set<Denial> found) {
     List<String> apps = each(provision, "actor", Rule::names, outerApps);
     List<String> types = each(provision, "class", coding -> List.of(Rule.type(coding)), outerTypes);
     String decision = provision.json().path("type").asText();
     JsonNode nested = provision.json().path("provision");
-    if (decision.isEmpty()
-        ? provision.isPresent() && nested.isEmpty()
-        : !decision.equals("permit")) {
+    if (decision.isEmpty() ? provision.isPresent() && nested.isEmpty() : !decision.equals(unless)) {
       apps.stream()
           .takeWhile(app -> found.size() <= Rule.MAX_PAIRS)
           .forEach(app -> types.forEach(type -> found.add(new Denial(app, type, List.of()))));
     }
-    nested.forEach(inner -> collect(new Element(provision.path(), inner), apps, types, found));
+    nested.forEach(
+        inner -> collect(new Element(provision.path(), inner), unless, apps, types, found));
   }
 
   private static List<String> each(

@@ -41,7 +41,7 @@ record Retraction(String patient, PatientRecord before, PatientRecord written) {
 
   private Stream<String> ids() {
     return written.provisional().keySet().stream()
-        .filter(id -> !SavedEnds.isOne(id) && !isAsWritten(before, id));
+        .filter(id -> !SavedEnds.isOne(id) && !SparedGrants.isOne(id) && !isAsWritten(before, id));
   }
 
   private boolean isAsWritten(PatientRecord record, String id) {

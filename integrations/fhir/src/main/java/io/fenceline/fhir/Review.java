@@ -19,6 +19,9 @@ final class Review {
   private static final String OTHER_SPELLING =
       "a grant that it %s is live under the patient's id with Patient/ before it; revoke that";
 
+  private static final String ALIKE =
+      "a grant that spells its app or its scope in another way STAYS LIVE; if it is withdrawn too, revoke it";
+
   private final Plan plan;
   private final Change change;
   private final Holdings held;
@@ -49,6 +52,17 @@ final class Review {
     if (held.isLiveUnderOtherSpelling(grant)) {
       findings.report(consent, DOUBTFUL, null, OTHER_SPELLING.formatted("withdraws"));
     }
+    Instant withdrawn = change.withdrawal(consent, grant).decided();
+    for (Target live : held.liveGrants()) {
+      if (!mayMean(grant, live)) {
+        continue;
+      }
+      if (held.isOlderThan(live, withdrawn)) {
+        findings.report(consent, DOUBTFUL, null, ALIKE);
+      } else if (plan.isNew(consent, grant) || change.isUnfinished(consent)) {
+        findings.doubtOnce(consent, ALIKE);
+      }
+    }
     if ((change.arrivals().afterAGap.contains(consent.id()) || change.isUnfinished(consent))
         && held.isLive(grant)
         && !held.isClaimed(grant)
@@ -59,6 +73,18 @@ final class Review {
           "its grant was made by other means since an earlier withdrawal, and STAYS LIVE; if a"
               + " version that was never loaded gave it again, revoke the grant");
     }
+  }
+
+  /**
+   * Whether a grant that the plan leaves alone spells the withdrawn one's app or scope otherwise.
+   */
+  private boolean mayMean(Target withdrawn, Target live) {
+    return !live.equals(withdrawn)
+        && !plan.wanted.containsKey(live)
+        && !held.isClaimed(live)
+        && !held.isOpen(live)
+        && SmartScopes.isWithin(live.scope(), List.of(withdrawn.scope()))
+        && plan.decisions.underEachName(withdrawn).anyMatch(named -> isAlike(live, named.app()));
   }
 
   private void checkDenial(Consent consent, Denial denial) {
@@ -91,7 +117,7 @@ final class Review {
     String why =
         "it denies an app that this patient never granted, so it ends nothing; check whether a"
             + " live grant names that app otherwise";
-    if (held.liveGrants().stream().anyMatch(live -> isAlike(live, denial))) {
+    if (held.liveGrants().stream().anyMatch(live -> isAlike(live, denial.app()))) {
       findings.report(consent, DOUBTFUL, null, why);
     } else if (isNew && !plan.wanted.keySet().containsAll(held.liveGrants())) {
       findings.doubtOnce(consent, why);
@@ -100,8 +126,9 @@ final class Review {
 
   /** The same doubt, for a permit that is loaded after the denial. */
   private void doubtLookalikes(Consent consent, Target grant) {
-    if (plan.denialsNotOlderThan(consent.decided())
-        .anyMatch(denial -> isAlike(grant, denial) && !denial.app().equals(grant.app()))) {
+    if (plan.decisions
+        .denialsNotOlderThan(consent.decided())
+        .anyMatch(denial -> isAlike(grant, denial.app()) && !denial.app().equals(grant.app()))) {
       findings.report(
           consent,
           DOUBTFUL,
@@ -110,8 +137,8 @@ final class Review {
     }
   }
 
-  private static boolean isAlike(Target grant, Denial denial) {
-    return lastPart(References.versionless(grant.app())).equalsIgnoreCase(lastPart(denial.app()));
+  private static boolean isAlike(Target grant, String app) {
+    return lastPart(References.versionless(grant.app())).equalsIgnoreCase(lastPart(app));
   }
 
   private static String lastPart(String name) {
@@ -161,6 +188,13 @@ final class Review {
     Consent counts =
         plan.inEffect.stream().filter(one -> one.id().equals(copy.id())).findFirst().orElseThrow();
     return !counts.permits().equals(copy.permits())
+        || copy.permits().stream().anyMatch(one -> !plan.decisions.limited(counts, one).endsAs(one))
+        || plan.wanted.values().stream()
+            .map(Plan.Wanted::permit)
+            .anyMatch(one ->
+                copy.exceptionFor(one.target())
+                    .filter(end -> end.endsBefore(one.ends()))
+                    .isPresent())
         || !counts.denials().containsAll(copy.denials())
         || (copy.denials().isEmpty() && !counts.denials().isEmpty())
         || copy.withdrawn().stream()

@@ -2,6 +2,7 @@ package io.fenceline.fhir;
 
 import ca.uhn.fhir.context.FhirContext;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
+import ca.uhn.fhir.rest.server.servlet.ServletSubRequestDetails;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -97,8 +98,12 @@ final class Write {
    */
   void warn(String why) {
     LOG.warn("Consent/{}: {}", id(), why);
-    if (request != null && request.getResponse() != null) {
-      request.getResponse().addHeader("Warning", "199 fenceline \"" + why + "\"");
+    String warning = "199 fenceline \"" + why + "\"";
+    // An entry of a transaction or a batch has a response of its own, which is never sent.
+    if (request instanceof ServletSubRequestDetails entry && entry.getServletResponse() != null) {
+      entry.getServletResponse().addHeader("Warning", warning);
+    } else if (request != null && request.getResponse() != null) {
+      request.getResponse().addHeader("Warning", warning);
     }
   }
 

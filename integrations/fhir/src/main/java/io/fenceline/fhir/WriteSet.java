@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes of Consents that a server stores together, and the answers that its caller gets. */
@@ -38,6 +40,11 @@ final class WriteSet {
   private final List<Given> versions = new ArrayList<>();
   private final List<Retraction> retractions = new ArrayList<>();
   private final Map<String, Write> byId = new HashMap<>();
+
+  /** The withdrawals that are stored though they cannot be read, and why they cannot. */
+  private final Map<Write, String> unreadable = new LinkedHashMap<>();
+
+  private final Map<RefusedDenial, String> mayWithdraw = new LinkedHashMap<>();
 
   /** Null unless the writes have an entry in an outbox. */
   private OpenWrite.@Nullable Name entry;
@@ -63,15 +70,22 @@ final class WriteSet {
   WriteSet(FencelineClient client, Collection<Write> writes, boolean numbered) {
     this.client = client;
     Instant now = Instant.now();
+    Map<Write, String> refused = new LinkedHashMap<>();
     for (Write write : writes) {
       if (numbered && write.onlyChangesTags()) {
         continue;
       }
       Envelope envelope = write.envelope(numbered, now);
-      Given next =
-          write.deletes
-              ? new Given(write.id(), reader.deletion(envelope))
-              : incoming(write, envelope);
+      Given next;
+      try {
+        next =
+            write.deletes
+                ? new Given(write.id(), reader.deletion(envelope))
+                : incoming(write, envelope);
+      } catch (UnsupportedConsentException unsupported) {
+        refused.put(write, String.valueOf(unsupported.getMessage()));
+        continue;
+      }
       // The record may lack the stored version, if that was written before it was kept.
       Consent earlier = replaced(write).orElse(null);
       if (earlier != null) {
@@ -79,6 +93,9 @@ final class WriteSet {
       }
       versions.add(next.with(timed(next.consent(), earlier, write, now)));
       byId.put(write.id(), write);
+    }
+    if (!refused.isEmpty()) {
+      throw refusalOf(refused);
     }
   }
 
@@ -105,7 +122,18 @@ final class WriteSet {
       }
     }
     found.removeIf(unmet -> unmet.place().equals(REPLACED));
+    for (Outcome.Unmet unmet : found) {
+      Write denying = byId.get(unmet.place());
+      if (denying != null && unmet.why().startsWith(Plan.PART_DENIED)) {
+        throw refusalOf(Map.of(denying, unmet.why()));
+      }
+    }
     found.forEach(this::refuse);
+    Set<String> held = hold(mayWithdraw);
+    unreadable.forEach((write, why) -> {
+      write.warn(why + ", so it ends only the grants that its earlier versions gave");
+      held.forEach(write::warn);
+    });
     try {
       run(name == null ? Mode.WITHDRAW : Mode.HOLD, unmet -> {});
     } catch (HoldKeeper.CannotHold refused) {
@@ -132,7 +160,8 @@ final class WriteSet {
     List<Outcome.Unmet> found = new ArrayList<>();
     run(Mode.APPLY, found::add);
     for (Outcome.Unmet unmet : found) {
-      if (unmet.kind() == Outcome.Kind.FAILED) {
+      if (unmet.kind() == Outcome.Kind.FAILED
+          && !askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
         throw unavailable(unmet.why());
       }
     }
@@ -201,20 +230,43 @@ final class WriteSet {
       return reader.read(write.id(), json, envelope);
     } catch (UnsupportedConsentException unsupported) {
       if (ConsentReader.isOver(json)) {
+        unreadable.put(write, String.valueOf(unsupported.getMessage()));
+        reader.mayWithdraw(json, envelope).ifPresent(one -> mayWithdraw.put(one, write.id()));
         return new Given(write.id(), reader.deletion(envelope));
       }
-      throw refusalOf(write, String.valueOf(unsupported.getMessage()));
+      throw unsupported;
     }
   }
 
   /** A denial is the patient's word even if it is not stored, so whatever it may cover is held. */
-  private RuntimeException refusalOf(Write write, String why) {
+  private RuntimeException refusalOf(Map<Write, String> causes) {
+    Map<RefusedDenial, String> denials = new LinkedHashMap<>();
+    causes.keySet().forEach(write -> noteDenial(write, denials));
+    if (!denials.isEmpty()) {
+      // The answer speaks for the whole transaction, whose other denials are refused with these.
+      versions.stream()
+          .filter(one -> !one.consent().denials().isEmpty() && !one.consent().hasExceptions())
+          .flatMap(one -> Stream.ofNullable(byId.get(one.place())))
+          .filter(write -> write.stored == null || changed.contains(write.id()))
+          .forEach(write -> noteDenial(write, denials));
+    }
+    Set<String> answer = new LinkedHashSet<>(causes.values());
+    answer.addAll(hold(denials));
+    return new UnprocessableEntityException(String.join("; ", answer));
+  }
+
+  private void noteDenial(Write write, Map<RefusedDenial, String> denials) {
     // It has no number, since the version that corrects it will get the same one.
     Envelope envelope = write.envelope(false, Instant.now());
-    RefusedDenial denial =
-        reader.mayDeny(new Element("Consent", write.written()), envelope).orElse(null);
-    Set<String> answer = new LinkedHashSet<>(List.of(why));
-    if (denial != null) {
+    reader
+        .mayDeny(new Element("Consent", write.written()), envelope)
+        .ifPresent(denial -> denials.put(denial, write.id()));
+  }
+
+  /** Returns what the caller must be told. */
+  private Set<String> hold(Map<RefusedDenial, String> denials) {
+    Set<String> answer = new LinkedHashSet<>();
+    if (!denials.isEmpty()) {
       Outcome noting =
           new Outcome() {
             @Override
@@ -232,10 +284,10 @@ final class WriteSet {
       Standing standing =
           new Standing((id, grant) -> false, id -> false, Standing.Source.WRITES, false);
       Reconciler reconciler = new Reconciler(client, Mode.APPLY, standing, noting);
-      reconciler.doubt(denial, write.id());
+      denials.forEach(reconciler::doubt);
       run(reconciler, List.of());
     }
-    return new UnprocessableEntityException(String.join("; ", answer));
+    return answer;
   }
 
   private Optional<Consent> replaced(Write write) {
@@ -295,10 +347,7 @@ final class WriteSet {
       }
       throw new ResourceVersionConflictException(unmet.why());
     }
-    Write denying = byId.get(unmet.place());
-    if (denying != null && unmet.why().startsWith(Plan.PART_DENIED)) {
-      throw refusalOf(denying, unmet.why());
-    }
+
     if (!askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
       throw new UnprocessableEntityException(unmet.why());
     }

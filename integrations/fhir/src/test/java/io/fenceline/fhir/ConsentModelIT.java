@@ -174,7 +174,7 @@ class ConsentModelIT {
       if (History.takesAway(all, one)) {
         takenFrom.add(one.id());
       } else {
-        overruled.putIfAbsent(one.grant(), History.NEVER);
+        overruled.putIfAbsent(one.grant(), History.leaveUntil(all, one));
       }
     }
     assertThat(takenFrom)
@@ -199,7 +199,7 @@ class ConsentModelIT {
       loaded.addAll(timed);
       outside.removeIf(one -> History.takesAway(loaded, one));
       Map<Target, Instant> expected = History.live(loaded);
-      outside.forEach(one -> expected.putIfAbsent(one.grant(), History.NEVER));
+      outside.forEach(one -> expected.putIfAbsent(one.grant(), History.leaveUntil(loaded, one)));
       assertLive(expected);
       assertThat(load.unmet).noneMatch(one -> one.kind() == Outcome.Kind.DISPUTED);
     }

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,10 @@ final class History {
     Map<Target, Instant> live = new HashMap<>();
     for (Entry entry : newest.values()) {
       if (entry.permits() && newestRead.stream().noneMatch(any -> any.denies(entry))) {
-        live.merge(entry.grant(), entry.ends, BinaryOperator.maxBy(Instant::compareTo));
+        live.merge(
+            entry.grant(),
+            Collections.min(List.of(entry.ends, sparedUntil(newestRead, entry))),
+            BinaryOperator.maxBy(Instant::compareTo));
       }
     }
     return live;
@@ -111,6 +115,23 @@ final class History {
     return !live(loaded).containsKey(outside.grant())
         && (loaded.stream().anyMatch(entry -> entry.names(outside.grant()))
             || newestRead(loaded).stream().anyMatch(entry -> entry.denies(undated)));
+  }
+
+  /** The end that these versions give a grant by other means, if they do not take it away. */
+  static Instant leaveUntil(Collection<Entry> loaded, Entry outside) {
+    return sparedUntil(newestRead(loaded), outside.with(0, 0));
+  }
+
+  /** An opt-out denies what it excepts once that exception has ended. */
+  private static Instant sparedUntil(Collection<Entry> newestRead, Entry permit) {
+    return newestRead.stream()
+        .filter(one ->
+            one.kind == Kind.DENY_ALL_BUT
+                && one.patient.equals(permit.patient)
+                && one.day >= permit.day)
+        .map(Entry::ends)
+        .min(Instant::compareTo)
+        .orElse(NEVER);
   }
 
   private static Collection<Entry> newestRead(Collection<Entry> loaded) {

@@ -5,6 +5,7 @@ import static io.fenceline.client.FencelineClient.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.ListedGrant;
 import io.fenceline.client.Targets;
@@ -13,6 +14,7 @@ import io.fenceline.testkit.TestCluster;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,5 +72,18 @@ abstract class OnePatient {
 
   GrantState state() {
     return await(client.lookUp(diary));
+  }
+
+  static Load loadPart(JsonNode... resources) {
+    return Load.with(client, Set.of(), resources);
+  }
+
+  /** By other means. */
+  static GrantState grant(Target grant) {
+    return await(client.grantState(new Grant(grant, await(client.lookUp(grant)).epoch())));
+  }
+
+  static String written(int number) {
+    return "/meta={'versionId':'" + number + "','lastUpdated':'" + Instant.now() + "'}";
   }
 }

@@ -14,7 +14,27 @@ final class Samples {
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
+  static final String OPT_OUT =
+      "/policyRule={'coding':[{'system':'http://terminology.hl7.org/CodeSystem/v3-ActCode','code':'OPTOUT'}]}";
+  static final String BOTH_NAMES = "/provision/actor/0/reference/reference='Organization/7'";
+  static final String BY_REFERENCE = "/provision/actor/0/reference={'reference':'Organization/7'}";
+
   private Samples() {}
+
+  /** A search's page with one entry, and a link only to itself. */
+  static ObjectNode page(String link, int total, JsonNode resource) {
+    ObjectNode page =
+        JSON.createObjectNode()
+            .put("resourceType", "Bundle")
+            .put("type", "searchset")
+            .put("total", total);
+    page.putArray("link")
+        .addObject()
+        .put("relation", "self")
+        .put("url", "https://fhir.example/R4/" + link);
+    page.putArray("entry").addObject().set("resource", resource);
+    return page;
+  }
 
   /**
    * Applies changes in order: "/pointer=JSON" sets, with single quotes for double ones, and

@@ -10,7 +10,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.KnownBug;
@@ -642,10 +641,6 @@ class WithdrawnAccessIT extends OnePatient {
     batch.apply(client, options, Runnable::run);
   }
 
-  private static Load loadPart(JsonNode... resources) {
-    return Load.with(client, Set.of(), resources);
-  }
-
   /** The run fails when it first has something to say. */
   private static void loadAndFail(JsonNode... resources) {
     Outcome failing =
@@ -683,14 +678,5 @@ class WithdrawnAccessIT extends OnePatient {
   private GrantState revokeAndGrantAgain() {
     client.revoke(diary).await();
     return grant(diary);
-  }
-
-  /** By other means. */
-  private static GrantState grant(Target grant) {
-    return await(client.grantState(new Grant(grant, await(client.lookUp(grant)).epoch())));
-  }
-
-  private static String written(int number) {
-    return "/meta={'versionId':'" + number + "','lastUpdated':'" + Instant.now() + "'}";
   }
 }

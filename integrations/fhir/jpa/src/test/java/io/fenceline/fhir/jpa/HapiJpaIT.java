@@ -458,6 +458,77 @@ class HapiJpaIT extends OnJpaStorage {
     assertThat(liveApps()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void everyDenialOfARefusedTransactionIsHeld(boolean bothUnreadable) throws Exception {
+    put(new Organization().setActive(true).setId("Organization/coach"));
+    put(permit("a", APP));
+    put(permit("b", "Organization/coach"));
+    Consent second = denial("d", "Organization/coach");
+    Bundle both =
+        add(
+            add(new Bundle(), forMarketing(denial("c", APP))),
+            bothUnreadable ? forMarketing(second) : second);
+    assertRefused(422, () -> commit(both));
+    assertThat(liveApps()).hasSize(2).allMatch(app -> app.endsWith("(held)"));
+  }
+
+  @Test
+  void onlyAVersionThatDecidesSomethingLiftsARefusedDenialsHold() throws Exception {
+    put(permit("a", APP));
+    assertRefused(422, () -> put(forMarketing(denial("a", APP))));
+    put(permit("a", APP).setLanguage("en"));
+    put(permit("a", APP).setLanguage("de"));
+    assertThat(liveApps()).containsExactly(APP + " (held)");
+    put(permit("a", APP).setDateTimeElement(time(Instant.now())));
+    assertThat(liveApps()).containsExactly(APP);
+  }
+
+  @Test
+  void aWithdrawalThatCannotBeReadHoldsAGrantByOtherMeans() throws Exception {
+    grantByOtherMeans(null);
+    put(forMarketing(withdrawal("a")));
+    assertThat(liveApps()).containsExactly(APP + " (held)");
+  }
+
+  @Test
+  void aPermitUnderAHoldIsNotStored() throws Exception {
+    await(cluster.client().hold(Targets.patient(patient), "case-3", "a doubt"));
+    assertRefused(422, () -> put(permit("a", APP)));
+    assertRefused(404, () -> consents.read(id("a"), new SystemRequestDetails()));
+  }
+
+  @Test
+  void aPermitWhoseCommitMeetsAHoldIsGrantedAfterTheLift() throws Exception {
+    List<Long> holds = new ArrayList<>();
+    TransactionSynchronization holding =
+        new TransactionSynchronization() {
+          @Override
+          public void beforeCommit(boolean readOnly) {
+            holds.add(
+                await(cluster.client().hold(Targets.patient(patient), "case-4", "a doubt")).id());
+          }
+        };
+    assertRefused(
+        503,
+        () ->
+            new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class))
+                .executeWithoutResult(status -> {
+                  put(permit("a", APP));
+                  TransactionSynchronizationManager.registerSynchronization(holding);
+                }));
+    put(withdrawal("unrelated"));
+    // The outbox first sends an entry in its second sweep.
+    Thread.sleep(3_000);
+    await(cluster.client().lift(holds.get(0), ""));
+    Awaitility.await().until(() -> liveApps().equals(List.of(APP)));
+  }
+
+  private static Consent forMarketing(Consent consent) {
+    consent.getProvision().addPurpose().setCode("HMARKT");
+    return consent;
+  }
+
   /** Replaces a by b, and runs a task once that has been checked and before HAPI commits. */
   private void replaceThen(Runnable task) {
     new TransactionTemplate(hapi.getBean(PlatformTransactionManager.class))

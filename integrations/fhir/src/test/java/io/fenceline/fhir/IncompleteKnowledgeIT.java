@@ -1,0 +1,241 @@
+package io.fenceline.fhir;
+
+import static io.fenceline.client.FencelineClient.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.fenceline.client.Grant;
+import io.fenceline.client.GrantState;
+import io.fenceline.receipt.Target;
+import java.time.Instant;
+import java.util.List;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A part of an export, a wrong clock, a second name or passing time frees nothing and loses
+ * nothing.
+ */
+class IncompleteKnowledgeIT extends OnePatient {
+  private static final String DENY = "/provision={'type':'deny'}";
+  private static final String INACTIVE = "/status='inactive'";
+  private static final String OPEN = "/provision/period";
+  private static final String GOALS = "/provision/class/0/code='Goal'";
+  private static final String PURPOSE = "/provision/purpose=[{'code':'HMARKT'}]";
+  private static final String V1 = "/meta={'versionId':'1','lastUpdated':'2026-03-01T09:00:01Z'}";
+  private static final Instant END = Instant.parse("2035-01-01T00:00:00Z");
+
+  private final Target portals = new Target(patient, "diary", "patient/Observation.rs");
+
+  @ParameterizedTest
+  @CsvSource({
+    "Consent,200",
+    "Consent?ct=9,1",
+    "Consent?_count=9&status=inactive,1",
+    "Consent/a/_history,1",
+    "Consent/_history?_since=2026,1",
+    "Consent?_offset=20,1"
+  })
+  void aPartOfAnExportCostsNoTicket(String link, int total) {
+    load(consent("a", V1));
+    GrantState before = state();
+    loadPart(Samples.page(link, total, consent("a", written(2), INACTIVE)));
+    assertThat(usable()).isEmpty();
+    loadPart(consent("b", V1));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Consent", "Consent?_count=50&patient=1", "Consent/_history", "_history"})
+  void aWholeSearchStillRevokesAtOnce(String link) {
+    load(consent("a", V1));
+    loadPart(Samples.page(link, 1, consent("a", written(2), INACTIVE)));
+    assertThat(state()).isEqualTo(new GrantState(1, null));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGrantWaitsForItsMissingPageWhateverElseIsLoaded(boolean replaced) {
+    load(consent("a", V1));
+    GrantState before = state();
+    JsonNode withdrawal = consent("a", written(2), INACTIVE);
+    load(firstOfTwoPages(withdrawal));
+    loadPart(consent("c", V1, GOALS));
+    load(consent("c", V1, GOALS));
+    assertThat(usable()).doesNotContain(diary);
+    load(withdrawal, replaced ? consent("b", V1) : consent("c", V1, GOALS));
+    assertThat(state()).isEqualTo(replaced ? before : new GrantState(1, null));
+  }
+
+  @Test
+  void aDenialIsLiftedOnlyOnceNoPageIsMissing() {
+    load(consent("yes", V1), consent("no", V1, DENY));
+    JsonNode closed = consent("no", written(2), DENY, INACTIVE);
+    assertThat(load(firstOfTwoPages(closed)).notes)
+        .anyMatch(note -> note.contains("page is missing"));
+    load(consent("yes", V1));
+    assertThat(live()).isEmpty();
+    load(closed);
+    assertThat(usable()).containsExactly(diary);
+  }
+
+  @Test
+  void aStampThatIsAheadEndsOnlyWhatItsVersionLeavesOut() {
+    load(consent("a", V1));
+    GrantState before = state();
+    assertThat(load(consent("a", ahead(2))).notes).hasSize(1);
+    assertThat(state()).isEqualTo(before);
+    load(consent("a", ahead(3), GOALS));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aReplacementWhoseStampIsAheadKeepsTheTicket() {
+    load(consent("a", V1));
+    GrantState before = state();
+    load(consent("a", ahead(2), INACTIVE), consent("b", ahead(1)));
+    assertThat(usable()).isEmpty();
+    load(consent("b", written(1)));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  void whatOnlyAnExceptionSparesEndsWithIt() {
+    grant(portals);
+    load(consent("old", V1));
+    load(consent("out", now(), written(1), Samples.OPT_OUT, until(END)));
+    assertThat(Load.live(client, List.of(patient)))
+        .containsEntry(diary, END)
+        .containsEntry(portals, END);
+    load(consent("out", written(2), "/status='draft'"));
+    assertThat(Load.live(client, List.of(patient)).values()).containsExactly(END, END);
+  }
+
+  @Test
+  void aSparedGrantFollowsARenewalAndGetsItsOwnEndBack() {
+    Instant own = END.plusSeconds(200);
+    GrantState made = await(client.grantState(new Grant(portals, 0).until(own)));
+    String dated = now();
+    load(consent("out", dated, written(1), Samples.OPT_OUT, until(END)));
+    load(consent("out", dated, written(2), Samples.OPT_OUT, until(END.plusSeconds(100))));
+    assertThat(await(client.lookUp(portals)).ends()).isEqualTo(END.plusSeconds(100));
+    load(consent("out", dated, written(3), Samples.OPT_OUT, OPEN));
+    assertThat(await(client.lookUp(portals))).isEqualTo(made);
+  }
+
+  @Test
+  void anOptOutIsNoNewDenialOnceItsExceptionHasRunOut() {
+    JsonNode optOut = consent("out", V1, Samples.OPT_OUT, until(Instant.now().plusSeconds(3)));
+    load(optOut);
+    Target coach = new Target(patient, "coach", "labs");
+    grant(coach);
+    Awaitility.await()
+        .until(() ->
+            state().ticket() == null
+                && !Instant.now()
+                    .isBefore(Instant.parse(optOut.at("/provision/period/end").asText())));
+    load(optOut);
+    assertThat(usable()).containsExactly(coach);
+    Load.overruling(client, optOut);
+    assertThat(usable()).containsExactly(coach);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Diary,read", "Organization/diary,read", "diary,rs"})
+  void aWithdrawalNamesAGrantThatIsSpeltAlike(String app, String rights) {
+    grant(new Target(patient, app, "patient/Observation." + rights));
+    JsonNode withdrawal = consent("a", written(2), INACTIVE);
+    for (int run = 0; run < 2; run++) {
+      assertThat(load(withdrawal).notes).singleElement().asString().contains("STAYS LIVE");
+    }
+  }
+
+  @Test
+  void aWithdrawalReachesItsAppsOtherNameUnlessItIsReplaced() {
+    Target other = new Target(patient, "Organization/7", diary.scope());
+    GrantState made = grant(other);
+    loadPart(consent("a", written(2), Samples.BOTH_NAMES, INACTIVE));
+    assertThat(usable()).isEmpty();
+    loadPart(consent("b", V1, Samples.BOTH_NAMES));
+    assertThat(await(client.lookUp(other))).isEqualTo(made);
+    load(consent("b", written(2), Samples.BOTH_NAMES, INACTIVE));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aRefusedDenialHoldsItsAppUnderBothNames() {
+    load(consent("yes", V1, Samples.BOTH_NAMES));
+    load(consent("no", now(), "/provision/type='deny'", OPEN, Samples.BY_REFERENCE, PURPOSE));
+    assertThat(live()).containsExactly(diary);
+    assertThat(usable()).isEmpty();
+  }
+
+  @Test
+  void aRefusedWithdrawalHoldsOnlyWhatNoConsentGives() {
+    grant(portals);
+    load(consent("yes", V1, "/dateTime"), consent("a", written(2), INACTIVE, PURPOSE));
+    assertThat(live()).hasSize(2);
+    assertThat(usable()).containsExactly(diary);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aConsentThatARecoveryRemembersKeepsNoWithdrawnGrantUsable(boolean stands) {
+    load(consent("one", V1), consent("two", V1));
+    GrantState before = state();
+    recover();
+    JsonNode narrowed = consent("two", written(2), GOALS);
+    loadPart(narrowed);
+    assertThat(usable()).doesNotContain(diary);
+    load(narrowed, stands ? consent("one", V1) : narrowed);
+    assertThat(state()).isEqualTo(stands ? before : new GrantState(1, null));
+  }
+
+  @Test
+  void aConsentThatARecoveryRemembersKeepsItsEndUntilAWholeExportLacksIt() {
+    load(consent("standing", V1, OPEN));
+    GrantState before = state();
+    recover();
+    JsonNode visit = consent("visit", now(), written(1), until(END));
+    assertThat(loadPart(visit).notes).hasSize(1);
+    assertThat(state()).isEqualTo(before);
+    load(visit);
+    assertThat(state().ends()).isEqualTo(END);
+    loadPart(consent("visit", written(2), until(END.minusSeconds(1))));
+    assertThat(state().ends()).isEqualTo(END.minusSeconds(1));
+  }
+
+  @Test
+  void aNewDenialIsNamedIfItLosesToAPermitThatWasWrittenBeforeIt() {
+    load(consent("yes", now(), written(1)));
+    String slow = "/dateTime='" + Instant.now().minusSeconds(60) + "'";
+    assertThat(load(consent("no", slow, written(1), DENY)).notes)
+        .singleElement()
+        .asString()
+        .contains("STAYS LIVE");
+  }
+
+  private void recover() {
+    var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+    var stored = records.read(List.of(patient)).get(0);
+    records.write(List.of(RecordStore.update(stored, stored.value().afterRestore(Instant.now()))));
+  }
+
+  private static JsonNode firstOfTwoPages(JsonNode resource) {
+    var page = Samples.page("Consent", 2, resource);
+    page.withArrayProperty("link").addObject().put("relation", "next").put("url", "?page=2");
+    return page;
+  }
+
+  private static String until(Instant end) {
+    return "/provision/period/end='" + end + "'";
+  }
+
+  private static String ahead(int number) {
+    return "/meta={'versionId':'%d','lastUpdated':'%s'}"
+        .formatted(number, Instant.now().plusSeconds(600));
+  }
+}

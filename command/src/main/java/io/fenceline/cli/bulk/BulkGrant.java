@@ -6,12 +6,14 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
+import io.fenceline.client.Hold;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -20,6 +22,9 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class BulkGrant {
   private record Result(RowStatus status, Object detail) {}
+
+  /** A row is no new consent, so it closes only the kind of hold that outlives its grant. */
+  private static final Set<String> CLOSED_HOLDS = Set.of(Hold.IN_DOUBT);
 
   private final FencelineClient client;
   private final BulkFile file;
@@ -65,7 +70,7 @@ public final class BulkGrant {
             grants,
             part ->
                 client
-                    .grantBatch(part, rowReport.reportsEachRow())
+                    .grantBatch(part, rowReport.reportsEachRow(), CLOSED_HOLDS)
                     .thenApply(granted -> results(granted, part)));
     return thenExtend ? first.thenCompose(results -> extend(grants, results)) : first;
   }

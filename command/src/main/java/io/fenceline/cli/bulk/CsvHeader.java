@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -78,6 +79,14 @@ record CsvHeader(
   /** The headings at those of these places that have one. */
   List<String> names(List<Integer> somePlaces) {
     return somePlaces.stream().filter(this::isNamed).map(this::name).toList();
+  }
+
+  /**
+   * A column that is not read counts too, since the other line may head a scope or an end there.
+   */
+  boolean isRepeatedBy(List<String> line) {
+    return IntStream.range(0, cells.size())
+        .allMatch(place -> headings.areAlike(Cells.at(cells, place), Cells.at(line, place)));
   }
 
   boolean isNamed(int place) {

@@ -10,7 +10,7 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -161,17 +161,16 @@ record CsvRecords(
     if (Iterables.size(Iterables.filter(values, header.headings()::mayHaveMeaning)) < 2) {
       return false;
     }
-    int named = 0;
-    int inPlace = 0;
-    for (Map.Entry<Column, Integer> column : header.places().entrySet()) {
-      Optional<Column> meaning = header.headings().meaning(Cells.at(values, column.getValue()));
-      named += meaning.isPresent() ? 1 : 0;
-      inPlace += meaning.equals(Optional.of(column.getKey())) ? 1 : 0;
-    }
-    if (named < 2) {
+    List<Integer> named =
+        IntStream.range(0, values.size())
+            .filter(place -> header.headings().meaning(Cells.at(values, place)).isPresent())
+            .boxed()
+            .toList();
+    long inColumnsRead = named.stream().filter(header.places()::containsValue).count();
+    if (named.size() < 2 || inColumnsRead < Math.min(2, header.places().size())) {
       return false;
     }
-    if (inPlace == header.places().size()) {
+    if (header.isRepeatedBy(values)) {
       batcher.passedOver(line, "repeats the header");
     } else {
       batcher.bad(line, "it is a header with other columns; give its rows a file of their own");

@@ -56,6 +56,11 @@ public final class Headings {
         .or(() -> Column.named(heading).filter(usual -> !isMapped(usual) && !isIgnored(heading)));
   }
 
+  boolean areAlike(String one, String other) {
+    return plain(one).equals(plain(other))
+        || (meaning(one).isPresent() && meaning(one).equals(meaning(other)));
+  }
+
   /** A quick test, which rules out most values. */
   boolean mayHaveMeaning(String text) {
     return mapsDigits || DIGIT.matchesNoneOf(text);

@@ -303,6 +303,16 @@ class BulkFileTest {
   }
 
   @Test
+  void aSecondHeaderRepeatsTheFirstOnlyIfItsUnreadColumnsDoToo() throws IOException {
+    RowRules pairs =
+        new RowRules(false, TargetKind.whole("pairs"), new Headings(List.of(), List.of("Note")));
+    String first = "patient,app,Note\n" + "ada,sleep,phoned\n".repeat(30);
+    assertThat(refusal(first + "patient,app,scope\nbo,sleep,meds\n", pairs))
+        .contains("a header with other columns");
+    assertThat(targets(first + "Patient ID,app,note\nbo,sleep,wrote\n", pairs)).hasSize(31);
+  }
+
+  @Test
   void sendsNothingThatWasNotChecked() throws IOException {
     BulkFile file = check(PLAIN, REVOKES);
     Files.writeString(directory.resolve("rows"), PLAIN.replace("007", "008"));

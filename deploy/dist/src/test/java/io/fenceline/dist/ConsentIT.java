@@ -81,6 +81,18 @@ class ConsentIT extends OnLocalCluster {
   }
 
   @Test
+  void aFileOfGrantsLeavesAWithdrawnGrantToItsReplacement() throws Exception {
+    run(0, "", permit("flo"));
+    run(0, "", permit("flo").replace("active", "inactive"));
+    Files.writeString(
+        shell.file("flo.csv"), "patient,app,scope\nflo,diary,patient/Observation.read\n");
+    assertThat(shell.fenceline("grant --file flo.csv").err())
+        .contains("not granted while", "(withdrawn)");
+    run(0, "", permit("flo").replace("flo-diary", "flo-next"));
+    shell.ok("grant --file flo.csv --extend");
+  }
+
+  @Test
   void aDenialSparesOnlyWhatWasPermittedAfterIt() throws Exception {
     shell.ok("grant --patient bob --app old --scope labs");
     String denial =

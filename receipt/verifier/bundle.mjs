@@ -1,7 +1,7 @@
 // Verifies a bundle, as docs/receipt-format.md describes.
 import { createHash } from 'node:crypto';
 import { gunzipSync } from 'node:zlib';
-import { base64, check, micros, moment, only, optionalTime, parseStrictly, same, sha256, text, u64 } from './encodings.mjs';
+import { base64, check, micros, moment, only, optionalTime, parseStrictly, plain, same, sha256, text, time, u64 } from './encodings.mjs';
 import { weakGuards } from './guards.mjs';
 import { afterRecovery, declarationsHash, memberBytes, registryLeaf, revokeLeaf, revokes, sealLeaf, statementFields } from './leaves.mjs';
 import { checkConsistency, checkGrowthAlone, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
@@ -32,7 +32,7 @@ function read(file) {
     const entries = Object.entries(parseStrictly(bytes.subarray(start, end)));
     check(entries.length === 1, 'a line has one key');
     const [[kind, value]] = entries;
-    if (start === 0) check([1, 2, 3, 4].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 4 are known`);
+    if (start === 0) check([1, 2, 3, 4, 5].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 5 are known`);
     start = end + 1;
     const isStatement = kind === 'seal' || kind === 'roll_call';
     check(isStatement || !listsAreNew, 'a seal or a roll call must follow exceptions');
@@ -52,16 +52,23 @@ function read(file) {
 
 /** @param {any} manifest */
 function manifestFields(manifest) {
-  only(manifest, 'selection through requester at contents', 'tallied');
+  only(manifest, 'selection through requester at contents', 'tallied gaps');
   check(!('tallied' in manifest) || manifest.tallied === true, 'bad flag');
-  const { selection } = manifest;
+  const { selection, gaps = [] } = manifest;
+  check(!('gaps' in manifest) || (gaps.length > 0 && manifest.tallied), 'bad gaps');
+  for (const gap of gaps) only(gap, 'from until');
   only(selection, '', 'case from until');
   check(selection.case !== '', 'the case is empty');
   return [
     text(selection.case ?? ''), ...optionalTime(selection.from), ...optionalTime(selection.until),
     u64(manifest.through), text(manifest.requester), moment(manifest.at), base64(manifest.contents, 32),
+    ...gaps.flatMap((/** @type {any} */ gap) => [time(gap.from), time(gap.until)]),
   ];
 }
+
+/** @param {any} selection a verified one @returns {string} */
+const selected = ({ case: reference, from, until }) =>
+  (reference ? ` of case ${plain(JSON.stringify(reference))}` : '') + (from ? ` from ${from}` : '') + (until ? ` until ${until}` : '');
 
 /** A registry that moves from version to version, and hashes only the buckets that change. */
 class Registry {
@@ -150,13 +157,13 @@ export function verifyBundle(file, trust, kept) {
   only(header, 'format manifest manifest_leaf checkpoint endorsement', 'tally consistency');
   const untallied = parts.seal.some((seal) => 'open_work' in seal) ? 2 : 1;
   const withHolds = parts.request.some((request) => 'recovery' in request || request.revokes.some((/** @type {any} */ item) => 'hold' in item));
-  check(header.format === (withHolds ? 4 : 'tally' in header ? 3 : untallied), 'its format was changed');
+  check(header.format === ('gaps' in header.manifest ? 5 : withHolds ? 4 : 'tally' in header ? 3 : untallied), 'its format was changed');
   const { manifest } = header;
   const log = openLog(header, trust);
-  checkLeaf(log, header.manifest_leaf, [manifest.tallied ? 2 : 1, 'M', manifestFields(manifest)], 'the manifest');
+  checkLeaf(log, header.manifest_leaf, [manifest.gaps ? 3 : manifest.tallied ? 2 : 1, 'M', manifestFields(manifest)], 'the manifest');
   check('tally' in header || !manifest.tallied, 'its tally was removed, so a revoke may have been left out');
   const counted = 'tally' in header
-    ? `; each signer counted them, and knows of no other accepted before ${openTally(header, trust)}`
+    ? `; each signer counted them, and knows of no other such revoke accepted before ${openTally(header, trust)}`
     : '; only the node that exported them counted them, so it COULD HAVE LEFT ONE OUT';
 
   /** @type {Map<number, Buffer>} */
@@ -199,8 +206,9 @@ export function verifyBundle(file, trust, kept) {
     `stopped by ${summary.last_stale}; ${summary.not_heard_from.length} not heard from` +
     (summary.without_roll_call ? `; ${summary.without_roll_call} revokes have no roll call` : '') +
     (summary.absent.length ? `; declarations not met: ${summary.absent.length}` : '') +
-    (restored ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
+    (manifest.gaps ?? []).map((/** @type {any} */ gap) => `; a RECOVERY or a restore has lost any revoke from ${gap.from} to ${gap.until}`).join('') +
+    (restored && !manifest.gaps ? '; the cluster has been restored, and any revoke between the backup and the restore is missing' : '') +
     afterRecovery(parts.request.at(-1).recovery) +
-    weakGuards(parts.registry.flatMap((step) => step.joined)) + counted +
+    weakGuards(parts.registry.flatMap((step) => step.joined)) + `; it has only the revokes${selected(manifest.selection)}${counted}` +
     (kept ? '; it extends the kept checkpoint' : unchecked) + `; signed by ${log.signers}`;
 }

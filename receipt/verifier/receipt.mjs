@@ -133,7 +133,11 @@ export function verifyReceipt(file, bytes, trust) {
   const beside = rollCallOf(file);
   const called = existsSync(beside) ? verifyRollCall(readFileSync(beside), r, trust) : '';
   const action = r.hold?.action;
-  if (action === 'lift') return `receipt ${r.id}: a LIFT of hold ${r.hold.closes}, which stopped nothing; signed by ${log.signers}`;
+  if (action === 'lift') {
+    const confirms = !r.target.patient && !r.target.app;
+    const lift = confirms ? `a LIFT of hold ${r.hold.closes} from ${r.hold.covered} confirmed grants alone` : `a LIFT of hold ${r.hold.closes}`;
+    return `receipt ${r.id}: ${lift}, which stopped nothing${afterRecovery(r.recovery)}; signed by ${log.signers}`;
+  }
   const held = action === 'hold' ? `a HOLD of ${r.hold.covered} live grants, which revoked nothing; until it is lifted, ` : '';
   const barred = action === 'revoke_and_bar' ? '; the app was barred' : '';
   return `receipt ${r.id}: ${held}the guarded work of all ${r.counts.total} components stopped by ${r.last_stale}` +

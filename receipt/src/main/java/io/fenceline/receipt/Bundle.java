@@ -14,10 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Bundle(Header header, BundleSummary summary, Evidence evidence, List<String> hashes) {
   /** The newest format. */
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   /** The oldest format that can say it all, with or without a {@link Tally}. */
-  public static int formatOf(Evidence evidence, boolean tallied) {
+  public static int formatOf(Manifest manifest, Evidence evidence, boolean tallied) {
+    if (!manifest.gaps().isEmpty()) {
+      return 5;
+    }
     if (evidence.requests().stream()
         .anyMatch(request ->
             request.recovery() != null
@@ -77,7 +80,11 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
 
   /** With a tally, and the checkpoint as its signers have signed it. */
   public Bundle with(Tally.Signed tally) {
-    return with(formatOf(evidence, true), tally.checkpoint(), tally.note(), header.consistency());
+    return with(
+        formatOf(header.manifest(), evidence, true),
+        tally.checkpoint(),
+        tally.note(),
+        header.consistency());
   }
 
   /** With more signatures on its checkpoint, and perhaps the way there from an older one. */

@@ -169,7 +169,7 @@ public final class BundleFile {
         List<String> hashes =
             all("hashes", String[].class).stream().flatMap(Arrays::stream).toList();
         require(line == null, "it is of an unknown kind, or out of order");
-        int due = Bundle.formatOf(evidence, header.tally() != null);
+        int due = Bundle.formatOf(header.manifest(), evidence, header.tally() != null);
         require(header.format() == due, "its format was changed");
         return new Bundle(header, summary, evidence, hashes);
       } catch (IllegalArgumentException e) {

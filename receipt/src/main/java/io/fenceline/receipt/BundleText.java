@@ -83,7 +83,7 @@ public final class BundleText {
         bundle
             .tally()
             .map(tally ->
-                "Each signer has counted these revokes, and its history has no other that was accepted before %s."
+                "Each signer has counted these revokes, and its history has no other of this case and range of time that was accepted before %s."
                     .formatted(time(tally.unverified().until())))
             .orElse(
                 "Only the node that exported these revokes has counted them, so it COULD HAVE LEFT ONE OUT. Export them again."));
@@ -91,7 +91,12 @@ public final class BundleText {
         .flatMap(request -> Stream.ofNullable(request.recovery()))
         .distinct()
         .forEach(recovery -> lead.add(recovery.describe()));
-    if (bundle.followsARestore()) {
+    for (Manifest.Gap gap : bundle.header().manifest().gaps()) {
+      lead.add(
+          "A recovery or a restore has left a gap from %s to %s. Any revoke of that time is missing."
+              .formatted(time(gap.from()), time(gap.until())));
+    }
+    if (bundle.followsARestore() && bundle.header().manifest().gaps().isEmpty()) {
       lead.add(
           "The cluster has been restored from a backup. Any revoke between that backup and the restore is missing.");
     }

@@ -74,15 +74,20 @@ public final class Leaves {
   /** The leaf hash of a bundle's manifest. */
   public static byte[] manifest(Manifest manifest) {
     Manifest.Selection of = manifest.selection();
-    return start(manifest.tallied() ? 2 : 1, 'M')
-        .text(requireNonNullElse(of.caseReference(), ""))
-        .optional(of.from())
-        .optional(of.until())
-        .u64(manifest.through())
-        .text(manifest.requester())
-        .moment(manifest.at())
-        .raw(Encodings.fromBase64(manifest.contents(), Sha256.BYTES, "the contents' hash"))
-        .leafHash();
+    int version = !manifest.gaps().isEmpty() ? 3 : manifest.tallied() ? 2 : 1;
+    Leaves leaf =
+        start(version, 'M')
+            .text(requireNonNullElse(of.caseReference(), ""))
+            .optional(of.from())
+            .optional(of.until())
+            .u64(manifest.through())
+            .text(manifest.requester())
+            .moment(manifest.at())
+            .raw(Encodings.fromBase64(manifest.contents(), Sha256.BYTES, "the contents' hash"));
+    manifest
+        .gaps()
+        .forEach(gap -> leaf.u64(Moment.micros(gap.from())).u64(Moment.micros(gap.until())));
+    return leaf.leafHash();
   }
 
   static byte[] declarations(List<Declaration> declared) {

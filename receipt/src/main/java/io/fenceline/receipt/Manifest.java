@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param contents {@link Evidence.Findings#contents}
  * @param tallied whether its bundle must have a {@link Tally}. The log sets it, so the node that
  *     exports cannot pass a bundle off as one of an earlier release.
+ * @param gaps all of the log's, if it has ever been recovered
  */
 @Json
 public record Manifest(
@@ -24,7 +26,17 @@ public record Manifest(
     String requester,
     Moment at,
     String contents,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tallied) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tallied,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Gap> gaps) {
+  /** A time of which the log has lost the history. An unknown start is that of 1970. */
+  @Json
+  public record Gap(@Time Instant from, @Time Instant until) {
+    public Gap {
+      requireNonNull(from, "from is missing");
+      requireNonNull(until, "until is missing");
+    }
+  }
+
   /**
    * The revokes of a case, or of a range of acceptance times, or both.
    *
@@ -60,5 +72,7 @@ public record Manifest(
     requireNonNull(requester, "requester is missing");
     requireNonNull(at, "at is missing");
     requireNonNull(contents, "contents is missing");
+    gaps = gaps == null ? List.of() : List.copyOf(gaps);
+    Checks.require(tallied || gaps.isEmpty(), "a manifest with gaps must be tallied");
   }
 }

@@ -70,4 +70,15 @@ public final class ReceiptText {
       out.append('\n');
     }
   }
+
+  /** What even one line about a receipt must add, with a space before each sentence. */
+  public static String warnings(Receipt r) {
+    return Printable.of(
+        (r.action().revokes() && r.endedNothing() ? " It ended no grant." : "")
+            + (r.restored() == null ? "" : " It was closed after a restore.")
+            + (r.action() == HoldStep.Action.LIFT
+                ? ""
+                : Wording.unheard(r) + Wording.waited(r) + Wording.absence(r))
+            + (r.recovery() == null ? "" : " " + r.recovery().describe()));
+  }
 }

@@ -97,16 +97,19 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
   private static Wording ofLift(Receipt r) {
     return new Wording(
         "Lift receipt %d: %s".formatted(r.id(), word(r.state())),
-        List.of(
-            isOfRecovery(r.target())
-                ? "The consent system confirmed "
-                    + liveGrants(covered(r))
-                    + ", which the recovery holds no longer. It holds the others as before."
-                : subject(r.target())
-                    + " was freed of one hold, which covered "
-                    + liveGrants(covered(r))
-                    + ".",
-            "A grant that another hold covers stays held, and one that was revoked stays revoked. This does not say that any work stopped."),
+        Stream.concat(
+                Stream.of(
+                    isOfRecovery(r.target())
+                        ? "The consent system confirmed "
+                            + liveGrants(covered(r))
+                            + ", which the recovery holds no longer. It holds the others as before."
+                        : subject(r.target())
+                            + " was freed of one hold, which covered "
+                            + liveGrants(covered(r))
+                            + ".",
+                    "A grant that another hold covers stays held, and one that was revoked stays revoked. This does not say that any work stopped."),
+                Stream.ofNullable(r.recovery()).map(Recovery::describe))
+            .toList(),
         List.of(facts(r)),
         List.of(FOR_READING));
   }
@@ -194,7 +197,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             c.total(), c.acknowledged(), c.fenced(), c.fenced() == 1 ? "was" : "were", stopped(r));
   }
 
-  private static String unheard(Receipt r) {
+  static String unheard(Receipt r) {
     long expired =
         r.components() != null
             ? r.components().stream().filter(c -> c.cause() == Cause.LEASE_EXPIRED).count()
@@ -213,7 +216,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             expired == 1 ? "was" : "were");
   }
 
-  private static String waited(Receipt r) {
+  static String waited(Receipt r) {
     List<OpenWork> work = openWork(r);
     if (work.isEmpty()) {
       return "";
@@ -253,7 +256,7 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             .toList());
   }
 
-  private static String absence(Receipt r) {
+  static String absence(Receipt r) {
     return r.absent() == null
         ? ""
         : " Declared components that were not registered, and that this receipt cannot speak for: %s."
@@ -302,7 +305,8 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
                 List.of("Case", Objects.requireNonNullElse(r.caseReference(), "")),
                 List.of("Reason", hold == null ? "" : hold.reason()),
                 List.of(
-                    "Closes hold", hold == null || hold.closes() == 0 ? "" : "" + hold.closes()),
+                    isOfRecovery(r.target()) ? "Frees them of hold" : "Closes hold",
+                    hold == null || hold.closes() == 0 ? "" : "" + hold.closes()),
                 List.of("Asked for by", r.requester()),
                 List.of("Requested", requested(r)),
                 List.of("Accepted", moment(r.accepted())),

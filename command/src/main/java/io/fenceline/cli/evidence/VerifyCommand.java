@@ -130,6 +130,7 @@ public final class VerifyCommand extends BaseCommand {
         WeakGuards.among(requireNonNull(receipt.components()).stream().map(Component::member));
     return line
         + " It speaks only for guarded work."
+        + ReceiptText.warnings(receipt)
         + (weak.isEmpty() ? "" : " Not fully guarded: " + weak.names() + ".");
   }
 }

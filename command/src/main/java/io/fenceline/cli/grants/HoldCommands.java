@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -91,13 +92,16 @@ public final class HoldCommands {
     @Override
     protected Exit run() throws IOException {
       List<Hold> holds = new ArrayList<>();
+      Hold recovery = null;
       for (Long after = 0L; after != null; ) {
         Hold.Page page = await(client().holds(after, caseReference));
+        recovery = page.recovery();
         holds.addAll(page.holds());
         after = page.next();
       }
       String none = caseReference == null ? "No hold is open." : "No hold of this case is open.";
-      print(Map.of("holds", holds), () -> holds.isEmpty() ? none : table(holds));
+      List<Hold> all = Stream.concat(Stream.ofNullable(recovery), holds.stream()).toList();
+      print(new Hold.Page(holds, null, recovery), () -> all.isEmpty() ? none : table(all));
       return Exit.DONE;
     }
 

@@ -248,7 +248,7 @@ public final class RecoverCommands {
       RecoveredGrants grants = new RecoveredGrants(client(), state());
       for (Recovered.Page page : grants.pages(true)) {
         if (revoke) {
-          grants.revoke(page.grants());
+          grants.revokeUnconfirmed(page.grants());
         }
         for (Recovered.Item grant : page.grants()) {
           Target target = grant.target();

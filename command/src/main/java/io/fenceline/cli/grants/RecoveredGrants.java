@@ -58,12 +58,21 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
    * it was listed is left alone.
    */
   int revoke(List<Recovered.Item> grants) {
+    return revokeIn(caseReference(), grants);
+  }
+
+  /** The same under a case of its own, since these repeat no revoke from the gap. */
+  void revokeUnconfirmed(List<Recovered.Item> grants) {
+    var _ = revokeIn(caseReference() + "-unconfirmed", grants);
+  }
+
+  private int revokeIn(String caseReference, List<Recovered.Item> grants) {
     return done(
             grants,
             grant -> {
               String only = Objects.requireNonNullElse(grant.ticket(), ApiProtocol.NO_TICKET);
-              String key = key(caseReference() + "-revoke", grant.target());
-              return client.revokeOnly(grant.target(), only, key, null).complete();
+              String key = key(caseReference + "-ends", grant.target());
+              return client.revokeOnly(grant.target(), only, key, caseReference).complete();
             })
         .size();
   }

@@ -47,6 +47,8 @@ public record Hold(
    * Open holds in order of id. A page may be short, or even empty, and not be the last.
    *
    * @param next what to list after for the next page; null on the last
+   * @param recovery an unfinished recovery's hold, unless the list is of another case or of one
+   *     patient. It is apart from the others, since only {@code fenceline recover} closes it.
    */
-  public record Page(List<Hold> holds, @Nullable Long next) {}
+  public record Page(List<Hold> holds, @Nullable Long next, @Nullable Hold recovery) {}
 }

@@ -594,6 +594,9 @@ paths:
                 required: [holds]
                 properties:
                   holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+                  recovery:
+                    $ref: "#/components/schemas/Hold"
+                    description: An unfinished recovery's hold, unless a patient or another case was asked for. No lift closes it.
                   next: { type: integer, description: Absent on the last page. }
         default: { $ref: "#/components/responses/Problem" }
 
@@ -697,6 +700,7 @@ paths:
                         known: { type: boolean, description: False if nothing that it covers had ever been granted. }
                   last_stale: { type: string, format: date-time, description: Absent if there is no revoke. }
                   most_absent: { type: integer, description: As in `Summary`. }
+                  fully_guarded: { type: boolean, description: Whether all of their components were. Absent if that is not known. }
                   through: { type: integer, description: The last id that was examined. }
                   more: { type: boolean }
         default: { $ref: "#/components/responses/Problem" }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.Grant;
+import io.fenceline.client.Recovered;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Target;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -56,5 +59,34 @@ class ConsoleRestoreIT extends OnOwnNodes {
     browser.search(Map.of("case", "breach", "until", "2020-01-01T00:00"));
     browser.shows("#case", "No revoke is of this case");
     assertThat(browser.text("main")).as("a time before the backup").doesNotContain(GAP);
+  }
+
+  @Test
+  void eachStageOfARecoveryIsShownAsWhatItIs() throws Exception {
+    await(client.grant(Grant.of("kept", "steps", "labs")));
+    await(client.grant(Grant.of("revoker", "steps", "labs")));
+    recover(backUp("n1"));
+    cluster.log.startAll();
+    awaitReady(NODES);
+    long id = await(client.openRecovery()).orElseThrow().recovery().id();
+    assertThat(await(client.holds(0, "recovery-" + id)).recovery()).isNotNull();
+    assertThatThrownBy(() -> await(client.lift(id, ""))).hasMessageContaining("recover confirm");
+
+    Browser browser = cluster.closing(new Browser());
+    browser.signIn(config("n1"), cluster.files.profile().token());
+    browser.shows("header", "A recovery is unfinished, and holds 2 grants");
+    browser.shows("#recovery", "holds 2 unconfirmed grants");
+    browser.search(Map.of("patient", "revoker"));
+    browser.shows("#grants", "may have been revoked in the recovery's gap");
+    browser.shows("#receipts", "2 recovered grants");
+    browser.shows("#search-note", "recovered after it lost its majority");
+
+    client.revoke(Targets.patient("revoker"), "again", "recovery-" + id).await();
+    browser.shows("#grants", "from the recovery's gap, which was repeated");
+    var kept = new Recovered.Standing("kept", "steps", "labs", Instant.EPOCH, null);
+    await(client.confirm(List.of(kept), Instant.now().minusSeconds(1), false));
+    browser.search(Map.of("case", "recovery-" + id));
+    browser.shows("#receipts", "1 grant confirmed");
+    browser.shows("#holds", "No access is on hold");
   }
 }

@@ -4,9 +4,11 @@ import static io.fenceline.api.Browser.soon;
 import static io.fenceline.client.FencelineClient.await;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Enforcement;
 import io.fenceline.guard.Guard;
@@ -299,8 +301,50 @@ class ConsoleVerdictsIT {
     await(client.hold(Targets.patient("kim"), "doubt", "once more"));
     browser.shows("#holds", "once more");
     confirm("#holds [aria-label^=Revoke]");
-    browser.shows("#grants .good", "revoked");
+    browser.shows("#grants .warn", "revoked, but 1 component not fully guarded");
+    browser.shows("#grants", "had stopped its access since");
     browser.shows("#holds", "No access is on hold");
+    browser.search(Map.of("case", "doubt"));
+    browser.shows("#case .warn", "some components were not fully guarded");
+  }
+
+  @Test
+  void everyHoldAndBarIsShownAsWhatItIs() {
+    grant("lee", "suspect", "labs");
+    grant("max", "honest", "labs");
+    long own = await(client.hold(Targets.patient("lee"), "only-holds", "stolen phone")).id();
+    long ofApp = await(client.hold(Targets.app("suspect"), "leak", "suspected")).id();
+    browser.search(Map.of("patient", "lee"));
+    browser.shows("#grants", "\"only-holds\", since", "\"leak\", since");
+    browser.search(Map.of("case", "only-holds"));
+    browser.shows("#case", "only holds and lifts");
+
+    long bar = await(client.revokeAndBarHeld(ofApp, "confirmed")).id();
+    browser.shows("#holds-note", "1 hold and 1 bar open");
+    browser.search(Map.of("patient", "max", "app", "suspect"));
+    browser.shows("#receipts", "the app was barred");
+    await(client.lift(bar, "mended"));
+    await(client.lift(own, "found"));
+    browser.shows("#receipts", "the app can be granted again");
+
+    assertThatThrownBy(() -> await(client.search(Search.of(new Target("", "suspect ", "")))))
+        .hasMessageContaining("white space");
+    assertThatThrownBy(() -> await(client.grantHistory(new Target("lee", "suspect ", ""))))
+        .hasMessageContaining("white space");
+  }
+
+  @Test
+  void theHundredAndFirstHoldCanBeReached() {
+    List<Long> holds =
+        IntStream.rangeClosed(1, 101)
+            .mapToObj(i ->
+                await(client.beginHold(Targets.patient("many-" + i), "many", "why", "many-" + i)))
+            .toList();
+    browser.shows("#holds-note", "101 holds");
+    browser.shows("#more-holds", "Later holds");
+    browser.click("#more-holds");
+    browser.shows("#holds", "many-101", "Lift");
+    holds.forEach(id -> await(client.beginLift(id, "done")));
   }
 
   /** Presses a button, agrees, and closes the receipt that follows. */

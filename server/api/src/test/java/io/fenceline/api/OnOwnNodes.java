@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -130,12 +131,24 @@ abstract class OnOwnNodes {
 
   /** Loses every disk, and restores. It starts nothing. */
   Restore restore(Path backup) throws IOException {
+    return refound(backup, false);
+  }
+
+  /** The same, with a recovery. */
+  void recover(Path backup) throws IOException {
+    refound(backup, true);
+  }
+
+  private Restore refound(Path backup, boolean keepingGrants) throws IOException {
     cluster.log.stopAll();
     for (String node : NODES) {
       Files.deleteIfExists(config(node).restartMark());
       Disks.wipe(config(node).data());
     }
-    Restore restore = Restore.run(cluster.files, backup);
+    Restore restore =
+        keepingGrants
+            ? Recover.run(cluster.files, backup, Instant.now()).restore()
+            : Restore.run(cluster.files, backup);
     for (String node : NODES) {
       Path mark = config(node).restartMark();
       cluster.closing(() -> Files.deleteIfExists(mark));

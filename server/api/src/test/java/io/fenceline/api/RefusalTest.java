@@ -106,6 +106,10 @@ class RefusalTest extends OnHeldNode {
         "POST /v1/revokes HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer " + http.token() + "\r\n";
     try (Socket garbage = sent("no request at all\r\n\r\n");
         Socket badQuery = sent("GET /readyz?%zz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n");
+        Socket latin1 =
+            sent("GET /readyz?case=St%F6rung HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n");
+        Socket unescaped =
+            sent("GET /readyz?case=Störung HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n");
         Socket longHeader = sent(head + "X: " + "x".repeat(20_000) + "\r\n\r\n");
         Socket declared = sent(head + "Content-Length: 99999999999\r\n\r\n");
         Socket chunked =
@@ -115,6 +119,8 @@ class RefusalTest extends OnHeldNode {
       assertThat(http.get("/readyz").status()).isEqualTo(200);
       assertThat(untilClosed(garbage)).contains(" 400 ", "not valid HTTP");
       assertThat(untilClosed(badQuery)).contains(" 400 ", "percent-encoded");
+      assertThat(untilClosed(latin1)).contains(" 400 ", "percent-encoded UTF-8");
+      assertThat(untilClosed(unescaped)).contains(" 400 ", "percent-encoded UTF-8");
       assertThat(untilClosed(longHeader)).contains(" 413 ", "too long");
       assertThat(untilClosed(declared)).contains(" 413 ");
       assertThat(untilClosed(chunked)).contains(" 413 ");

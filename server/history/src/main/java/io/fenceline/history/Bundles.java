@@ -41,7 +41,7 @@ record Bundles(HistoryView view) {
     }
     Bundle.Header header =
         new Bundle.Header(
-            Bundle.formatOf(evidence, false),
+            Bundle.formatOf(manifest, evidence, false),
             manifest,
             receipts.inclusion(subtrees, logged.leaf(), Leaves.manifest(manifest)),
             signed.checkpoint(),

@@ -116,7 +116,12 @@ final class Events {
         m.getRequester(),
         moment(m.getAt()),
         Base64.getEncoder().encodeToString(m.getContents().toByteArray()),
-        m.getTallied());
+        m.getTallied(),
+        m.getGapsList().stream()
+            .map(gap ->
+                new Manifest.Gap(
+                    Moment.instant(gap.getFromMicros()), Moment.instant(gap.getUntilMicros())))
+            .toList());
   }
 
   /** What covers all of a seal's revokes. Of two fences of one component, the later one counts. */

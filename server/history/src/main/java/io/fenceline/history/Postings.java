@@ -2,6 +2,7 @@ package io.fenceline.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import io.fenceline.receipt.Target;
@@ -55,7 +56,9 @@ final class Postings {
     if (query.caseReference() != null && query.target().patient().isEmpty()) {
       return new int[] {ofCase(query.caseReference())};
     }
-    return IntStream.concat(
+    boolean withRecoveries = query.withHolds() && !query.target().equals(Query.EVERYONE);
+    return Streams.concat(
+            withRecoveries ? IntStream.of(termsOf(Query.EVERYONE)) : IntStream.empty(),
             spellings(query.target()).flatMapToInt(each -> IntStream.of(termsFor(query, each))),
             query.wholeApps().stream()
                 .flatMap(app -> spellings(new Target("", app, "")))

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.ListedGrant;
+import io.fenceline.receipt.HoldStep;
 import io.fenceline.receipt.Revoke;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
@@ -34,6 +35,9 @@ public record Query(
     Set<String> wholeApps,
     boolean withHolds) {
   public static final int MAX_LIMIT = 1_000;
+
+  /** The target of a recovery's hold, and of the lifts that confirm its grants. */
+  static final Target EVERYONE = new Target("", "", "");
 
   public Query {
     if (limit < 1 || limit > MAX_LIMIT) {
@@ -91,8 +95,19 @@ public record Query(
   boolean matches(Revoke revoke) {
     return (withHolds || revoke.action().revokes())
         && (caseReference == null || caseReference.equals(revoke.caseReference()))
-        && matches(revoke.target())
+        && (matchesRecovery(revoke)
+            || (!isConfirmationOfOthers(revoke) && matches(revoke.target())))
         && overlaps(revoke.accepted().latest(), revoke.accepted().latest());
+  }
+
+  /** A recovery's hold covers every grant. */
+  private static boolean matchesRecovery(Revoke revoke) {
+    return revoke.target().equals(EVERYONE) && revoke.action() == HoldStep.Action.HOLD;
+  }
+
+  /** A confirmation does not say which grants it freed. */
+  private boolean isConfirmationOfOthers(Revoke revoke) {
+    return revoke.target().equals(EVERYONE) && !target.equals(EVERYONE);
   }
 
   boolean namesGrants() {

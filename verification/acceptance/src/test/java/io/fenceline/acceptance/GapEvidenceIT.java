@@ -10,10 +10,13 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Recovered;
+import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.Child;
 import io.fenceline.harness.Wait;
 import io.fenceline.protocol.LostTable;
+import io.fenceline.receipt.Manifest;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.nio.file.Files;
@@ -45,6 +48,7 @@ class GapEvidenceIT extends OnSite {
     }
     long ofBob = client.hold(BOB, "old", "suspected").get().id();
     long ofApp = client.hold(Targets.app("suspected"), "old", "suspected").get().id();
+    client.revoke(Targets.patient("nobody"), "early", "k").await();
     Path backup = new Recovery(site).backUp();
 
     Receipt first = client.revoke(Targets.app("revoked")).await();
@@ -84,6 +88,7 @@ class GapEvidenceIT extends OnSite {
     softly.assertThat(guard.findRevoked(List.of(ofGap)).isEmpty()).as("kept from purgers").isTrue();
     assertAuditorGetsNoTicket();
     assertCorrectedExportEndsGrant();
+    assertBothVerifiersNameTheGap();
 
     liftAll();
     Path second = new Recovery(site).backUp();
@@ -177,5 +182,26 @@ class GapEvidenceIT extends OnSite {
       logs.add(site.process(node).output());
     }
     softly.assertThat(logs).anyMatch(log -> log.contains("confirmed recovered grants"));
+  }
+
+  private void assertBothVerifiersNameTheGap() throws Exception {
+    var recovery = client.recovery().get().orElseThrow().recovery();
+    Receipt confirmation =
+        client.search(Search.of(new Target("", "", "")).includingHolds()).get().receipts().stream()
+            .filter(each -> each.hold() != null && each.hold().closes() == recovery.id())
+            .findAny()
+            .orElseThrow();
+    Files.write(site.file("lift.json"), client.receiptFile(confirmation.id()).get());
+    var selection = new Manifest.Selection("k", null, Instant.parse("2099-01-01T00:00:00Z"));
+    Files.write(site.file("k.bundle"), client.bundleFile(selection).get());
+    String verifier = Path.of("../../receipt/verifier/verify.mjs").toAbsolutePath().toString();
+    for (String file : List.of("lift.json", "k.bundle")) {
+      Child node = site.start("node", List.of("node", verifier, ".fenceline/receipt.pub", file));
+      node.finish();
+      for (String said : List.of(node.output(), site.run(0, "verify first.json " + file))) {
+        softly.assertThat(said).contains(recovery.until().toString().substring(11, 19));
+        softly.assertThat(said.contains("until 2099")).isEqualTo(file.equals("k.bundle"));
+      }
+    }
   }
 }

@@ -46,6 +46,7 @@ class HeldGrantsTest extends OnMemoryHost {
     component.paused = false;
     assertThat(component.receipt(hold)).isEqualTo(BLOCKED_AT_HOST);
     assertThat(component.receipt(lift)).isEqualTo(BLOCKED_AT_HOST);
+    assertThat(log.report().getOpenWorkList()).as("work that is said to have stopped").isEmpty();
     run(6_000);
     permit.check();
 

@@ -6,6 +6,7 @@ import io.fenceline.history.Query;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import io.fenceline.receipt.Time;
+import io.fenceline.receipt.WeakGuards;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param ended how many live grants they ended
  * @param lastStale the latest moment at which stale work could have run for any of them
  * @param mostAbsent the most declared components that one of them shows as not registered
+ * @param fullyGuarded whether all of their components were, or null if that is not known
  * @param through the last id that was examined
  * @param more whether there are later ids to examine
  */
@@ -30,9 +32,11 @@ record CaseSummary(
     List<Miss> endedNothing,
     @Time @Nullable Instant lastStale,
     int mostAbsent,
+    @Nullable Boolean fullyGuarded,
     long through,
     boolean more) {
   private static final int MOST_PAGES = 10;
+  private static final int MOST_VERSIONS = 200;
 
   /** A revoke that ended no live grant. It is not known if nothing of it had been granted. */
   record Miss(long id, Target target, boolean known) {}
@@ -60,7 +64,18 @@ record CaseSummary(
             .mapToInt(r -> r.absent() == null ? 0 : r.absent().components())
             .max()
             .orElse(0),
+        fullyGuarded(history, found),
         after == null ? end : after,
         after != null);
+  }
+
+  private static @Nullable Boolean fullyGuarded(History history, List<Receipt> receipts) {
+    List<Long> versions = receipts.stream().map(Receipt::registryVersion).distinct().toList();
+    boolean full =
+        versions.stream()
+            .limit(MOST_VERSIONS)
+            .map(version -> history.roster(version).orElseThrow())
+            .allMatch(roster -> WeakGuards.among(roster.members().stream()).isEmpty());
+    return (full && versions.size() > MOST_VERSIONS) ? null : full;
   }
 }

@@ -209,7 +209,10 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
             .toList();
     return new Hold.Page(
         holds,
-        answer.getHoldsCount() < limit ? null : Long.valueOf(answer.getHolds(limit - 1).getId()));
+        answer.getHoldsCount() < limit ? null : Long.valueOf(answer.getHolds(limit - 1).getId()),
+        RecoveryEndpoints.holdIn(answer)
+            .filter(hold -> caseReference.map(hold.caseReference()::equals).orElse(true))
+            .orElse(null));
   }
 
   private Future<Reply> fleetUpgraded(ApiCall call) {

@@ -9,6 +9,7 @@ import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Reply;
 import io.fenceline.api.http.RequestFields;
 import io.fenceline.api.http.RequestKind;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Recovered;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ConfirmItem;
@@ -27,6 +28,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 
@@ -73,6 +75,26 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
     return log.submit(call, Request.newBuilder().setForgetGap(true))
         .onSuccess(_ -> AdminEndpoints.note(call, "gave up the data of the recovery's gap"))
         .map(RecoveryEndpoints::describe);
+  }
+
+  /** The recovery's hold, while it keeps anything from working or from being granted. */
+  static Optional<Hold> holdIn(Answer answer) {
+    RecoveryState state = answer.getRecovery();
+    if (!answer.hasRecovery() || (state.getOpen() && state.getUnconfirmed() == 0)) {
+      return Optional.empty();
+    }
+    long id = state.getStatement().getId();
+    return Optional.of(
+        new Hold(
+            id,
+            RevokeReplies.named(Target.getDefaultInstance()),
+            "recovery-" + id,
+            "%,d recovered grants are unconfirmed; see 'fenceline recover status'"
+                .formatted(state.getUnconfirmed()),
+            "(recovery)",
+            Moment.instant(state.getStatement().getUntilMicros()),
+            false,
+            true));
   }
 
   private static Reply describe(Answer answer) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -56,8 +57,8 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
             new Query(
                 new Target(
                     fields.text("patient").orElse(""),
-                    fields.text("app").orElse(""),
-                    fields.text("scope").orElse("")),
+                    checked("app", fields.text("app").orElse(""), Texts::checkName),
+                    checked("scope", fields.text("scope").orElse(""), Texts::checkScope)),
                 fields.caseReference().orElse(null),
                 fields.time("from").orElse(null),
                 fields.time("until").orElse(null),
@@ -66,6 +67,14 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
     return fields.choice("include", "revokes", "holds").equals("holds")
         ? query.includingHolds()
         : query;
+  }
+
+  /** A name that no grant can have would find nothing, which must not pass for an answer. */
+  private static String checked(String what, String text, BiConsumer<String, String> check) {
+    if (!text.isEmpty()) {
+      check.accept("the " + what, text);
+    }
+    return text;
   }
 
   private Future<Reply> caseSummary(ApiCall call) {
@@ -81,7 +90,11 @@ public record SearchEndpoints(HistoryReader receipts, Executor workers) {
 
   private Future<Reply> history(ApiCall call) {
     return call.body()
-        .map(body -> RequestReader.one(body, PATIENT).getTarget())
+        .map(body -> {
+          var of = RequestReader.one(body, PATIENT).getTarget();
+          var _ = valid(() -> checked("app", of.getApp(), Texts::checkName));
+          return of;
+        })
         .compose(of ->
             otherSpelling(call, of.getPatient())
                 .compose(other ->

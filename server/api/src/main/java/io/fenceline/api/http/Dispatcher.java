@@ -1,14 +1,19 @@
 package io.fenceline.api.http;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static io.fenceline.client.Problem.Kind.INVALID;
 import static io.fenceline.client.Problem.Kind.METHOD_NOT_ALLOWED;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static io.fenceline.client.Problem.Kind.TOO_LARGE;
 import static io.fenceline.client.Problem.Kind.UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.base.Utf8;
 import io.fenceline.api.Role;
 import io.fenceline.api.Token;
 import io.fenceline.client.ApiProtocol;
@@ -18,6 +23,7 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import java.net.URLDecoder;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -148,10 +154,18 @@ public record Dispatcher(
 
   private static RequestFields parameters(HttpServerRequest request, Endpoint endpoint) {
     try {
+      requireUtf8(Strings.nullToEmpty(request.query()));
       return RequestFields.ofQuery(request.params(), endpoint.parameters());
     } catch (IllegalArgumentException _) {
-      throw INVALID.because("the query string is not properly percent-encoded");
+      throw INVALID.because("the query string is not properly percent-encoded UTF-8");
     }
+  }
+
+  /** Vert.x would read anything else as other characters, which the log would then sign. */
+  private static void requireUtf8(String query) {
+    checkArgument(
+        CharMatcher.ascii().matchesAllOf(query)
+            && Utf8.isWellFormed(URLDecoder.decode(query, ISO_8859_1).getBytes(ISO_8859_1)));
   }
 
   private static Reply refusal(HttpServerRequest request, String label, Throwable failure) {

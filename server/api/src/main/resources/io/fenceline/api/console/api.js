@@ -10,22 +10,24 @@
  * @typedef {{cluster: string, node: string, leader?: string, lease_millis: number,
  *   bound_millis: number, position: number, revokes: number, open_receipts: number, grants: number,
  *   registry_version: number, nodes: LogNode[], hosts: Host[], absent?: Absent, holds?: {stage: string, open: number, oldest?: string},
+ *   recovery?: Recovered,
  *   credentials?: {in_trouble: number, listed: {kind: string, name: string, ends?: string, trouble?: string}[]}}} Status
  * @typedef {{number: number, name: string, kind: string, owner: string, host: string, table: number,
  *   enforcement: string}} Member
+ * @typedef {{recovery: {id: number, from: string, until: string}, open: boolean, unconfirmed: number}} Recovered
  * @typedef {{earliest: string, latest: string}} Moment
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
- *   known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
+ *   case?: string, known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
  *   format: number, registry_version: number, completed?: Moment, restored?: boolean, absent?: Absent,
  *   hold?: {action: "hold" | "lift" | "revoke" | "revoke_and_bar", covered: number, closes?: number},
  *   expired_hosts: {host: string}[], open_work?: {component: Member, killed_by?: string}[],
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
  * @typedef {{id: number, target: Receipt["target"], case: string, reason: string, requester: string, placed: string, bar: boolean}} Hold
- * @typedef {{from?: string, until: string}} Gap
+ * @typedef {{id?: number, from?: string, until: string}} Gap with the id of its recovery, if that is the last
  * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
  * @typedef {Pick<Receipt, "id" | "target" | "known">} Miss
  * @typedef {{revokes: number, pending: number, ended: number, ended_nothing: Miss[], last_stale?: string,
- *   most_absent: number, through: number, more: boolean}} CaseSummary
+ *   most_absent: number, fully_guarded?: boolean, through: number, more: boolean}} CaseSummary
  * @typedef {{target: {patient: string, app: string, scope: string}, live: boolean, ends?: string,
  *   ended_by: number[], perhaps_ended_by: number[], ended_by_restores: number, hold?: {id: number, case: string}}} Grant
  * @typedef {{never_granted: boolean, grants: Grant[], receipts: Receipt[], omitted_through?: number,
@@ -77,7 +79,17 @@ export async function ask(path, body, timeout = TIMEOUT_MILLIS, key = undefined)
 }
 
 /** @returns {Promise<Status>} */
-export const status = async () => (await ask("v1/status")).json();
+export async function status() {
+  /** @type {Status} */
+  const answer = await (await ask("v1/status")).json();
+  return answer.leader && followsRestore(answer.position) ? { ...answer, recovery: await lastRecovery() } : answer;
+}
+
+/** @returns {Promise<Recovered | undefined>} */
+const lastRecovery = async () => (await (await ask("v1/recovery")).json()).last;
+
+/** The recovery, while its hold is open. @param {Status} status @returns {Recovered | undefined} */
+export const unfinishedRecovery = ({ recovery }) => (recovery && (!recovery.open || recovery.unconfirmed) ? recovery : undefined);
 
 /** @returns {Promise<{version: number, components: Member[], absent?: Absent}>} */
 export const registry = async (/** @type {number | undefined} */ version = undefined) =>
@@ -91,7 +103,8 @@ export async function gaps({ from, until }) {
   /** @type {{restores: Gap[]}} */
   const { restores } = await (await ask("v1/restores")).json();
   const inOrder = (/** @type {string=} */ one, /** @type {string=} */ other) => !one || !other || Date.parse(one) <= Date.parse(other);
-  return restores.filter((gap) => inOrder(from, gap.until) && inOrder(gap.from, until));
+  const recovery = restores.length ? (await lastRecovery())?.recovery : undefined;
+  return (recovery ? restores.with(-1, recovery) : restores).filter((gap) => inOrder(from, gap.until) && inOrder(gap.from, until));
 }
 
 /** Whether a restore came before this receipt, as its id shows. @param {number} id @returns {boolean} */
@@ -101,8 +114,22 @@ export const followsRestore = (id) => id >= 1e12;
 export const search = async (query) =>
   (await ask("v1/searches", { ...query, include: "holds" }, query.patient ? SLOW_TIMEOUT_MILLIS : TIMEOUT_MILLIS)).json();
 
-/** The oldest thousand. @returns {Promise<Hold[]>} */
-export const holds = async () => (await (await ask("v1/holds/list", {})).json()).holds;
+/** @param {number} after @param {number} limit @returns {Promise<{holds: Hold[], next?: number}>} */
+export const holds = async (after, limit) => (await ask("v1/holds/list", { after, limit })).json();
+
+/** Every hold and bar over a patient's grants, and what closed each. @param {string} patient @param {string} [app] @returns {Promise<Receipt[]>} */
+export async function holdSteps(patient, app) {
+  const steps = [];
+  for (let after = /** @type {number | undefined} */ (0); after !== undefined; ) {
+    const page = await search({ patient, app, after, limit: 1000 });
+    steps.push(...page.receipts.filter((each) => each.hold));
+    after = page.next;
+  }
+  return steps;
+}
+
+/** Only a recovery's hold, and the lifts that confirm its grants, name nobody. @param {Pick<Receipt, "target">} receipt @returns {boolean} */
+export const isOfRecovery = ({ target }) => !target.patient && !target.app;
 
 /** @param {Record<string, string>} fields @param {string} key @returns {Promise<Receipt>} */
 export const hold = async (fields, key) => (await ask("v1/holds", fields, TIMEOUT_MILLIS, key)).json();

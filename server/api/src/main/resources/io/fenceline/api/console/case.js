@@ -5,18 +5,18 @@
 import * as api from "./api.js";
 import { receiptLink } from "./dialog.js";
 import { byId, count, counted, fill, keep, messageOf, show, targetCells, toned, utc } from "./dom.js";
-import { endedState, UNKNOWN } from "./wording.js";
+import { endedState, GUARDS_UNKNOWN, UNKNOWN } from "./wording.js";
 
 /**
  * `settled` sums the first stretches, whose receipts are all complete and so are never read again.
  * @typedef {{selection: {case: string, from?: string, until?: string}, settled: CaseSummary, sum?: CaseSummary,
- *   lossy?: boolean, error?: string, version?: string, lapses?: number, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
+ *   lossy?: boolean, hasHolds?: boolean, error?: string, version?: string, lapses?: number, busy?: boolean, firstMiss: number, saving?: boolean, saved?: State}} Case
  */
 
 const MISSES_SHOWN = 10;
 
 /** @type {CaseSummary} */
-const NOTHING = { revokes: 0, pending: 0, ended: 0, ended_nothing: [], most_absent: 0, through: 0, more: true };
+const NOTHING = { revokes: 0, pending: 0, ended: 0, ended_nothing: [], most_absent: 0, fully_guarded: true, through: 0, more: true };
 
 /** @type {Case | undefined} */
 let shown;
@@ -48,7 +48,8 @@ export async function refreshCase(status) {
       if (!sum.pending) mine.settled = sum;
     } while (sum.more && shown === mine);
     const lossy = (await api.gaps(mine.selection)).length > 0;
-    Object.assign(mine, { sum, lossy, error: undefined, version, lapses });
+    const hasHolds = !sum.revokes && (await api.search({ ...mine.selection, limit: 1 })).receipts.length > 0;
+    Object.assign(mine, { sum, lossy, hasHolds, error: undefined, version, lapses });
   } catch (error) {
     Object.assign(mine, { sum: undefined, error: messageOf(error) });
   }
@@ -65,6 +66,7 @@ const add = (sum, next) => ({
   ended_nothing: sum.ended_nothing.concat(next.ended_nothing),
   last_stale: (next.last_stale ?? "") > (sum.last_stale ?? "") ? next.last_stale : sum.last_stale,
   most_absent: Math.max(sum.most_absent, next.most_absent),
+  fully_guarded: next.fully_guarded === false ? false : sum.fully_guarded && next.fully_guarded,
 });
 
 /** @param {boolean} current */
@@ -87,14 +89,16 @@ export function drawCase(current) {
 }
 
 /** @param {Case} mine @returns {State} */
-function state({ sum, lossy, error }) {
+function state({ sum, lossy, hasHolds, error }) {
   if (!sum) return error ? { tone: "bad", text: `Cannot add it up: ${error}.` } : { tone: "faint", text: "Counting." };
   if (!sum.revokes && lossy) return { tone: "warn", text: "No revoke of this case and time is known, but a restore may have lost some." };
+  if (!sum.revokes && hasHolds) return { tone: "faint", text: "This case has only holds and lifts in this time, and no revoke." };
   if (!sum.revokes) return { tone: "warn", text: "No revoke is of this case and time. A case must be spelled exactly." };
   if (sum.pending) return { tone: "warn", text: `Pending: ${count(sum.pending)} of ${counted(sum.revokes, "receipt")}.` };
   const buts = [
     sum.ended_nothing.length > 0 && `${counted(sum.ended_nothing.length, "revoke")} ended nothing`,
     lossy && "a restore may have lost some of its revokes",
+    !sum.fully_guarded && (sum.fully_guarded === false ? "some components were not fully guarded" : GUARDS_UNKNOWN),
     sum.most_absent > 0 && `as many as ${counted(sum.most_absent, "declared component")} absent`,
   ].filter(Boolean);
   // Never green, as the log cannot know how many revokes the case is meant to have.

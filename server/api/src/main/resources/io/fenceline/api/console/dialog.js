@@ -26,6 +26,7 @@ function showPage(page) {
   if (!page) return;
   const properties = { id: "page", title: "Receipt", sandbox: "allow-same-origin allow-modals", srcdoc: page };
   frame = dialog.appendChild(/** @type {HTMLIFrameElement} */ (make("iframe", properties)));
+  frame.onload = () => frame?.contentDocument?.addEventListener("keydown", ({ key }) => key === "Escape" && closeDialog());
 }
 
 /** Leaves nothing of the receipt in the page. */

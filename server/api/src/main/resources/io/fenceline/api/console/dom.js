@@ -7,7 +7,7 @@
  * @typedef {{key: string | number, cells: Content[]}} Row
  */
 
-const MAX_ROWS = 100;
+export const MAX_ROWS = 100;
 const PADDING = /^[\s\p{Cf}]+|[\s\p{Cf}]+$/gu;
 
 /** Control and formatting characters, and every space but the plain one. */
@@ -41,6 +41,9 @@ export const targetCells = (target) =>
   /** @type {const} */ (["patient", "app", "scope"]).map((part) =>
     target[part] ? named(target[part]) : make("i", { className: "faint" }, `every ${part}`),
   );
+
+/** The same for a recovery's hold or confirmation, which only counts its grants. @param {number} grants @returns {Content[]} */
+export const recoveredCells = (grants) => [make("i", { className: "faint" }, counted(grants, "recovered grant")), "", ""];
 
 /** Leaves the element alone if nothing changed, or a screen reader would repeat it. @param {string} id @param {Content} content */
 export function show(id, content) {

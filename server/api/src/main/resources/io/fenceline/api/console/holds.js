@@ -4,25 +4,36 @@
 /** @import {Row} from "./dom.js" */
 import * as api from "./api.js";
 import { openReceipt, receiptLink } from "./dialog.js";
-import { age, byId, counted, fieldsOf, fill, make, messageOf, named, show, targetCells } from "./dom.js";
+import { age, byId, counted, fieldsOf, fill, make, MAX_ROWS, messageOf, named, show, targetCells } from "./dom.js";
 
 const form = /** @type {HTMLFormElement} */ (byId("place-hold"));
 
-/** @type {{holds?: Hold[], error?: string, version?: string, lapses?: number, busy?: boolean}} */
+/** @type {{after?: number, holds?: Hold[], error?: string, version?: string, lapses?: number, busy?: boolean}} */
 let listing = {};
 /** It lasts until the form changes or succeeds, so that a second try places no second hold. */
 let key = crypto.randomUUID();
 
-export function startHolds() {
+/** The page stands still while the browser asks a question. */
+let onAnswered = () => {};
+
+/** @param {() => void} afterQuestion */
+export function startHolds(afterQuestion) {
+  onAnswered = afterQuestion;
+  byId("more-holds").onclick = () => {
+    listing = { after: hasMore() ? listing.holds?.[MAX_ROWS - 1].id : 0 };
+  };
   form.oninput = form.onreset = () => {
     key = crypto.randomUUID();
   };
   form.onsubmit = async (event) => {
     event.preventDefault();
     const fields = Object.fromEntries(Object.entries(fieldsOf(form)).map(([name, value]) => [name.replace("hold-", ""), value]));
+    if (!fields.patient && !fields.app) return show("holds-error", "Name a patient or an app.");
     if (await act(`Stop ${access(fields)}, until this hold is lifted?`, () => api.hold(fields, key))) form.reset();
   };
 }
+
+const hasMore = () => (listing.holds?.length ?? 0) > MAX_ROWS;
 
 export function forgetHolds() {
   form.reset();
@@ -39,7 +50,8 @@ export async function refreshHolds(status) {
   if (!status.holds?.open || mine.busy || (mine.version === version && mine.lapses === lapses)) return;
   mine.busy = true;
   try {
-    Object.assign(mine, { holds: await api.holds(), error: undefined, version, lapses });
+    const { holds } = await api.holds(mine.after ?? 0, MAX_ROWS + 1);
+    Object.assign(mine, mine.after && !holds.length ? { after: 0, holds } : { holds, error: undefined, version, lapses });
   } catch (error) {
     const lasting = error instanceof api.Refusal && error.status < 408;
     Object.assign(mine, { holds: undefined, error: messageOf(error), version: lasting ? version : undefined, lapses });
@@ -48,17 +60,35 @@ export async function refreshHolds(status) {
 }
 
 /** @param {Status} status @param {boolean} current */
-export function drawHolds({ holds }, current) {
-  const oldest = holds?.oldest ? `, the oldest for ${age(holds.oldest)}` : "";
-  show("holds-note", current && holds?.open ? `${counted(holds.open, "hold")} open${oldest}` : "");
+export function drawHolds(status, current) {
+  const { holds } = status;
   const listed = current && listing.lapses === api.contact.lapses ? (listing.holds ?? []) : [];
-  fill("holds", listed, row, current && holds ? ifEmpty(holds) : "Unknown.");
+  const oldest = holds?.oldest ? `, the oldest for ${age(holds.oldest)}` : "";
+  show("holds-note", current && holds?.open ? `${kinds(holds.open, listed)} open${oldest}` : "");
+  const recovery = current ? api.unfinishedRecovery(status) : undefined;
+  show("recovery", recovery ? ofRecovery(recovery) : "");
+  fill("holds", listed.slice(0, MAX_ROWS), row, current && holds ? ifEmpty(holds, Boolean(recovery)) : "Unknown.");
+  byId("more-holds").hidden = !hasMore() && !listing.after;
+  show("more-holds", hasMore() ? "Later holds" : "Back to the oldest");
 }
 
-/** @param {NonNullable<Status["holds"]>} holds @returns {string} */
-function ifEmpty({ stage, open }) {
+/** @param {number} open @param {Hold[]} listed @returns {string} */
+function kinds(open, listed) {
+  if (listed.length !== open) return open === 1 ? "1 hold or bar" : `${counted(open, "hold")} or bars`;
+  const bars = listed.filter((each) => each.bar).length;
+  return [open > bars && counted(open - bars, "hold"), bars && counted(bars, "bar")].filter(Boolean).join(" and ");
+}
+
+/** @param {api.Recovered} state @returns {HTMLElement} */
+function ofRecovery({ recovery, open, unconfirmed }) {
+  const next = open ? '"fenceline recover confirm" frees them.' : 'Nothing is granted until "fenceline recover apply" has run.';
+  return make("span", {}, "Recovery ", receiptLink(recovery.id), `holds ${counted(unconfirmed, "unconfirmed grant")}. ${next}`);
+}
+
+/** @param {NonNullable<Status["holds"]>} holds @param {boolean} recovering @returns {string} */
+function ifEmpty({ stage, open }, recovering) {
   if (stage === "off") return 'The log takes no holds until "fenceline hold fleet-upgraded" is run.';
-  if (!open) return "No access is on hold.";
+  if (!open) return recovering ? "There is no other hold." : "No access is on hold.";
   return listing.error ? `Cannot list them: ${listing.error}.` : "Loading.";
 }
 
@@ -81,7 +111,9 @@ function access(target) {
 
 /** Asks first, and shows the receipt. @param {string} question @param {() => Promise<api.Receipt>} request @returns {Promise<boolean>} */
 async function act(question, request) {
-  if (!confirm(question)) return false;
+  const agreed = confirm(question);
+  onAnswered();
+  if (!agreed) return false;
   show("holds-error", "");
   try {
     openReceipt((await request()).id);

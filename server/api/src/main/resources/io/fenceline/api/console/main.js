@@ -48,6 +48,7 @@ async function refresh() {
 }
 
 function draw() {
+  if (!main.isConnected) return;
   const current = isCurrent();
   drawnAsCurrent = current;
   if (!current) api.contact.lapses++;
@@ -88,7 +89,7 @@ async function keepFresh() {
 /** A frozen node sends no error, so age alone must be enough. */
 function expire() {
   if (drawnAsCurrent && !isCurrent()) draw();
-  if (!document.hidden && Date.now() > trustedUntil) {
+  if (main.isConnected && !document.hidden && Date.now() > trustedUntil) {
     trustedUntil = Infinity;
     closeDialog();
     forgetHolds();
@@ -148,7 +149,9 @@ byId("sign-out").onclick = () => signOut("");
 show("sign-in-error", sessionStorage.getItem("why") ?? "");
 sessionStorage.removeItem("why");
 startDialog();
-startHolds();
+startHolds(() => {
+  trustedUntil = Date.now() + TRUSTED_MILLIS;
+});
 startReceipts(() => {
   refreshReceipts(status, draw);
   draw();

@@ -34,7 +34,8 @@ export function drawPace(status, current, sample, ifNoSample) {
   byId("rate-line").setAttribute("points", points.join(" "));
 
   show("open", current ? count(status.open_receipts) : "–");
-  show("open-note", current ? `of ${counted(status.revokes, "revoke")}` : "");
+  const others = status.position > status.revokes ? ", and of any holds and lifts" : "";
+  show("open-note", current ? `of ${counted(status.revokes, "revoke")}${others}` : "");
   show("bound", status.bound_millis ? duration(status.bound_millis) : "–");
 
   const times = current ? sample.flatMap((receipt) => api.took(receipt) ?? []).sort((a, b) => a - b) : [];

@@ -2,13 +2,19 @@
 
 /** @import {Grant, GrantHistory, Receipt} from "./api.js" */
 /** @import {Row} from "./dom.js" */
-import { followsRestore } from "./api.js";
+import { followsRestore, isOfRecovery } from "./api.js";
 import { receiptLink } from "./dialog.js";
-import { byId, counted, fill, make, named, show, toned } from "./dom.js";
-import { ending, grantState, UNKNOWN } from "./wording.js";
+import { byId, counted, fill, make, named, show, toned, utc } from "./dom.js";
+import { weakGuardsAt } from "./fleet.js";
+import { ending, grantState, heldState, UNKNOWN } from "./wording.js";
 
-/** @param {GrantHistory | undefined} history @param {Record<string, string>} query @param {boolean} current */
-export function drawPatient(history, query, current) {
+/** @typedef {{steps: Receipt[], recovering: boolean}} Holds with the steps that `holdSteps` gives */
+
+/**
+ * @param {GrantHistory | undefined} history @param {Holds} holds
+ * @param {Record<string, string>} query @param {boolean} current
+ */
+export function drawPatient(history, holds, query, current) {
   byId("patient").hidden = !history;
   show("patient-title", history ? make("span", {}, "The grants of patient ", named(query.patient)) : "");
   const receipts = new Map(history?.receipts.map((receipt) => [receipt.id, receipt]));
@@ -16,7 +22,7 @@ export function drawPatient(history, query, current) {
   const never = history?.never_granted ? `Never granted: this id has given no grant to ${whom}.` : `No grant to ${whom} is known.`;
   const grants = (history?.grants ?? []).map((grant, place) => ({ grant, place }));
   grants.sort((a, b) => Number(b.grant.live) - Number(a.grant.live));
-  fill("grants", grants, ({ grant, place }) => row(place, grant, receipts, current), current ? never : "Unknown.");
+  fill("grants", grants, ({ grant, place }) => row(place, grant, receipts, holds, current), current ? never : "Unknown.");
   show("patient-note", history ? caveats(history).join(" ") : "");
 }
 
@@ -32,23 +38,39 @@ function caveats({ grants, other_spelling: other, omitted_through: omitted, rest
   ].filter((text) => typeof text === "string");
 }
 
-/** @param {number} key @param {Grant} grant @param {Map<number, Receipt>} receipts @param {boolean} current @returns {Row} */
-function row(key, grant, receipts, current) {
+/** @param {number} key @param {Grant} grant @param {Map<number, Receipt>} receipts @param {Holds} holds @param {boolean} current @returns {Row} */
+function row(key, grant, receipts, { steps, recovering }, current) {
   const pending = grant.ended_by.some((id) => !receipts.get(id)?.completed);
   const ids = [...grant.perhaps_ended_by, ...grant.ended_by].sort((a, b) => a - b);
   const endings = ids.map((id) => {
     const receipt = /** @type {Receipt} */ (receipts.get(id));
-    return make("li", {}, grant.ended_by.includes(id) ? "receipt " : "perhaps receipt ", receiptLink(id), `, ${ending(receipt)}`);
+    const closed = steps.find((step) => step.id === receipt.hold?.closes);
+    const since = closed ? `; hold ${closed.id} had stopped its access since ${utc(closed.accepted.latest)}` : "";
+    return make("li", {}, grant.ended_by.includes(id) ? "receipt " : "perhaps receipt ", receiptLink(id), `, ${ending(receipt)}${since}`);
   });
   if (grant.ended_by_restores) {
     const restore = make("li", {}, "a restore from a backup, which has no receipt, or a revoke that the restore lost");
     endings.splice(ids.filter((id) => !followsRestore(id)).length, 0, restore);
   }
+  const last = receipts.get(ids.at(-1) ?? 0);
+  const state = grant.live && grant.hold
+    ? heldState(grant.hold, openOver(grant, steps), recovering)
+    : grantState(grant, pending, last ? weakGuardsAt(last.registry_version) : []);
   const cells = [
     named(grant.target.app),
     named(grant.target.scope),
-    toned(current ? grantState(grant, pending) : UNKNOWN),
+    toned(current ? state : UNKNOWN),
     make("ul", {}, ...endings),
   ];
   return { key, cells };
+}
+
+/** @param {Grant} grant @param {Receipt[]} steps @returns {Receipt[]} */
+function openOver({ target, hold }, steps) {
+  const closed = new Set(steps.map((step) => step.hold?.closes));
+  /** @param {Receipt["target"]} held */
+  const covers = ({ app, scope }) => (!app || app === target.app) && (!scope || scope === target.scope);
+  return steps.filter(
+    (step) => step.id === hold?.id || (step.hold?.action === "hold" && !isOfRecovery(step) && !closed.has(step.id) && covers(step.target)),
+  );
 }

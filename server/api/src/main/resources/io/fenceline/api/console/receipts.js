@@ -5,14 +5,14 @@
 import * as api from "./api.js";
 import { drawCase, refreshCase, selectCase } from "./case.js";
 import { receiptLink } from "./dialog.js";
-import { byId, duration, fieldsOf, fill, messageOf, show, targetCells, toned } from "./dom.js";
+import { byId, duration, fieldsOf, fill, messageOf, recoveredCells, show, targetCells, toned } from "./dom.js";
 import { weakGuardsAt } from "./fleet.js";
 import { drawPatient } from "./patient.js";
 import { endedOfSearch, endedState, liveAgain, missing, outcome } from "./wording.js";
 
 /**
  * A question, and its last answer. One that has been replaced is no longer drawn, however late it is answered.
- * @typedef {Page & {history?: GrantHistory, gaps?: Gap[]}} Answer
+ * @typedef {Page & {history?: GrantHistory, steps?: Receipt[], gaps?: Gap[]}} Answer
  * @typedef {{ask: (status: Status) => Promise<Answer>, page?: Answer, error?: string, version?: string, lapses?: number, busy?: boolean}} Listing
  */
 
@@ -76,8 +76,11 @@ function listing(fields, after) {
       // A patient's grants are shown for all time, whatever the range.
       const gaps = await api.gaps(patient ? {} : { from, until });
       const page = { ...(await fullPage(fields, after, () => shown === this)), gaps };
+      if (!patient) return page;
       // Asked second, so that it reflects every revoke on the page.
-      return patient ? { ...page, history: await api.grantHistory(patient, app) } : page;
+      const history = await api.grantHistory(patient, app);
+      const held = [...history.grants, ...history.receipts].some((each) => each.hold);
+      return { ...page, history, steps: held ? await api.holdSteps(patient, app) : [] };
     },
   };
 }
@@ -93,7 +96,7 @@ async function fullPage(fields, start, isWanted) {
   let after = start;
   while (after !== undefined && found.length <= PAGE && isWanted()) {
     const page = await api.search({ ...fields, after, limit: PAGE + 1 - found.length });
-    found.push(...page.receipts.filter((receipt) => !page.unaffected_by?.includes(receipt.id)));
+    found.push(...page.receipts.filter((receipt) => receipt.hold || !page.unaffected_by?.includes(receipt.id)));
     after = page.next;
   }
   return { receipts: found.slice(0, PAGE), next: found.length > PAGE ? found[PAGE - 1].id : undefined };
@@ -134,7 +137,7 @@ export function drawReceipts(status, confirmed) {
     drawn = found;
   }
   const history = shown.page?.history;
-  drawPatient(history, query, current);
+  drawPatient(history, { steps: shown.page?.steps ?? [], recovering: Boolean(api.unfinishedRecovery(status)) }, query, current);
   drawCase(confirmed);
   byId("found").hidden = byId("patient").hidden && byId("case").hidden;
   fill("receipts", drawn, (receipt) => row(receipt, history, current), ifEmpty(status, current));
@@ -174,7 +177,7 @@ function row(receipt, history, current) {
   const cells = [
     receiptLink(receipt.id),
     receipt.accepted.latest.slice(0, 23).replace("T", " "),
-    ...targetCells(receipt.target),
+    ...(api.isOfRecovery(receipt) ? recoveredCells(receipt.hold?.covered ?? 0) : targetCells(receipt.target)),
     receipt.requester,
     toned(again ? { ...ended, tone: "faint" } : ended),
     toned(ended.tone === "warn" ? { ...verdict, tone: "warn" } : verdict),

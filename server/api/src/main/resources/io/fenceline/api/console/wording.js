@@ -2,7 +2,7 @@
 
 /** @import {Absent, Gap, Grant, Host, Laggard, LogNode, Member, Receipt, Status} from "./api.js" */
 /** @import {State} from "./dom.js" */
-import { followsRestore } from "./api.js";
+import { followsRestore, isOfRecovery, unfinishedRecovery } from "./api.js";
 import { count, counted, duration, utc } from "./dom.js";
 
 /** Agents renew several times a second. */
@@ -11,7 +11,7 @@ const SILENT_MILLIS = 1000;
 /** Who revokes a grant at its end. No token can have this name. */
 const END_DATE = "(end date)";
 
-const GUARDS_UNKNOWN = "it is not known whether every component had a full guard";
+export const GUARDS_UNKNOWN = "it is not known whether every component had a full guard";
 
 const CREDENTIALS_NAMED = 3;
 
@@ -40,23 +40,40 @@ export function endedState({ id, known, ended, hold }) {
 }
 
 /** @param {Gap} gap @returns {string} */
-export function missing({ from, until }) {
+export function missing({ id, from, until }) {
   // Rounded up, since the claim must hold.
   const end = utc(new Date(Date.parse(until) + 1000).toISOString());
   const when = from ? `between ${utc(from)} and ${end}` : `for some time before ${end}`;
-  return `The cluster was restored from a backup, so nothing is known of grants and revokes ${when}.`;
+  return `The cluster was ${id ? "recovered after it lost its majority" : "restored from a backup"}, so nothing is known of grants and revokes ${when}.`;
 }
 
-/** Green means that access has stopped. @param {Grant} grant @param {boolean} pending @returns {State} */
-export function grantState({ live, ends, ended_by, ended_by_restores, hold }, pending) {
-  if (live && hold) return { tone: "warn", text: `ON HOLD, and not revoked: hold ${hold.id} of case "${hold.case}"` };
-  if (!live) return pending ? { tone: "warn", text: "revoked, receipt pending" } : { tone: "good", text: "revoked" };
+/**
+ * @param {NonNullable<Grant["hold"]>} hold the one that a lookup names @param {Receipt[]} open every hold over the grant
+ * @param {boolean} inDoubt whether the grant may be one that a recovery has not confirmed @returns {State}
+ */
+export function heldState(hold, open, inDoubt) {
+  const holds = open.map((each) => `hold ${each.id} of case "${each.case}", since ${utc(each.accepted.latest)}`);
+  if (!open.some((each) => each.id === hold.id)) holds.push(`hold ${hold.id} of case "${hold.case}"`);
+  const revoked = inDoubt ? "unless it is confirmed, it may have been revoked in the recovery's gap" : "not revoked";
+  return { tone: "warn", text: `ON HOLD, and ${revoked}: ${holds.join("; ")}` };
+}
+
+/**
+ * Green means that access has stopped. This is for a grant that no hold has stopped.
+ * @param {Grant} grant @param {boolean} pending @param {Member[] | undefined} weak as for the `outcome` of its last revoke @returns {State}
+ */
+export function grantState({ live, ends, ended_by, ended_by_restores }, pending, weak) {
+  if (!live && pending) return { tone: "warn", text: "revoked, receipt pending" };
+  if (!live && weak?.length === 0) return { tone: "good", text: "revoked" };
+  if (!live) return { tone: "warn", text: `revoked, but ${weak ? `${counted(weak.length, "component")} not fully guarded` : GUARDS_UNKNOWN}` };
   const until = ends ? ` until ${utc(ends)}` : "";
   return { tone: "warn", text: `LIVE${until}${ended_by.length || ended_by_restores ? ", granted again" : ""}` };
 }
 
 /** How a receipt's revoke came to end a grant, and when. @param {Receipt} receipt @returns {string} */
-export function ending({ target, requester, requested, accepted }) {
+export function ending({ target, requester, requested, accepted, case: name = "" }) {
+  if (/^recovery-\d+$/.test(name)) return `a revoke from the recovery's gap, which was repeated at ${utc(accepted.latest)}`;
+  if (/^recovery-\d+-unconfirmed$/.test(name)) return `a revoke at ${utc(accepted.latest)}, as nobody had confirmed the grant after the recovery`;
   if (requester !== END_DATE) return `a revoke of ${reach(target)}, at ${utc(accepted.latest)}`;
   // Grants that end together share a request, whose time spans their dates.
   const [first, last] = [utc(requested.earliest), utc(requested.latest)];
@@ -87,6 +104,9 @@ export function endedOfSearch({ id }, grants, omittedThrough = 0) {
 export function liveAgain(ended) {
   const live = ended.filter((grant) => grant.live).length;
   if (!live) return "";
+  const held = ended.filter((grant) => grant.live && grant.hold).length;
+  if (held && ended.length === 1) return "the grant was given again, and is on hold";
+  if (held) return `${count(live)} of its ${count(ended.length)} grants ${live === 1 ? "was" : "were"} given again, with ${count(held)} on hold`;
   return ended.length === 1 ? "the grant is live now" : `${count(live)} of its ${count(ended.length)} grants ${live === 1 ? "is" : "are"} live now`;
 }
 
@@ -98,7 +118,7 @@ export function outcome(receipt, current, weak, again) {
   const { total } = receipt.counts;
   if (!receipt.completed) return { tone: "warn", text: current ? "pending" : "pending when last seen" };
   const action = receipt.hold?.action;
-  if (action === "lift") return { tone: "faint", text: `hold ${receipt.hold?.closes} was lifted` };
+  if (action === "lift") return { tone: "faint", text: lifted(receipt) };
   const buts = [
     again,
     action === "hold" && "access stops only while the hold is open",
@@ -111,6 +131,14 @@ export function outcome(receipt, current, weak, again) {
   const barred = action === "revoke_and_bar" ? ["the app was barred"] : [];
   const verdict = buts.length ? `complete, but ${buts.join(", and ")}` : `complete: all ${count(total)} stopped their guarded work`;
   return { tone: buts.length || remarks.length ? "warn" : "good", text: [verdict, ...remarks, ...barred].join("; ") };
+}
+
+/** A lift does not say whether it closed a bar, under which no grant is live. @param {Receipt} receipt @returns {string} */
+function lifted(receipt) {
+  const { closes, covered = 0 } = receipt.hold ?? {};
+  if (isOfRecovery(receipt)) return `${counted(covered, "grant")} confirmed; recovery ${closes} holds any others as before`;
+  if (receipt.target.patient || covered) return `hold ${closes} was lifted`;
+  return `bar or hold ${closes} was lifted, so the app can be granted again unless it has another`;
 }
 
 /** Who held a complete receipt up, or was not held in full. @param {Receipt} receipt @param {Member[]} weak @returns {string[]} */
@@ -223,6 +251,7 @@ export function headlines(status, weak) {
   const hostTroubles = leased.filter((host) => host.trouble).length;
   const nodeTroubles = status.nodes.filter((node) => node.reachable && node.trouble).length;
   const credentials = status.credentials?.in_trouble ?? 0;
+  const recovery = unfinishedRecovery(status);
 
   /** @type {[boolean, State["tone"], string][]} */
   const checks = [
@@ -231,6 +260,7 @@ export function headlines(status, weak) {
     [fenced > 0 && leased.length > 0, "bad", `${count(fenced)} of ${counted(hosts.length, "host")} fenced`],
     [down > 0 && spare === 0, "bad", `${unreachable}: one more stops everything`],
     [Boolean(status.absent), "bad", status.absent ? `${absent(status.absent)}: no receipt covers them` : ""],
+    [Boolean(recovery), "warn", `A recovery is unfinished, and holds ${counted(recovery?.unconfirmed ?? 0, "grant")}`],
     [holding > 0, "warn", `${counted(holding, "component")} in an effect on a revoked grant`],
     [quiet > 0, "warn", `${counted(quiet, "host")} silent`],
     [down > 0 && spare > 0, "warn", unreachable],

@@ -4,14 +4,29 @@ import io.fenceline.protocol.pb.Founded;
 import io.fenceline.protocol.pb.Gap;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Moment;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The times between which restores have dropped the history. Earlier entries recorded none. */
 record Gaps(HeadRow.Builder head) {
   private static final int FIRST_ENTRY_VERSION = 4;
+  private static final int FIRST_VERSION_IN_MANIFESTS = 6;
 
   List<Gap> all() {
     return isUnrecorded() ? List.of(Gap.getDefaultInstance()) : List.copyOf(head.getGapsList());
+  }
+
+  /** Those that a bundle must name. The last recovery's ends where its receipts say. */
+  List<Gap> forManifest() {
+    if (RowsVersion.entries(head) < FIRST_VERSION_IN_MANIFESTS || head.getRecoveries() == 0) {
+      return List.of();
+    }
+    List<Gap> gaps = new ArrayList<>(head.getGapsList());
+    if (head.hasRecovery()) {
+      long offMicros = head.getRecovery().getStatement().getUntilMicros();
+      gaps.add(gaps.removeLast().toBuilder().setUntilMicros(offMicros).build());
+    }
+    return gaps;
   }
 
   void noteRequest(Moment ordered) {

@@ -198,6 +198,12 @@ record HoldRequests(
 
   private Hold requireLiftable(long id, LiftRequest request) throws Rejected {
     Hold hold = holds.get(id);
+    if (id != 0 && id == cells.epochs().head().getRecoveryOrBuilder().getStatement().getId()) {
+      throw new Rejected(
+          Rejection.Kind.KIND_INVALID,
+          "hold %d is a recovery's, and only 'fenceline recover confirm' or 'recover finish' closes it"
+              .formatted(id));
+    }
     if (hold == null) {
       throw new Rejected(Rejection.Kind.KIND_INVALID, "there has never been a hold " + id);
     }

@@ -321,6 +321,8 @@ public final class Ledger {
     if (request.hasSync() || request.hasList()) {
       answer.addAllGaps(gaps.all());
       recoveries.last().ifPresent(answer::setRecovery);
+    } else if (request.hasListHolds() && request.getListHolds().getPatient().isEmpty()) {
+      recoveries.last().ifPresent(answer::setRecovery);
     }
     return answer.setEvent(head.getEvent()).setIndex(head.getAppliedIndex()).build();
   }
@@ -574,7 +576,10 @@ public final class Ledger {
           // No node of an earlier release outlives an entry of version 4, and no leader can go
           // back.
           var manifest = request.getManifest().toBuilder().setTallied(entryVersion() >= 4);
-          emit(Event.newBuilder().setManifest(manifest.setAt(ordered.getOrdered())));
+          emit(
+              Event.newBuilder()
+                  .setManifest(
+                      manifest.setAt(ordered.getOrdered()).addAllGaps(gaps.forManifest())));
         }
         // Older logs hold reads.
         case LOOKUP, PREVIEW, LIST, LIST_HOLDS, LIST_RECOVERED, READ_CONSENTS, SYNC -> {}

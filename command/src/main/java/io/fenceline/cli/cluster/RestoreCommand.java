@@ -6,8 +6,6 @@ import io.fenceline.cli.common.DirectoryOption;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.log.LogNode;
 import io.fenceline.protocol.pb.Request;
-import io.fenceline.protocol.pb.RevokeRequest;
-import io.fenceline.protocol.pb.Target;
 import io.fenceline.receipt.Printable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,18 +72,10 @@ public final class RestoreCommand extends BaseCommand {
         : Exit.LOOK_AGAIN;
   }
 
-  /** What a request would have taken away or set. A restore ends all that one can give. */
+  /** Nothing for a request that only grants, since a restore ends every grant. */
   private static Stream<String> describe(Request request) {
     return switch (request.getKindCase()) {
-      case REVOKE -> describe(request.getRevoke());
-      case GROUP -> request.getGroup().getRevokesList().stream().flatMap(RestoreCommand::describe);
-      case HOLD -> describe("a hold", request.getHold().getTargetsList());
-      case LIFT ->
-          request.getLift().getHoldsList().stream()
-              .map(id ->
-                  (request.getLift().getRevoke() ? "the revoke of hold " : "the lift of hold ")
-                      + id
-                      + (request.getLift().getBar() ? ", with a bar" : ""));
+      case LIFT -> request.getLift().getHoldsList().stream().map(id -> "the lift of hold " + id);
       case SETTING ->
           Stream.of(request.getSetting())
               .filter(set -> List.of(LogNode.ARCHIVE, LogNode.BACKUPS).contains(set.getKey()))
@@ -93,16 +83,5 @@ public final class RestoreCommand extends BaseCommand {
       case DECLARE -> Stream.of("a declaration of components");
       default -> Stream.empty();
     };
-  }
-
-  private static Stream<String> describe(RevokeRequest revoke) {
-    return describe(revoke.hasBar() ? "a revoke with a bar" : "a revoke", revoke.getTargetsList());
-  }
-
-  private static Stream<String> describe(String what, List<Target> targets) {
-    return targets.stream()
-        .map(target ->
-            "%s of patient '%s', app '%s', scope '%s'"
-                .formatted(what, target.getPatient(), target.getApp(), target.getScope()));
   }
 }

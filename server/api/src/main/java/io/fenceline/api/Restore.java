@@ -72,7 +72,8 @@ public record Restore(
     }
     try (LostLog lost = remains.open()) {
       ArchiveList archive = lost.archive();
-      return install(files, lost.save(), files.refound(), archive, lost.unsettled());
+      List<Request> dropped = lost.prepareRestore();
+      return install(files, lost.save(), files.refound(), archive, dropped);
     }
   }
 

@@ -100,6 +100,20 @@ public record ArchiveList(List<String> directories, List<ArchivedFile> files) {
     DurableFiles.sync(storage);
   }
 
+  /** Reads a storage's copies of these files, and puts each damaged one aside. */
+  public void setAsideDamagedIn(Path storage) throws IOException {
+    for (ArchivedFile file : files) {
+      Path copy = copiesIn(storage).resolve(file.name());
+      try {
+        if (Files.exists(copy)) {
+          TableFiles.check(copy);
+        }
+      } catch (TableFiles.DamageException _) {
+        Files.move(copy, copy.resolveSibling(file.name() + ".damaged-" + UUID.randomUUID()));
+      }
+    }
+  }
+
   private static void copyIfLacking(Path era, Path copy) throws IOException {
     if (Files.exists(copy)) {
       return;

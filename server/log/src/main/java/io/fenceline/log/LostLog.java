@@ -5,6 +5,7 @@ import com.google.protobuf.ByteString;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.Recoveries;
 import io.fenceline.log.ledger.SettledEntries;
 import io.fenceline.protocol.pb.RecoveryState;
 import io.fenceline.protocol.pb.Request;
@@ -114,9 +115,10 @@ public final class LostLog implements AutoCloseable {
         .collect(Collectors.toSet());
   }
 
-  /** A survivor's last requests, which the state lacks because they may never have committed. */
-  public List<Request> unsettled() {
-    return unsettled;
+  /** As {@link Recoveries#oweToRestore}. Returns the survivor's last requests that are dropped. */
+  public List<Request> prepareRestore() {
+    state.ledger().recoveries().oweToRestore(unsettled);
+    return unsettled.stream().filter(request -> !Recoveries.onlyTakesAway(request)).toList();
   }
 
   /** The archived files that its history needs. It looks for none of them. */

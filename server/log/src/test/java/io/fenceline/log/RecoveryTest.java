@@ -132,6 +132,19 @@ class RecoveryTest {
     assertThat(entries.unsettled()).hasSize(1);
   }
 
+  @Test
+  void aRestoredLogPlacesEveryHoldThatItsSurvivorWasUnsureOf() throws IOException {
+    Request hold = Request.newBuilder().setHold(HoldRequest.newBuilder().addTargets(LABS)).build();
+    node.ledger.recoveries().oweToRestore(List.of(hold, OneNode.granting(LABS, 0), hold));
+
+    foundAgain(false);
+    foundAgain(false);
+
+    Request.Builder ofAda = Request.newBuilder();
+    ofAda.getListHoldsBuilder().setPatient(LABS.getPatient()).setLimit(10);
+    assertThat(node.ask(ofAda.build()).getHoldsList()).hasSize(2);
+  }
+
   private void recover() throws IOException {
     foundAgain(true);
     node.ask(Request.newBuilder().setOpenRecovery(true).build());

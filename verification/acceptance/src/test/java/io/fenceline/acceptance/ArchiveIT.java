@@ -70,7 +70,18 @@ class ArchiveIT extends OnSite {
     assertThat(site.ok("backup n2 --without-archive").get("archive_files")).hasSize(1);
     assertThat(Files.readString(backup.resolve("ARCHIVE"))).containsPattern("era-000001-.* 1 20");
     Path next = Files.createDirectory(site.file("other-backups"));
-    assertThat(site.ok("backup n2 --to " + next).get("archive_files")).isEmpty();
+    try (var eras = Files.newDirectoryStream(storage.resolve("archive"), "era-000001-*.seg")) {
+      Path sound = eras.iterator().next();
+      byte[] rotten = Files.readAllBytes(sound);
+      rotten[40] ^= 1;
+      Path copy = Files.createDirectory(next.resolve("archive")).resolve(sound.getFileName());
+      Files.write(copy, rotten);
+      var made = site.ok("backup n2 --to " + next);
+      assertThat(made.get("archive_files")).isEmpty();
+      assertThat(Files.readAllBytes(copy)).isNotEqualTo(rotten);
+      assertThat(Files.readString(Path.of(made.get("directory").asText(), "ARCHIVE")))
+          .contains("directory " + next);
+    }
     assertThat(next.resolve("archive")).isDirectoryContaining("glob:**/era-000001-*.seg");
     Files.move(next, site.file("gone-too"));
     Path away = Files.move(second, site.shared("away"));

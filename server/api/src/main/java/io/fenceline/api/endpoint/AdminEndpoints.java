@@ -178,26 +178,52 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
       throw INVALID.because("'to' must be an absolute path with no comma");
     }
     Path storage = valid(() -> Path.of(directory));
-    return attempt(
-            call,
-            () ->
-                CompletableFuture.runAsync(() -> requireDirectory(storage), STORAGE)
-                    .thenRunAsync(() -> copyFromFormerStorages(storage), STORAGE)
-                    .thenCompose(_ -> log.service().backUp(false))
-                    .thenApplyAsync(backup -> move(backup, storage), STORAGE))
+    return attempt(call, () -> CompletableFuture.runAsync(() -> requireDirectory(storage), STORAGE))
+        .compose(_ -> leaveOtherStorage(call, directory))
+        .compose(_ ->
+            attempt(
+                call,
+                () ->
+                    CompletableFuture.runAsync(() -> copyFromFormerStorages(storage), STORAGE)
+                        .thenCompose(_ -> log.service().backUp(false))
+                        .thenApplyAsync(backup -> move(backup, storage), STORAGE)))
         .compose(backup ->
-            rememberStorage(call, directory)
-                .compose(_ -> set(call, LogNode.BACKUPS, directory, "backed up to " + backup))
+            set(call, LogNode.BACKUPS, directory, "backed up to " + backup)
                 .compose(_ -> call.offload(STORAGE, () -> describeStored(backup, storage))));
   }
 
-  /** The storage that is being replaced may be unmounted, and have an era's only copy. */
-  private Future<?> rememberStorage(ApiCall call, String next) {
+  /**
+   * This comes before the backup, whose restore would otherwise go back to the storage that is
+   * left. That one is remembered, since it may be unmounted and have an era's only copy.
+   */
+  private Future<?> leaveOtherStorage(ApiCall call, String next) {
     String present = log.service().settings().getOrDefault(LogNode.BACKUPS, next);
+    if (present.equals(next)) {
+      return Future.succeededFuture();
+    }
     Set<String> former = new LinkedHashSet<>(formerStorages());
-    return present.equals(next) || !former.add(present)
-        ? Future.succeededFuture()
-        : set(call, FORMER_BACKUPS, String.join(",", former), "left the backup storage " + present);
+    former.add(present);
+    return attempt(
+            call, () -> CompletableFuture.runAsync(() -> copyHistoryTo(Path.of(next)), STORAGE))
+        .compose(_ ->
+            set(
+                call,
+                FORMER_BACKUPS,
+                String.join(",", former),
+                "left the backup storage " + present))
+        .compose(_ -> set(call, LogNode.BACKUPS, next, "set the backup storage to " + next));
+  }
+
+  private void copyHistoryTo(Path storage) {
+    List<String> places =
+        receipts.history().archiveDirectories().stream().map(Path::toString).toList();
+    ArchiveList needed = new ArchiveList(places, receipts.history().archivedFiles());
+    try {
+      needed.setAsideDamagedIn(storage);
+      needed.copyInto(storage);
+    } catch (IOException e) {
+      throw new IllegalStateException("old history could not be copied there: " + e);
+    }
   }
 
   private void copyFromFormerStorages(Path storage) {

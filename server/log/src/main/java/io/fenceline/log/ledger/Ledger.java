@@ -253,7 +253,10 @@ public final class Ledger {
 
   private void apply(LogEntry entry, ReadAhead ahead, Answer.Builder answer, boolean answered) {
     switch (entry.getKindCase()) {
-      case FOUND -> found(entry.getFound());
+      case FOUND -> {
+        found(entry.getFound());
+        recoveries.payAfterRestore(owed -> applyOwed(owed, entry.getFound().getAt()));
+      }
       case REQUEST -> request(entry.getRequest(), ahead, answer, answered);
       case REGISTRY -> {
         registry.apply(entry.getRegistry());
@@ -520,9 +523,13 @@ public final class Ledger {
   private void applyOwed(Moment now) {
     Request owed = recoveries.takeOwed();
     if (owed != null) {
-      OrderedRequest ordered = OrderedRequest.newBuilder().setRequest(owed).setOrdered(now).build();
-      request(ordered, ReadAhead.NONE, Answer.newBuilder(), false);
+      applyOwed(owed, now);
     }
+  }
+
+  private void applyOwed(Request owed, Moment now) {
+    OrderedRequest ordered = OrderedRequest.newBuilder().setRequest(owed).setOrdered(now).build();
+    request(ordered, ReadAhead.NONE, Answer.newBuilder(), false);
   }
 
   private void request(

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class Recoveries {
   /** Earlier states do not say when they were last changed, so their gap has no known start. */
   private static final int FIRST_ENTRY_VERSION = 4;
 
+  private static final int FIRST_VERSION_OF_RESTORES_DEBTS = 6;
   private static final int PATIENTS_AT_ONCE = 20_000;
 
   private final Rows rows;
@@ -131,6 +133,36 @@ public final class Recoveries {
     commit.run();
   }
 
+  /** For a restore: keeps those of a survivor's unsettled requests that only take access away. */
+  public void oweToRestore(List<Request> unsettled) {
+    int next = head.getRecovery().getOwed();
+    for (Request request : unsettled) {
+      if (onlyTakesAway(request)) {
+        rows.put(Rows.key(Rows.OWED, next++), request);
+      }
+    }
+    commit.run();
+  }
+
+  /**
+   * Applies all that a restored log owes, as it has no closed stage. Each request must see the rows
+   * of the one before, so a copy of the state may hold only some. The founding entry is then
+   * applied to that copy again, and goes on from there.
+   */
+  void payAfterRestore(Consumer<Request> apply) {
+    if (head.hasRecovery()
+        || head.getEpochFloor() == 0
+        || RowsVersion.entries(head) < FIRST_VERSION_OF_RESTORES_DEBTS) {
+      return;
+    }
+    byte[] end = {Rows.OWED + 1};
+    for (Store.Put owed : rows.range(new byte[] {Rows.OWED}, end, Integer.MAX_VALUE)) {
+      commit.run();
+      rows.delete(owed.key());
+      apply.accept(Rows.parse(Request.parser(), owed.value()));
+    }
+  }
+
   /** The id of the cluster before any of its recoveries. Only once one is prepared. */
   public long firstCluster() {
     return head.getEarlierKeys(0).getCluster();
@@ -213,7 +245,7 @@ public final class Recoveries {
   }
 
   /** Such a request was asked for, so it is right to apply it whether or not it was accepted. */
-  private static boolean onlyTakesAway(Request request) {
+  public static boolean onlyTakesAway(Request request) {
     return Requests.revokes(request) || request.hasHold() || request.getLift().getRevoke();
   }
 

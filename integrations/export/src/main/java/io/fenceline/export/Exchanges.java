@@ -1,5 +1,6 @@
 package io.fenceline.export;
 
+import io.fenceline.data.ProxyLimit;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Daemons;

@@ -9,6 +9,7 @@ import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.ProxyLimit;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
@@ -33,6 +34,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The response to one request. Its head goes out with the first write, under that write's tickets.
@@ -89,7 +91,11 @@ public final class HttpExport extends Export {
     headOnly = request.method().equals("HEAD");
     takesTrailers = request.headers().takesTrailers();
     resumption = new Resumption(request.headers().get(Resumption.HEADER));
-    proxyLimit = new ProxyLimit(request.headers(), !chunked);
+    proxyLimit =
+        new ProxyLimit(
+            request.headers()::get,
+            !chunked,
+            why -> LoggerFactory.getLogger(ExportServer.class).warn(why));
     leavesOutHeld = request.headers().get(LEAVE_OUT) != null;
   }
 

@@ -1,11 +1,9 @@
 package io.fenceline.spring;
 
-import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.springframework.web.context.request.NativeWebRequest;
@@ -45,15 +43,8 @@ final class AsyncWork
   public <T> void postProcess(
       NativeWebRequest request, DeferredResult<T> deferred, @Nullable Object result) {
     Exchange exchange = exchange(request);
-    Work setter = Work.orNull();
     if (exchange != null) {
-      if (setter != null) {
-        exchange.givenBy(setter);
-      }
-      exchange
-          .work()
-          .holdings()
-          .mayHaveSeen(Tickets.withCurrent(setter == null ? List.of() : setter.tickets()));
+      exchange.resultGivenBy(EarlyResults.Giver.onThisThread());
     }
   }
 

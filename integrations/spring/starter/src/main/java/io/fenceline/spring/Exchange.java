@@ -3,6 +3,7 @@ package io.fenceline.spring;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.ProxyLimit;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
@@ -46,6 +47,8 @@ final class Exchange implements Work.Response {
   /** A caller may delete its own copy on these, so they must not stand for "not known". */
   private static final Set<Integer> NOT_THERE = Set.of(Response.SC_NOT_FOUND, Response.SC_GONE);
 
+  private static final int HTTP_MISDIRECTED = 421;
+
   private static final Log LOG = LogFactory.getLog(Exchange.class);
 
   private final Guard guard;
@@ -67,6 +70,11 @@ final class Exchange implements Work.Response {
   /** A refusal for want of a lease, which the application or a library may have caught. */
   private @Nullable Refused unconfirmed;
 
+  /** What has been written since the response first had a ticket. */
+  private long guardedBytes;
+
+  private @Nullable ProxyLimit proxyLimit;
+  private ProxyLimit.@Nullable Exceeded tooLong;
   private boolean answered;
   private boolean finished;
   private volatile boolean nonBlocking;
@@ -148,7 +156,7 @@ final class Exchange implements Work.Response {
   }
 
   /** Other work, such as a listener's, gives the response data, for which it needs a reader. */
-  synchronized void givenBy(Work other) {
+  private void givenBy(Work other) {
     if (!other.outermost().equals(work)
         && work.principal().kind() == Kind.UNKNOWN_READER
         && !other.holdings().hasNamedReader()) {
@@ -156,13 +164,67 @@ final class Exchange implements Work.Response {
     }
   }
 
+  @Override
+  public synchronized void resultGivenBy(EarlyResults.Giver giver) {
+    lacksReader |=
+        !work.hasIdentity(giver.work())
+            && work.principal().kind() == Kind.UNKNOWN_READER
+            && !giver.hasReader()
+            && !giver.tickets().isEmpty();
+    work.holdings().mayHaveSeen(giver.tickets());
+  }
+
   void becomeNonBlocking() {
     nonBlocking = true;
   }
 
-  void beforeWrite() throws IOException {
+  synchronized void beforeWrite(int bytes) throws IOException {
     cover();
+    if (connection != null) {
+      guardedBytes += bytes;
+      requireFitForProxy();
+    }
     unflushed = true;
+  }
+
+  private void requireFitForProxy() throws IOException {
+    long length = Math.max(guardedBytes, response.getCoyoteResponse().getContentLengthLong());
+    if (length <= ProxyLimit.MAX_BYTES || request.getMethod().equals("HEAD")) {
+      return;
+    }
+    if (proxyLimit == null) {
+      proxyLimit =
+          new ProxyLimit(this::headerAsSent, request.getProtocol().equals("HTTP/1.0"), LOG::warn);
+    }
+    try {
+      proxyLimit.require(length);
+    } catch (ProxyLimit.Exceeded exceeded) {
+      tooLong = exceeded;
+      if (!response.isCommitted()) {
+        takeOver();
+        answer(HTTP_MISDIRECTED, "too-long-for-proxy", String.valueOf(exceeded.getMessage()));
+        response.finishResponse();
+        answered = true;
+      }
+      throw exceeded;
+    }
+  }
+
+  /** Tomcat's RemoteIpValve takes a proxy's header away, and leaves its value as the address. */
+  private @Nullable String headerAsSent(String name) {
+    return name.equals("x-forwarded-for") && !request.getRemoteAddr().equals(request.getPeerAddr())
+        ? request.getRemoteAddr()
+        : request.getHeader(name);
+  }
+
+  private void answer(int status, String type, String detail) throws IOException {
+    response.reset();
+    response.setStatus(status);
+    response.setContentType("application/problem+json");
+    String problem =
+        "{\"type\":\"urn:fenceline:problem:%s\",\"status\":%d,\"detail\":\"%s\"}"
+            .formatted(type, status, detail);
+    response.getOutputStream().write(problem.getBytes(US_ASCII));
   }
 
   /** Spring answers a getter that throws as its body is written with a bare 500. */
@@ -210,6 +272,8 @@ final class Exchange implements Work.Response {
   synchronized void cover() throws IOException {
     if (finished) {
       throw new IOException("the response has ended");
+    } else if (tooLong != null) {
+      throw new IOException(tooLong.getMessage());
     }
     try {
       if (refusal != null) {
@@ -347,11 +411,7 @@ final class Exchange implements Work.Response {
       response.reset();
       response.setStatus(500);
       if (TOO_MANY.equals(uncovered.getMessage())) {
-        response.setContentType("application/problem+json");
-        String problem =
-            "{\"type\":\"urn:fenceline:problem:too-many-tickets\",\"status\":500,\"detail\":\"%s\"}"
-                .formatted(TOO_MANY);
-        response.getOutputStream().write(problem.getBytes(US_ASCII));
+        answer(500, "too-many-tickets", TOO_MANY);
       }
       return true;
     }

@@ -1,5 +1,7 @@
 package io.fenceline.spring;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
@@ -8,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
+import java.nio.CharBuffer;
 
 /** Has the exchange cover each write and flush before Tomcat gets it. It buffers nothing. */
 final class GuardedResponse extends HttpServletResponseWrapper {
@@ -72,13 +75,13 @@ final class GuardedResponse extends HttpServletResponseWrapper {
 
     @Override
     public void write(int value) throws IOException {
-      exchange.beforeWrite();
+      exchange.beforeWrite(1);
       tomcat.write(value);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      exchange.beforeWrite();
+      exchange.beforeWrite(length);
       tomcat.write(bytes, offset, length);
     }
 
@@ -115,7 +118,7 @@ final class GuardedResponse extends HttpServletResponseWrapper {
     @Override
     public void write(char[] text, int offset, int length) {
       try {
-        exchange.beforeWrite();
+        exchange.beforeWrite(UTF_8.encode(CharBuffer.wrap(text, offset, length)).remaining());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

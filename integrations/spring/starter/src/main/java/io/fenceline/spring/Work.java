@@ -187,6 +187,9 @@ public final class Work {
 
     void partEnds(Work part);
 
+    /** It will send a result that it has been given, on whichever thread. */
+    void resultGivenBy(EarlyResults.Giver giver);
+
     /** Data of these tickets outlasts its part, and may yet be sent. */
     void hold(List<Ticket> tickets);
   }
@@ -595,6 +598,15 @@ public final class Work {
 
   @Nullable Refused lastRefusal() {
     return lastRefusal;
+  }
+
+  @Nullable Response response() {
+    return outermost().response;
+  }
+
+  /** Whether that is what {@link #identityOfOutermost} gave inside it. */
+  boolean hasIdentity(Object other) {
+    return identity.equals(other);
   }
 
   void answerWith(Response answer) {

@@ -308,6 +308,7 @@ record HookPoint(
               JsonGenerators.points(),
               OkioSinks.points(),
               LibraryCaches.points(),
+              ResultHooks.points(),
               GatePoints.all(),
               BufferPoints.filling(),
               ZipComments.points(),

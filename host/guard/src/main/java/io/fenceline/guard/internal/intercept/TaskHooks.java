@@ -48,11 +48,18 @@ final class TaskHooks {
   private static final Pattern ADAPTERS =
       Pattern.compile("java\\.util\\.(concurrent\\.Executors\\$|function\\.).*");
 
+  /** Spring Security's adapters, which pass its context on to the task inside. */
+  private static final String SECURED = "org.springframework.security.concurrent.";
+
   private static final ClassValue<List<Field>> INNER_TASKS =
       new ClassValue<>() {
         @Override
         protected List<Field> computeValue(Class<?> type) {
-          boolean wraps = isAgents(type) || ADAPTERS.matcher(type.getName()).matches();
+          boolean wraps =
+              isAgents(type)
+                  || ADAPTERS.matcher(type.getName()).matches()
+                  || type.getName().startsWith(SECURED)
+                  || (isWrapper(type) && !Callers.isJdk(type));
           return Stream.of(wraps ? type.getDeclaredFields() : new Field[0])
               .filter(field -> isTask(field.getType()))
               .map(field -> Interception.field(type, field.getName()))
@@ -179,18 +186,26 @@ final class TaskHooks {
     Class<?> type = classOf(task);
     boolean isAnsweredFor =
         isWrapper(type) && unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask();
-    return (isAnsweredFor || ApplicationCode.mayContain(type))
+    Class<?> code = classOf(task, true);
+    return (isAnsweredFor || ApplicationCode.mayContain(code))
         && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())))
-        && (isAnsweredFor || ApplicationCode.ownsTask(type));
+        && (isAnsweredFor || ApplicationCode.ownsTask(code));
   }
 
   /** One of the JDK's adapters, or another Java agent such as a tracer, may have wrapped it. */
   private static Class<?> classOf(Object task) {
+    return classOf(task, false);
+  }
+
+  private static Class<?> classOf(Object task, boolean pastWrappers) {
     Class<?> type = task.getClass();
+    if (!pastWrappers && isWrapper(type)) {
+      return type;
+    }
     for (Field field : INNER_TASKS.get(type)) {
       Object inner = Interception.read(field, task);
       if (inner != null) {
-        return classOf(inner);
+        return classOf(inner, pastWrappers);
       }
     }
     return type;

@@ -33,6 +33,8 @@ class WardIT {
           "/hand-off?way=async",
           "/hand-off?way=scheduler",
           "/hand-off?way=executor",
+          "/hand-off?way=secured",
+          "/hand-off?way=own-scheduler",
           UNFOLLOWED,
           "/parts?way=found",
           "/parts?way=listed",
@@ -222,6 +224,51 @@ class WardIT {
     site.hold(ann);
     assertThat(app.get("/names?ids=" + bob.id(), viewer).body()).contains(nameOf(bob));
     assertThat(app.get("/names?ids=" + ann.id(), viewer).statusCode()).isEqualTo(503);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEarlyResultNeedsAReaderAndStopsWithItsTickets(Boot boot) throws Exception {
+    App app = site.app(boot);
+    var each = new SoftAssertions();
+    for (String way : List.of("deferred", "future", "stage", "events")) {
+      Patient ann = person();
+      Ticket viewer = site.reader(ann, "viewer");
+      String path = "/early/" + way + "?id=" + ann.id() + "&gate=" + ann.id();
+      site.open(ann.id());
+      each.assertThat(app.get(path, viewer).body()).as(way).contains(nameOf(ann));
+      each.assertThat(bodyOf(app.send("GET", path)))
+          .as("with no reader: " + way)
+          .doesNotContain(nameOf(ann));
+      var late = app.send("GET", path + "late", viewer);
+      app.awaitSaid("at " + ann.id() + "late");
+      site.revoke(ann);
+      site.open(ann.id() + "late");
+      each.assertThat(bodyOf(late)).as("after the revoke: " + way).doesNotContain(nameOf(ann));
+    }
+    each.assertAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aProxyGetsAtMostAMebibyteOfGuardedData(Boot boot) throws Exception {
+    App app = site.app(boot);
+    Patient ann = person();
+    String path = "/long?id=" + ann.id() + "&writes=";
+    for (String header : List.of("Via", "X-Forwarded-For")) {
+      assertThat(app.getWith(path + 1, ann.ticket(), header, "192.0.2.1").join().statusCode())
+          .as(header)
+          .isEqualTo(421);
+    }
+    assertThat(bodyOf(app.getWith(path + 100, ann.ticket(), "Via", "proxy"))).isEqualTo("reset");
+    var bounded =
+        app.getWith(path + 100, ann.ticket(), "Via", "proxy", "Fenceline-Proxy", "bounded");
+    assertThat(bodyOf(bounded).length()).isEqualTo(2_000_000);
+    assertThat(app.get(path + 100, ann.ticket()).body().length()).isEqualTo(2_000_000);
+  }
+
+  private static String bodyOf(CompletableFuture<HttpResponse<String>> response) {
+    return response.thenApply(HttpResponse::body).exceptionally(reset -> "reset").join();
   }
 
   private static List<Cell> begin(App app, Patient source) throws Exception {

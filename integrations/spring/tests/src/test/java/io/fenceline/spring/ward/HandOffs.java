@@ -6,11 +6,15 @@ import jakarta.persistence.EntityManager;
 import java.time.Instant;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.scheduling.TaskScheduler;
 import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.concurrent.ConcurrentTaskScheduler;
+import org.springframework.security.concurrent.DelegatingSecurityContextExecutor;
 import org.springframework.stereotype.Component;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -34,6 +38,8 @@ class HandOffs {
   @Autowired
   @Qualifier("applicationTaskExecutor")
   private Executor executor;
+
+  private final ScheduledExecutorService plain = Executors.newScheduledThreadPool(2);
 
   /** Nothing can follow a task through it. */
   private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
@@ -68,6 +74,8 @@ class HandOffs {
       case "async" -> methods.run(task);
       case "scheduler" -> scheduler.schedule(task, Instant.now().plusMillis(20));
       case "executor" -> executor.execute(task);
+      case "secured" -> new DelegatingSecurityContextExecutor(plain).execute(task);
+      case "own-scheduler" -> new ConcurrentTaskScheduler(plain).schedule(task, Instant.now());
       case "queue" -> queue.add(task);
       default -> throw new IllegalArgumentException(way);
     }

@@ -33,6 +33,11 @@ class Results {
     return result;
   }
 
+  @GetMapping("/early/stage")
+  CompletableFuture<String> stage(String id, String gate) throws InterruptedException {
+    return future(id, gate).thenApply(String::strip);
+  }
+
   @GetMapping("/early/events")
   SseEmitter events(String id, String gate) throws InterruptedException {
     var events = new SseEmitter();

@@ -58,9 +58,14 @@ public final class KeyRingCommands {
     boolean isPermanent;
 
     KeyRingFile.Grants grants() {
-      return isPermanent
-          ? KeyRingFile.Grants.NONE
-          : id -> Ticket.parse(FencelineClient.await(client().grant(new Grant(grantOf(id), 0))));
+      return isPermanent ? KeyRingFile.Grants.NONE : this::grant;
+    }
+
+    /** After a restore, even a grant that was never made is past epoch 0. */
+    private Ticket grant(String keyId) throws IOException {
+      Target target = grantOf(keyId);
+      int epoch = FencelineClient.await(client().lookUp(target)).epoch();
+      return Ticket.parse(FencelineClient.await(client().grant(new Grant(target, epoch))));
     }
   }
 

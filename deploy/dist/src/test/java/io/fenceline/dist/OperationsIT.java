@@ -108,6 +108,8 @@ class OperationsIT {
     shell.run(List.of("rm", "-r", "" + shell.file(".fenceline/run/local").toRealPath())).expect(0);
     shell.ok("up");
 
+    shell.ok("keyring create ring");
+    shell.ok("keyring add ring");
     shell.fenceline("grant --epoch 1 " + GRANT).expect(1);
     assertThat(shell.ok("checkpoint kept.json").out()).contains("none was rewritten");
     shell.ok("receipt export 1 --out new.json");

@@ -143,6 +143,16 @@ public final class EncryptedValues {
     return Optional.of(new Encrypted(value.tickets(), fresh, key.grant()));
   }
 
+  /** Whether a key of the ring encrypted the value with this context. It needs no lease. */
+  public boolean isAuthentic(byte[] stored, byte[] context) {
+    try {
+      var unused = Envelope.decrypt(ring, stored, context);
+      return true;
+    } catch (Unopened unproved) {
+      return false;
+    }
+  }
+
   /** Whether the value is authentic and revoked, and so may be deleted. It needs no lease. */
   public boolean isRevoked(byte[] stored, byte[] context) {
     try {

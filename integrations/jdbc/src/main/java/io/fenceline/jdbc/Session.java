@@ -279,7 +279,7 @@ final class Session implements AutoCloseable {
     await(
         "the commit",
         () -> {
-          try {
+          try (Permit.Scope needs = transaction.needingPrerequisites()) {
             commitChecked(window);
           } finally {
             committing = false;

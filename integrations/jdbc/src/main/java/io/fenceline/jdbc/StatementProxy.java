@@ -5,6 +5,7 @@ import io.fenceline.guard.Gate;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.spi.Prerequisite;
 import io.fenceline.jdbc.DriverStatement.Entry;
 import io.fenceline.jdbc.Request.Work;
 import java.lang.reflect.Array;
@@ -42,6 +43,7 @@ final class StatementProxy extends Forwarder {
   /** Of the effects that added to the batch, which may be over by the time that it is sent. */
   private final Set<Ticket> batchEffects = new LinkedHashSet<>();
 
+  private final Set<Prerequisite> batchNeeds = new LinkedHashSet<>();
   private final List<String> batchSql = new ArrayList<>();
 
   /** How many entries the batch has. */
@@ -137,6 +139,7 @@ final class StatementProxy extends Forwarder {
           batchSql.add((String) arguments[0]);
         }
         batchTickets.addAll(bound);
+        batchNeeds.addAll(Prerequisite.here());
         Permit effect = Permit.current();
         if (effect != null && !(effect instanceof UnitOfWork)) {
           batchEffects.addAll(effect.tickets());
@@ -207,10 +210,11 @@ final class StatementProxy extends Forwarder {
             : new Work(known, !session.source.scope.knowsReaders());
     if (batch) {
       session.transaction().join(List.copyOf(batchEffects));
+      session.transaction().need(batchNeeds);
     }
     lineage = Lineage.NONE;
     failed = true;
-    try {
+    try (Permit.Scope needs = Prerequisite.requireAllHere(batchNeeds)) {
       session.await(
           writes ? "a write" : "a statement",
           () -> {
@@ -329,5 +333,6 @@ final class StatementProxy extends Forwarder {
     batchSql.clear();
     batchTickets.clear();
     batchEffects.clear();
+    batchNeeds.clear();
   }
 }

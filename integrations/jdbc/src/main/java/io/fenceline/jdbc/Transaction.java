@@ -5,6 +5,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Notifications;
+import io.fenceline.guard.spi.Prerequisite;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -59,6 +60,7 @@ final class Transaction {
   private boolean forbidsCommit;
 
   private final Set<Ticket> tickets = new LinkedHashSet<>();
+  private final Set<Prerequisite> prerequisites = new LinkedHashSet<>();
   private final Deque<Permit> effects = new ArrayDeque<>();
   private @Nullable Refused aborted;
   private @Nullable Refused rollbackOnly;
@@ -72,8 +74,10 @@ final class Transaction {
     }
   }
 
+  /** Call it on the effect's thread. */
   synchronized void join(Permit effect) {
     join(effect.tickets());
+    need(Prerequisite.here());
     // A unit of work remembers aborts from before this transaction.
     if (!(effect instanceof UnitOfWork) && !effect.equals(effects.peekLast())) {
       effects.addLast(effect);
@@ -81,6 +85,10 @@ final class Transaction {
         noteAbort(effects.removeFirst());
       }
     }
+  }
+
+  synchronized void need(Collection<Prerequisite> more) {
+    prerequisites.addAll(more);
   }
 
   synchronized void setRollbackOnly(Refused why) {
@@ -107,6 +115,11 @@ final class Transaction {
 
   synchronized List<Ticket> tickets() {
     return List.copyOf(tickets);
+  }
+
+  /** Has this thread's effects need what those that joined did, such as the grant of a key. */
+  synchronized Permit.Scope needingPrerequisites() {
+    return Prerequisite.requireAllHere(prerequisites);
   }
 
   synchronized boolean hasTickets() {

@@ -9,16 +9,17 @@ import static org.apache.kafka.clients.consumer.ConsumerConfig.INTERCEPTOR_CLASS
 import io.fenceline.encryption.KeyCensus;
 import io.fenceline.guard.Guard;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
@@ -37,6 +38,7 @@ public final class TopicCensus {
    *
    * @param config a consumer's settings
    * @throws IllegalArgumentException if there is no such topic
+   * @throws KafkaException if it could not look everywhere, as without the right to read copies
    */
   public static KeyCensus of(Guard guard, Map<String, ?> config, String topic) {
     try {
@@ -62,26 +64,51 @@ public final class TopicCensus {
       var partitions =
           reader.partitionsFor(topic).stream()
               .map(each -> new TopicPartition(topic, each.partition()))
-              .collect(Collectors.toCollection(ArrayList::new));
+              .toList();
       if (partitions.isEmpty()) {
         throw new IllegalArgumentException("there is no topic " + topic);
       }
-      reader.listTopics().keySet().stream()
-          .filter(name -> name.startsWith(SpareCopies.prefixFor(topic)))
-          .forEach(name -> partitions.add(new TopicPartition(name, 0)));
-      reader.assign(partitions);
-      Map<TopicPartition, Long> ends = LogEnds.of(settings, partitions);
-      while (ends.entrySet().stream()
-          .anyMatch(end -> reader.position(end.getKey()) < end.getValue())) {
-        var records = reader.poll(STEP);
-        records.forEach(record -> count(census, record));
-        if (records.isEmpty()) {
-          // Unlike a poll, this fails if the brokers have gone.
-          var unused = reader.endOffsets(partitions);
-        }
-      }
+      count(census, reader, settings, partitions);
+      // These come last, since a job may be copied and then removed while its topic is being read.
+      count(census, reader, settings, copiesOf(reader, topic));
     }
     return census;
+  }
+
+  /** A list of topics leaves out those that the user may not see, but a question by name fails. */
+  private static List<TopicPartition> copiesOf(Consumer<?, ?> reader, String topic) {
+    String prefix = SpareCopies.prefixFor(topic);
+    try {
+      var unused = reader.partitionsFor(prefix + UUID.randomUUID());
+    } catch (AuthorizationException hidden) {
+      throw new KafkaException(
+          "a census of %s needs the right Read on all topics whose names start with %s"
+              .formatted(topic, prefix),
+          hidden);
+    }
+    return reader.listTopics().keySet().stream()
+        .filter(name -> name.startsWith(prefix))
+        .map(name -> new TopicPartition(name, 0))
+        .toList();
+  }
+
+  private static void count(
+      KeyCensus census,
+      Consumer<byte[], byte[]> reader,
+      Map<String, Object> settings,
+      List<TopicPartition> partitions)
+      throws InterruptedException, ExecutionException {
+    reader.assign(partitions);
+    Map<TopicPartition, Long> ends = LogEnds.of(settings, partitions);
+    while (ends.entrySet().stream()
+        .anyMatch(end -> reader.position(end.getKey()) < end.getValue())) {
+      var records = reader.poll(STEP);
+      records.forEach(record -> count(census, record));
+      if (records.isEmpty()) {
+        // Unlike a poll, this fails if the brokers have gone.
+        var unused = reader.endOffsets(partitions);
+      }
+    }
   }
 
   private static void count(KeyCensus census, ConsumerRecord<byte[], byte[]> record) {

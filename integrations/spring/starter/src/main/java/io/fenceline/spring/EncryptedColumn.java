@@ -3,11 +3,11 @@ package io.fenceline.spring;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.fenceline.data.Ticketed;
-import io.fenceline.encryption.EncryptedValues;
 import io.fenceline.encryption.Unopened;
 import io.fenceline.guard.Refused;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,20 +24,22 @@ import org.springframework.util.ReflectionUtils;
  * A field of the type {@link EncryptedText}, in a mapping that has been checked.
  *
  * @param name its {@link EncryptedAs}
+ * @param entity the name of the root of its entity's hierarchy
  * @param position its index in the entity's state
  * @param table as SQL, like the two columns
  */
-record EncryptedColumn(String name, int position, String table, String idColumn, String column) {
+record EncryptedColumn(
+    String name, String entity, int position, String table, String idColumn, String column) {
   /** Java and JDBC give each of them the same text. */
   private static final Set<Class<?>> IDS =
       Set.of(String.class, UUID.class, Long.class, Integer.class);
 
   /** One row's value of a column. */
-  record Cell(EncryptedValues values, Reads reads, EncryptedColumn column, Object id) {
+  record Cell(Reads reads, StoredColumn column, Object id) {
     /** Null if the value is revoked. */
     @Nullable Ticketed<byte[]> open(byte[] stored) {
       try {
-        return values.open(stored, column.contextOf(id));
+        return column.open(id, stored);
       } catch (Unopened why) {
         if (why.reason() == Unopened.Reason.REVOKED) {
           return null;
@@ -51,8 +53,11 @@ record EncryptedColumn(String name, int position, String table, String idColumn,
     }
   }
 
+  /** A column of the type numeric gives an entity's 17 back as 17.00. */
   byte[] contextOf(Object id) {
-    return ("jpa/" + name + "/" + id).getBytes(UTF_8);
+    Object asInEntity =
+        id instanceof BigDecimal number ? number.stripTrailingZeros().toPlainString() : id;
+    return ("jpa/" + name + "/" + asInEntity).getBytes(UTF_8);
   }
 
   /** Refuses an entity that has such a field, and any other that may hold a patient's data. */
@@ -134,6 +139,7 @@ record EncryptedColumn(String name, int position, String table, String idColumn,
     }
     return new EncryptedColumn(
         named.value(),
+        entity.getRootEntityName(),
         attribute.getStateArrayPosition(),
         value.getContainingTableExpression(),
         id.getSelectionExpression(),

@@ -9,17 +9,13 @@ import io.fenceline.encryption.Unopened;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.spring.StoredColumn.Found;
 import jakarta.persistence.EntityManagerFactory;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CancellationException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.hibernate.engine.spi.SessionFactoryImplementor;
-import org.hibernate.jdbc.ReturningWork;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -29,24 +25,15 @@ import org.springframework.beans.factory.SmartInitializingSingleton;
  * to null by itself, and changes only the version of a value that it has read.
  */
 public final class EncryptedColumns implements SmartInitializingSingleton, AutoCloseable {
-  private static final int PAGE = 500;
-
   private final Guard guard;
   private final Reads reads;
   private final EncryptedValues values;
   private final ListableBeanFactory beans;
-  private final Map<SessionFactoryImplementor, List<EncryptedColumn>> columns =
-      new ConcurrentHashMap<>();
-  private @Nullable Purger purger;
 
-  /** One value as it was read. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Found(
-      SessionFactoryImplementor factory, EncryptedColumn column, Object id, byte[] stored) {
-    byte[] context() {
-      return column.contextOf(id);
-    }
-  }
+  /** Null until the mappings have been read. */
+  private volatile @Nullable List<StoredColumn> columns;
+
+  private @Nullable Purger purger;
 
   private interface Step<X extends Exception> {
     long take(List<Found> page) throws X;
@@ -62,21 +49,26 @@ public final class EncryptedColumns implements SmartInitializingSingleton, AutoC
   /** Checks the mappings, and starts the purger. */
   @Override
   public void afterSingletonsInstantiated() {
+    List<StoredColumn> all = new ArrayList<>();
     for (EntityManagerFactory each : beans.getBeansOfType(EntityManagerFactory.class).values()) {
-      var factory = each.unwrap(SessionFactoryImplementor.class);
-      columns.put(factory, EntityEncryption.install(values, reads, factory));
+      all.addAll(EntityEncryption.install(values, reads, each));
     }
-    if (columns.values().stream().anyMatch(some -> !some.isEmpty())) {
+    columns = all;
+    if (!all.isEmpty()) {
       purger = Purger.start(guard, this::purge);
     }
   }
 
   /** Sets the revoked values to null, and returns how many. */
   public long purge() {
-    return sweep(page ->
-        replace(
-            page.stream().filter(old -> values.isRevoked(old.stored(), old.context())).toList(),
-            null));
+    // One at a time, so that it cannot deadlock with the application's transactions.
+    return sweep(
+        columns(),
+        page -> page.stream().filter(this::isRevoked).mapToLong(old -> old.replace(null)).sum());
+  }
+
+  private boolean isRevoked(Found value) {
+    return values.isRevoked(value.stored(), value.context());
   }
 
   /**
@@ -86,14 +78,16 @@ public final class EncryptedColumns implements SmartInitializingSingleton, AutoC
    * @throws Refused if the lease expired, or a hold came during the call. It can be repeated.
    */
   public long rewrite() throws Refused {
-    return sweep(page -> {
-      guard.requireLease();
-      long count = 0;
-      for (Found old : page) {
-        count += rewrite(old);
-      }
-      return count;
-    });
+    return sweep(
+        columns(),
+        page -> {
+          guard.requireLease();
+          long count = 0;
+          for (Found old : page) {
+            count += rewrite(old);
+          }
+          return count;
+        });
   }
 
   private long rewrite(Found old) throws Refused {
@@ -101,12 +95,12 @@ public final class EncryptedColumns implements SmartInitializingSingleton, AutoC
     try (Permit.Scope part = Work.begin(guard)) {
       Encrypted fresh = values.rewrite(old.stored(), old.context()).orElse(null);
       if (fresh != null) {
-        fresh.use(guard, stored -> count.set(replace(List.of(old), stored)));
+        fresh.use(guard, stored -> count.set(old.replace(stored)));
       }
     } catch (Unopened stays) {
       return 0;
     } catch (Refused | RuntimeException failure) {
-      if (!values.isRevoked(old.stored(), old.context())) {
+      if (!isRevoked(old)) {
         throw failure;
       }
     }
@@ -115,15 +109,27 @@ public final class EncryptedColumns implements SmartInitializingSingleton, AutoC
 
   /**
    * Counts the values that need each of the ring's keys. It may first wait, as {@link
-   * EncryptedValues#census} does.
+   * EncryptedValues#census} does. It reads every target of a routing data source.
+   *
+   * @throws IllegalStateException before the application's beans have all been made, or if
+   *     Hibernate chooses connections by tenant
    */
   public KeyCensus census() throws InterruptedException {
+    return census(List.of());
+  }
+
+  /** As {@link #census()}, where Hibernate chooses connections by tenant. Name every tenant. */
+  public KeyCensus census(Collection<?> tenants) throws InterruptedException {
+    List<StoredColumn> everywhere =
+        columns().stream().flatMap(column -> column.everywhere(tenants).stream()).toList();
     KeyCensus census = values.census();
     var unused =
-        sweep(page -> {
-          page.forEach(found -> census.count(found.stored()));
-          return page.size();
-        });
+        sweep(
+            everywhere,
+            page -> {
+              page.forEach(found -> census.count(found.stored()));
+              return page.size();
+            });
     return census;
   }
 
@@ -134,81 +140,30 @@ public final class EncryptedColumns implements SmartInitializingSingleton, AutoC
     }
   }
 
+  private List<StoredColumn> columns() {
+    List<StoredColumn> known = columns;
+    if (known == null) {
+      throw new IllegalStateException(
+          "EncryptedColumns knows its columns only once all beans have been made:"
+              + " call it from an ApplicationRunner, or later");
+    }
+    return known;
+  }
+
   /** Shows the step each value that is there throughout, and adds up its answers. */
-  private <X extends Exception> long sweep(Step<X> step) throws X {
+  private static <X extends Exception> long sweep(List<StoredColumn> columns, Step<X> step)
+      throws X {
     long sum = 0;
-    for (var each : columns.entrySet()) {
-      for (EncryptedColumn column : each.getValue()) {
-        List<Found> page = read(each.getKey(), column, null);
-        while (!page.isEmpty() && !Thread.currentThread().isInterrupted()) {
-          sum += step.take(page);
-          page = read(each.getKey(), column, page.get(page.size() - 1).id());
-        }
-        if (!page.isEmpty()) {
-          throw new CancellationException("the sweep of " + column.name() + " was interrupted");
-        }
+    for (StoredColumn column : columns) {
+      List<Found> page = column.read(null);
+      while (!page.isEmpty() && !Thread.currentThread().isInterrupted()) {
+        sum += step.take(page);
+        page = column.read(page.get(page.size() - 1).id());
+      }
+      if (!page.isEmpty()) {
+        throw new CancellationException("the sweep of " + column.name() + " was interrupted");
       }
     }
     return sum;
-  }
-
-  /** In SQL, since a mapping's filters may hide rows. A policy that would is an error. */
-  private static List<Found> read(
-      SessionFactoryImplementor factory, EncryptedColumn column, @Nullable Object after) {
-    String query =
-        "SELECT %2$s, %3$s FROM %1$s WHERE %3$s IS NOT NULL %4$s ORDER BY 1 LIMIT %5$s"
-            .formatted(
-                column.table(),
-                column.idColumn(),
-                column.column(),
-                after == null ? "" : "AND " + column.idColumn() + " > ?",
-                PAGE);
-    return inTransaction(
-        factory,
-        connection -> {
-          try (PreparedStatement all = connection.prepareStatement("SET LOCAL row_security = off");
-              PreparedStatement select = connection.prepareStatement(query)) {
-            all.execute();
-            if (after != null) {
-              select.setObject(1, after);
-            }
-            List<Found> page = new ArrayList<>();
-            for (ResultSet rows = select.executeQuery(); rows.next(); ) {
-              page.add(new Found(factory, column, rows.getObject(1), rows.getBytes(2)));
-            }
-            return page;
-          }
-        });
-  }
-
-  /** Stores the bytes in place of those of one column's values that are unchanged. */
-  private static long replace(List<Found> olds, byte @Nullable [] stored) {
-    if (olds.isEmpty()) {
-      return 0;
-    }
-    EncryptedColumn column = olds.get(0).column();
-    String sql =
-        "UPDATE %1$s SET %3$s = ? WHERE %2$s = ? AND %3$s = ?"
-            .formatted(column.table(), column.idColumn(), column.column());
-    long count = 0;
-    // One at a time, so that it cannot deadlock with the application's transactions.
-    for (Found old : olds) {
-      count +=
-          inTransaction(
-              old.factory(),
-              connection -> {
-                try (PreparedStatement update = connection.prepareStatement(sql)) {
-                  update.setBytes(1, stored);
-                  update.setObject(2, old.id());
-                  update.setBytes(3, old.stored());
-                  return update.executeUpdate();
-                }
-              });
-    }
-    return count;
-  }
-
-  private static <T> T inTransaction(SessionFactoryImplementor factory, ReturningWork<T> step) {
-    return factory.fromStatelessTransaction(session -> session.doReturningWork(step));
   }
 }

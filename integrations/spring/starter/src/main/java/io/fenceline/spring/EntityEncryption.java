@@ -4,10 +4,12 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.encryption.EncryptedValues;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import jakarta.persistence.EntityManagerFactory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
@@ -23,10 +25,14 @@ import org.jspecify.annotations.Nullable;
  * Ties each {@link EncryptedText} to its row as Hibernate loads it, and encrypts it as it is saved.
  */
 record EntityEncryption(
-    EncryptedValues values, Reads reads, Map<EntityPersister, List<EncryptedColumn>> columns) {
+    EncryptedValues values,
+    Reads reads,
+    Map<EntityPersister, List<EncryptedColumn>> columns,
+    Map<String, StoredColumn> byName) {
   /** Returns the factory's columns. */
-  static List<EncryptedColumn> install(
-      EncryptedValues values, Reads reads, SessionFactoryImplementor factory) {
+  static List<StoredColumn> install(
+      EncryptedValues values, Reads reads, EntityManagerFactory entities) {
+    var factory = entities.unwrap(SessionFactoryImplementor.class);
     Map<EntityPersister, List<EncryptedColumn>> columns = new HashMap<>();
     factory
         .getMappingMetamodel()
@@ -44,11 +50,15 @@ record EntityEncryption(
             "Give each column one name of its own.");
       }
     }
-    if (!byPlace.isEmpty()) {
-      new EntityEncryption(values, reads, columns)
+    Map<String, StoredColumn> byName = new TreeMap<>();
+    byPlace
+        .values()
+        .forEach(each -> byName.put(each.name(), new StoredColumn(values, entities, each)));
+    if (!byName.isEmpty()) {
+      new EntityEncryption(values, reads, columns, byName)
           .listenTo(factory.getServiceRegistry().requireService(EventListenerRegistry.class));
     }
-    return List.copyOf(byPlace.values());
+    return List.copyOf(byName.values());
   }
 
   private void listenTo(EventListenerRegistry registry) {
@@ -68,11 +78,15 @@ record EntityEncryption(
     registry.getEventListenerGroup(EventType.POST_LOAD).prependListener(this::place);
   }
 
+  private EncryptedColumn.Cell cellOf(EncryptedColumn column, Object id) {
+    return new EncryptedColumn.Cell(reads, Objects.requireNonNull(byName.get(column.name())), id);
+  }
+
   private void place(PostLoadEvent event) {
     for (EncryptedColumn column : columns.getOrDefault(event.getPersister(), List.of())) {
       if (event.getPersister().getValue(event.getEntity(), column.position())
           instanceof EncryptedText value) {
-        value.isIn(new EncryptedColumn.Cell(values, reads, column, event.getId()));
+        value.isIn(cellOf(column, event.getId()));
       }
     }
   }
@@ -87,10 +101,7 @@ record EntityEncryption(
     for (EncryptedColumn column : columns.getOrDefault(mapping, List.of())) {
       if (state[column.position()] instanceof EncryptedText value) {
         Ticketed<byte[]> plain = value.toStore();
-        EncryptedText stored =
-            plain == null
-                ? null
-                : encrypt(plain, new EncryptedColumn.Cell(values, reads, column, id));
+        EncryptedText stored = plain == null ? null : encrypt(plain, cellOf(column, id));
         state[column.position()] = stored == null ? null : stored.forStatement();
         // An insert has the state from its persist(), and the entity may have been changed since.
         if (mapping.getValue(entity, column.position()) == value) {

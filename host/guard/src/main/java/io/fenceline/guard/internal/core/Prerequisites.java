@@ -16,10 +16,13 @@ public record Prerequisites(List<Prerequisite> all) {
   /** Most processes never have one, and their effects need not look. */
   private static volatile boolean isUsed;
 
-  public static Permit.Scope addToThread(Prerequisite added) {
+  public static Permit.Scope addToThread(List<Prerequisite> added) {
+    if (added.isEmpty()) {
+      return NestedPermit.NOTHING_TO_UNDO;
+    }
     markUsed();
     List<Prerequisite> before = OF_THREAD.get();
-    OF_THREAD.set(NestedPermit.union(before, List.of(added)));
+    OF_THREAD.set(NestedPermit.union(before, added));
     return () -> OF_THREAD.set(before);
   }
 
@@ -37,7 +40,7 @@ public record Prerequisites(List<Prerequisite> all) {
   }
 
   /** Those of an effect that this thread begins now. */
-  static Prerequisites here() {
+  public static Prerequisites here() {
     if (!isUsed) {
       return NONE;
     }

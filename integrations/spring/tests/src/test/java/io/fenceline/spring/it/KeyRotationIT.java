@@ -1,0 +1,119 @@
+package io.fenceline.spring.it;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.KeyRingFile;
+import io.fenceline.base.KeyStores;
+import io.fenceline.base.Ticket;
+import io.fenceline.spring.archive.Archive;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A key is destroyed by the manual's steps, under open transactions and cached entities. */
+class KeyRotationIT {
+  private static final Map<Boot, String> COUNTS_WITH_ANNEX = new EnumMap<>(Boot.class);
+
+  private static Site site;
+  private static Ticket ticket;
+  private static String oldKey;
+
+  @BeforeAll
+  static void rotate(@TempDir Path directory) throws Exception {
+    site = new Site(directory);
+    site.postgres.execute(
+        """
+        CREATE TABLE memo (id char(10) PRIMARY KEY, views int, body bytea);
+        CREATE TABLE scan (id numeric(19, 2) PRIMARY KEY, body bytea);
+        CREATE SCHEMA annex; GRANT USAGE ON SCHEMA annex TO notes;
+        CREATE TABLE annex.memo (LIKE memo); CREATE TABLE annex.scan (LIKE scan);
+        GRANT ALL ON memo, scan, annex.memo, annex.scan TO notes
+        """);
+    site.postgres.declareNoPatientData("memo");
+    site.postgres.declareNoPatientData("scan");
+    ticket = site.patient().ticket();
+    Path ring = directory.resolve("archive");
+    KeyRingFile.create(ring, site.cluster::grantKey);
+    site.startApps(
+        Archive.class, boot -> List.of("--fenceline.keyring=" + ring, "--imports=" + ticket));
+    for (Boot boot : Boot.values()) {
+      App app = site.app(boot);
+      app.awaitSaid("saved");
+      for (int id : List.of(read(boot), changed(boot))) {
+        assertThat(app.post("/add?id=" + id, ticket).statusCode()).isEqualTo(200);
+        assertThat(app.get("/query?id=" + id, ticket).body())
+            .as("by a padded id")
+            .isEqualTo("text");
+        assertThat(app.get("/find?id=" + id, ticket).body()).isEqualTo("text");
+      }
+    }
+    site.postgres.execute("INSERT INTO annex.memo SELECT * FROM memo LIMIT 1");
+
+    KeyRingFile.addKey(ring, site.cluster::grantKey);
+    oldKey = site.cluster.retireOldestKey(ring);
+    awaitRing();
+    for (Boot boot : Boot.values()) {
+      COUNTS_WITH_ANNEX.put(boot, site.app(boot).post("/rewrite").body());
+    }
+    site.postgres.execute("DELETE FROM annex.memo");
+    Files.writeString(KeyStores.add(ring, "all"), site.app(Boot.BOOT4).post("/rewrite").body());
+    KeyRingFile.destroyKey(ring, oldKey);
+    awaitRing();
+    site.open("import");
+  }
+
+  /** Components notice a changed file within a second. */
+  private static void awaitRing() throws InterruptedException {
+    Thread.sleep(1_500);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    site.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aTransactionThatSavedUnderTheOldKeyDoesNotCommit(Boot boot) throws Exception {
+    site.app(boot).awaitSaid("ended");
+    assertThat(site.rows("memo", "i")).isZero();
+    assertThat(site.app(boot).child.output()).contains(oldKey + " is retired");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCensusFailsUntilItKnowsTheColumns(Boot boot) throws Exception {
+    assertThat(site.app(boot).said("no early census")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCensusCountsEveryTargetOfARouter(Boot boot) {
+    assertThat(COUNTS_WITH_ANNEX.get(boot)).contains("\n" + oldKey + " 1\n");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEntityThatWasCachedWithTheOldKeyIsReadAndChanged(Boot boot) {
+    App app = site.app(boot);
+    assertThat(app.get("/find?id=" + read(boot), ticket).body()).isEqualTo("text");
+    assertThat(app.post("/view?id=" + changed(boot), ticket).statusCode()).isEqualTo(200);
+    assertThat(app.get("/query?id=" + changed(boot), ticket).body()).isEqualTo("text");
+  }
+
+  private static int read(Boot boot) {
+    return boot == Boot.BOOT3 ? 30 : 40;
+  }
+
+  private static int changed(Boot boot) {
+    return 100 + read(boot);
+  }
+}

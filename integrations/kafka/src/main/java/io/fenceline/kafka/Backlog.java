@@ -32,6 +32,9 @@ final class Backlog {
   /** A position that the owner has asked for, and that only the broker can tell. */
   static final long UNKNOWN = -2;
 
+  /** The same, if the owner has asked for the first record. */
+  static final long BEGINNING = -3;
+
   private static final long NONE = -1;
   private static final long FIRST_RETRY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long LONGEST_RETRY_NANOS = Duration.ofMinutes(1).toNanos();
@@ -190,7 +193,7 @@ final class Backlog {
 
   /** Whether the consumer's position may have moved with no record to show it. */
   boolean needsPosition() {
-    return !hasPosition() || sought == UNKNOWN || (sought == NONE && cursor < seen);
+    return !hasPosition() || sought < NONE || (sought == NONE && cursor < seen);
   }
 
   /** It takes effect at the next poll, since a pause steps back and forward again before then. */
@@ -198,20 +201,45 @@ final class Backlog {
     sought = offset;
   }
 
+  /** Whether the owner has been given any job. */
+  boolean hasGiven() {
+    return !given.isEmpty();
+  }
+
+  /** Whether a seek of the owner's has yet to take effect. */
+  boolean isSought() {
+    return sought != NONE;
+  }
+
+  /** Takes over from an owner that committed this offset, and no summary. */
+  void startAt(long offset) {
+    cursor = offset;
+    seen = offset;
+    done = offset;
+  }
+
   /** Takes the consumer's position, or the offset of the first record that a poll has fetched. */
   void foundAt(long position) {
-    if (!hasPosition()) {
-      cursor = position;
-      seen = position;
-      done = position;
-      sought = NONE;
-    }
-    sought = sought == UNKNOWN ? position : sought;
-    followOwner();
-    if (position < cursor) {
+    if (position < expectedFor(position)) {
       moveTo(position);
     }
     advanceTo(position);
+  }
+
+  /**
+   * Takes in the owner's seek, and returns where a consumer that is at this position ought to be.
+   * It has jumped over anything in between.
+   */
+  long expectedFor(long position) {
+    if (!hasPosition()) {
+      startAt(position);
+      sought = NONE;
+    }
+    if (sought < NONE) {
+      // A beginning that retention has moved on does not finish the jobs before it.
+      sought = sought == BEGINNING ? Math.min(position, cursor) : position;
+    }
+    return followOwner();
   }
 
   /**
@@ -254,11 +282,12 @@ final class Backlog {
     advanceTo(offset + 1);
     if (lane == null && !isInherited && !isNew) {
       return false;
+    } else if (lane != null && lane.state != State.OPEN) {
+      // A lane waits only for what stops its first job.
+      park(job);
+      return false;
     } else if (job.closedBy() != null) {
       park(job).waitFor(job.closedBy());
-      return false;
-    } else if (lane != null && lane.state != State.OPEN) {
-      park(job);
       return false;
     }
     if (lane != null) {
@@ -390,7 +419,8 @@ final class Backlog {
 
   /** Takes in a seek of the owner's to a known offset, and returns the consumer's position. */
   long followOwner() {
-    if (sought >= 0 && sought != cursor) {
+    // Before its first job, an owner that seeks wants all from there on, whoever has finished it.
+    if (sought >= 0 && (sought != cursor || !hasGiven())) {
       moveTo(sought);
     }
     sought = NONE;

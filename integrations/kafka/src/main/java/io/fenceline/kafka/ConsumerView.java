@@ -32,9 +32,13 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
       try {
-        kept.takeOver(partitions, Duration.ofMinutes(1));
+        kept.takeovers.attempt(partitions, Duration.ofMinutes(1));
       } finally {
-        owner.onPartitionsAssigned(partitions);
+        try {
+          owner.onPartitionsAssigned(partitions);
+        } finally {
+          kept.takeovers.pauseOnlyWaiting();
+        }
       }
     }
 
@@ -93,8 +97,13 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
       }
       case "seekToBeginning", "seekToEnd" -> {
         var named = (Collection<TopicPartition>) arguments[0];
+        long where = method.getName().equals("seekToEnd") ? Backlog.UNKNOWN : Backlog.BEGINNING;
         (named.isEmpty() ? consumer.assignment() : named)
-            .forEach(partition -> kept.ownerSeeks(partition, Backlog.UNKNOWN));
+            .forEach(partition -> kept.ownerSeeks(partition, where));
+      }
+      case "pause" -> kept.takeovers.leavePaused((Collection<TopicPartition>) arguments[0]);
+      case "paused" -> {
+        return kept.takeovers.pausedByOwner();
       }
       case "assign", "unsubscribe" -> {
         Set<TopicPartition> before = Set.copyOf(consumer.assignment());
@@ -102,7 +111,7 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
         Set<TopicPartition> after = consumer.assignment();
         kept.giveUp(before.stream().filter(each -> !after.contains(each)).toList());
         // A service's start may be waiting for this call.
-        kept.takeOver(
+        kept.takeovers.attempt(
             after.stream().filter(each -> !before.contains(each)).toList(), KeptJobs.PATIENCE);
         return null;
       }

@@ -7,8 +7,7 @@ import io.fenceline.guard.spi.Daemons;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -16,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -44,33 +44,17 @@ final class Copier implements AutoCloseable {
   private final Guard guard;
   private final Map<String, Object> settings;
 
-  /** The partitions whose group may have yet to pass a copy, even if they have moved. */
-  private final Map<SpareCopies, Wanted> wanted = new ConcurrentHashMap<>();
+  /**
+   * The offsets that have yet to be copied, in each partition whose group may have yet to pass a
+   * copy, even if it has moved. A set is touched only inside the map's methods, or once it has
+   * left.
+   */
+  private final Map<TopicPartition, OffsetSet> wanted = new ConcurrentHashMap<>();
+
+  private final Map<TopicPartition, String> troubles = new HashMap<>();
 
   private final CountDownLatch closed = new CountDownLatch(1);
   private @Nullable Thread thread;
-
-  /** The offsets of one partition that have yet to be copied. */
-  private static final class Wanted {
-    /** A bit for each, in words by their number. */
-    private final TreeMap<Long, Long> words = new TreeMap<>();
-
-    /** Earlier owners have copied up to here. It is null until the topic is known to exist. */
-    @Nullable Long copiedBefore;
-
-    synchronized void add(long offset) {
-      words.merge(offset / Long.SIZE, 1L << offset, (some, more) -> some | more);
-    }
-
-    synchronized NavigableMap<Long, Long> now() {
-      return new TreeMap<>(words);
-    }
-
-    synchronized void remove(Map<Long, Long> done) {
-      done.forEach((number, bits) ->
-          words.computeIfPresent(number, (same, all) -> (all & ~bits) == 0 ? null : all & ~bits));
-    }
-  }
 
   Copier(Guard guard, Map<String, Object> consumerSettings) {
     this.guard = guard;
@@ -78,11 +62,11 @@ final class Copier implements AutoCloseable {
   }
 
   /** Has the job copied soon. With a negative offset, earlier copies are only deleted in time. */
-  void add(SpareCopies copies, long offset) {
+  void add(TopicPartition partition, long offset) {
     wanted.compute(
-        copies,
+        partition,
         (same, earlier) -> {
-          Wanted offsets = earlier == null ? new Wanted() : earlier;
+          OffsetSet offsets = earlier == null ? new OffsetSet() : earlier;
           if (offset >= 0) {
             offsets.add(offset);
           }
@@ -111,36 +95,27 @@ final class Copier implements AutoCloseable {
   }
 
   private void run() {
-    String lastTrouble = "";
     for (boolean isLast = false; !isLast; ) {
       try {
         isLast = awaitClose();
         if (!wanted.isEmpty()) {
           isLast = serve(isLast);
         }
-      } catch (ExecutionException | RuntimeException failure) {
-        String trouble =
-            String.valueOf(failure instanceof ExecutionException ? failure.getCause() : failure);
-        if (!trouble.equals(lastTrouble)) {
-          LOG.log(
-              System.Logger.Level.WARNING,
-              "kept jobs have no spare copy yet, so retention can remove them: " + trouble);
-        }
-        lastTrouble = trouble;
-        if (failure.getCause() instanceof AuthorizationException) {
-          awaitRights();
-        }
+      } catch (RuntimeException failure) {
+        wanted.keySet().forEach(partition -> warn(partition, failure));
       } catch (InterruptedException stopped) {
         return;
       }
     }
   }
 
-  private void awaitRights() {
-    try {
-      var unused = closed.await(WITHOUT_RIGHTS.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (InterruptedException stopped) {
-      Thread.currentThread().interrupt();
+  private void warn(TopicPartition partition, @Nullable Throwable why) {
+    String trouble = String.valueOf(why);
+    if (!trouble.equals(troubles.put(partition, trouble))) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "kept jobs have no spare copy yet, so retention can remove them from %s: %s"
+              .formatted(partition, trouble));
     }
   }
 
@@ -149,13 +124,12 @@ final class Copier implements AutoCloseable {
   }
 
   /** Goes on until no partition has a kept job, and returns whether the consumer has closed. */
-  private boolean serve(boolean isClosed) throws ExecutionException, InterruptedException {
+  private boolean serve(boolean isClosed) throws InterruptedException {
     try (Clients clients = new Clients()) {
       boolean isLast = isClosed;
       for (int round = 0; ; round++) {
-        for (var each : wanted.entrySet()) {
-          clients.update(
-              each.getKey(), each.getValue(), isLast || round % ROUNDS_PER_DELETION == 0);
+        for (TopicPartition partition : wanted.keySet()) {
+          clients.serve(partition, isLast || round % ROUNDS_PER_DELETION == 0);
         }
         if (isLast || wanted.isEmpty()) {
           return isLast;
@@ -171,18 +145,59 @@ final class Copier implements AutoCloseable {
     private @Nullable Consumer<byte[], byte[]> reader;
     private @Nullable Producer<byte[], byte[]> writer;
 
-    void update(SpareCopies copies, Wanted offsets, boolean deletes)
-        throws ExecutionException, InterruptedException {
-      NavigableMap<Long, Long> words = offsets.now();
-      if (words.isEmpty() && !deletes) {
+    private final Map<TopicPartition, CopyIndex> indexes = new HashMap<>();
+    private final Map<TopicPartition, Long> forbiddenAtNanos = new HashMap<>();
+
+    /** One partition's failure does not keep another from its copies. */
+    void serve(TopicPartition partition, boolean deletes) throws InterruptedException {
+      Long sinceNanos = forbiddenAtNanos.get(partition);
+      if (sinceNanos != null && System.nanoTime() - sinceNanos < WITHOUT_RIGHTS.toNanos()) {
         return;
       }
-      long finishedBefore = finishedBefore(copies.source());
-      if (!words.isEmpty() && copy(copies, offsets, words, finishedBefore)) {
-        offsets.remove(words);
+      OffsetSet offsets = Objects.requireNonNull(wanted.put(partition, new OffsetSet()));
+      try {
+        if (deletes || !offsets.isEmpty()) {
+          update(partition, offsets, deletes);
+        }
+      } catch (ExecutionException | RuntimeException failure) {
+        Throwable why = failure instanceof ExecutionException ? failure.getCause() : failure;
+        warn(partition, why);
+        if (why instanceof AuthorizationException) {
+          forbiddenAtNanos.put(partition, System.nanoTime());
+        }
+        putBack(partition, offsets);
+      }
+    }
+
+    private void putBack(TopicPartition partition, OffsetSet offsets) {
+      wanted.merge(
+          partition,
+          offsets,
+          (newer, older) -> {
+            older.addAll(newer);
+            return older;
+          });
+    }
+
+    private void update(TopicPartition partition, OffsetSet offsets, boolean deletes)
+        throws ExecutionException, InterruptedException {
+      TopicDescription source = Admins.describe(admin, partition.topic());
+      var copies = SpareCopies.of(partition, Places.nameOf(source.topicId(), partition, settings));
+      CopyIndex index =
+          indexes.compute(
+              partition,
+              (same, old) ->
+                  old != null && old.copies.equals(copies) ? old : new CopyIndex(copies));
+      long finishedBefore = finishedBefore(partition);
+      if (offsets.end() > finishedBefore) {
+        copies.open(admin, source.partitions().get(partition.partition()).replicas().size());
+        if (!copy(index, offsets, finishedBefore)) {
+          putBack(partition, offsets);
+        }
       }
       if (deletes && (!copies.exists(admin) || copies.deleteBefore(admin, finishedBefore))) {
-        wanted.computeIfPresent(copies, (same, left) -> left.now().isEmpty() ? null : left);
+        wanted.computeIfPresent(partition, (same, left) -> left.isEmpty() ? null : left);
+        indexes.remove(partition);
       }
     }
 
@@ -200,40 +215,36 @@ final class Copier implements AutoCloseable {
     }
 
     /** False if it must be done again, since the guard had no lease. */
-    private boolean copy(
-        SpareCopies copies, Wanted offsets, NavigableMap<Long, Long> words, long finishedBefore)
-        throws ExecutionException, InterruptedException {
-      long end =
-          (words.lastKey() + 1) * Long.SIZE
-              - Long.numberOfLeadingZeros(words.lastEntry().getValue());
-      if (end <= finishedBefore || !guard.hasLease()) {
-        return end <= finishedBefore;
+    private boolean copy(CopyIndex index, OffsetSet offsets, long finishedBefore)
+        throws ExecutionException {
+      if (!guard.hasLease()) {
+        return false;
       }
-      if (offsets.copiedBefore == null) {
-        offsets.copiedBefore = copies.open(admin) + 1;
+      reader = reader == null ? SpareCopies.reader(settings) : reader;
+      var unused = index.catchUp(reader, SpareCopies.NO_LIMIT);
+      long from = offsets.next(finishedBefore);
+      while (index.surelyHas(from)) {
+        from = offsets.next(from + 1);
       }
-      long from =
-          Math.max(words.firstKey() * Long.SIZE, Math.max(finishedBefore, offsets.copiedBefore));
       var failure = new AtomicReference<@Nullable Exception>();
       var lackedLease = new AtomicBoolean();
-      reader = reader == null ? SpareCopies.reader(settings) : reader;
       SpareCopies.scan(
           reader,
-          copies.source(),
+          index.copies.source(),
           from,
-          end,
+          offsets.end(),
           job -> {
-            // The next owner goes on from the last copy, so none may follow one that is missing.
             lackedLease.compareAndSet(false, !guard.hasLease());
-            boolean isWanted =
-                (words.getOrDefault(job.offset() / Long.SIZE, 0L) & (1L << job.offset())) != 0;
-            if (isWanted
+            if (offsets.contains(job.offset())
+                && !index.surelyHas(job.offset())
                 && !lackedLease.get()
                 && failure.get() == null
                 && encryption.mayBeCopied(job)) {
-              var unused =
+              var unusedAnswer =
                   writer()
-                      .send(copies.copyOf(job), (stored, why) -> failure.compareAndSet(null, why));
+                      .send(
+                          index.copies.copyOf(job),
+                          (stored, why) -> failure.compareAndSet(null, why));
             }
           });
       writer().flush();
@@ -248,6 +259,7 @@ final class Copier implements AutoCloseable {
         Map<String, Object> own = new HashMap<>(settings);
         own.remove(ProducerConfig.CLIENT_ID_CONFIG);
         own.remove(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG);
+        own.put(ProducerConfig.ACKS_CONFIG, "all");
         own.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, SpareCopies.MAX_RECORD_BYTES);
         writer = new KafkaProducer<>(own, new ByteArraySerializer(), new ByteArraySerializer());
       }

@@ -146,12 +146,17 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
     return "Fenceline's decryption before " + inner;
   }
 
+  /** Whether it opens that topic's records. */
+  boolean opensTopic(String topic) {
+    return !exceptTopics.contains(topic);
+  }
+
   private Deserializer<T> inner() {
     return Objects.requireNonNull(inner, "the deserializer was never configured");
   }
 
   private @Nullable Header markOf(String topic, Headers headers) {
-    return exceptTopics.contains(topic) ? null : headers.lastHeader(EncryptedRecords.HEADER);
+    return opensTopic(topic) ? headers.lastHeader(EncryptedRecords.HEADER) : null;
   }
 
   private byte @Nullable [] open(byte @Nullable [] key, byte[] stored, Headers headers) {

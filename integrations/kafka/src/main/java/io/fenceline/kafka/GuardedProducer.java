@@ -122,7 +122,10 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
    * @return null if the job is not queued
    */
   public @Nullable QueuedSend sendSoon(
-      ProducerRecord<K, V> record, Callback ifSent, Supplier<QueuedSend.Watcher> ifQueued) {
+      ProducerRecord<K, V> record,
+      QueuedSend.Turn turn,
+      Callback ifSent,
+      Supplier<QueuedSend.Watcher> ifQueued) {
     try {
       var job = Objects.requireNonNull(asJob(record), "a deletion marker cannot be queued");
       List<Ticket> tickets = Tickets.withCurrent(job.tickets());
@@ -132,9 +135,15 @@ public final class GuardedProducer<K, V> implements AutoCloseable {
               encoded.topic(), first -> new SendQueue(guard, delivery, encoder, linger));
       if (queue.takes(encoded)) {
         var send = new QueuedSend(queue, encoded.detached(), tickets, ifQueued.get());
-        queue.add(send);
+        try {
+          queue.add(send, turn);
+        } catch (Refused outOfTurn) {
+          send.fail(outOfTurn);
+        }
         return send;
       }
+      queue.flush();
+      turn.require();
       RecordMetadata stored = deliver(List.of(encoded), tickets).get(0);
       queue.noteStored(encoded);
       ifSent.onCompletion(stored, null);

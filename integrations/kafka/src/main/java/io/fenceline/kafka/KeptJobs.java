@@ -6,8 +6,10 @@ import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,13 +18,15 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +44,15 @@ import org.jspecify.annotations.Nullable;
 public final class KeptJobs<K, V> {
   private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
 
+  /** The {@linkplain #laneOf lane} of jobs that may have any key. */
+  public static final long ANY_LANE = QueuedJob.ANY_LANE;
+
   /** The longest poll while a job is kept. */
   private static final Duration STEP = Duration.ofMillis(100);
 
   static final Duration PATIENCE = Duration.ofSeconds(5);
+
+  private static final long LOOK_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Looking over the lanes takes at most a twentieth of the time. */
   private static final int PAUSE_PER_WORK = 19;
@@ -65,20 +74,26 @@ public final class KeptJobs<K, V> {
   private final Consumer<K, V> consumer;
   private final Places places;
   private final Copier copier;
-  private final @Nullable RemovedJobs<K, V> removed;
+  private final CopyFinder finder;
+  private final RemovedJobs<K, V> removed;
+  final Takeovers takeovers;
 
-  /** Only partitions in which an encrypted job has been kept have any. */
-  private final Map<TopicPartition, SpareCopies> spares = new HashMap<>();
+  /** The partitions in which an encrypted job has been kept. No other has copies. */
+  private final Set<TopicPartition> copied = new HashSet<>();
 
   private final Predicate<ConsumerRecord<?, ?>> needsNoTicket;
   private final Map<TopicPartition, SetAside> asides = new HashMap<>();
   private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
-  private final Map<TopicPartition, UUID> knownPlaces = new HashMap<>();
+  private final boolean startsAtEarliest;
+
+  /** Whether the owner needs each partition's {@linkplain #placesOf name} for its jobs. */
+  private boolean needsPlaces;
 
   /** The broker takes a member's late commit even for a partition that it has lost. */
   private final Set<TopicPartition> leftUnfinished = new HashSet<>();
 
   private long nextPlanNanos = System.nanoTime();
+  private long nextLookNanos = System.nanoTime();
 
   /** This consumer's share of {@link #LANES}. */
   private long lanes;
@@ -102,11 +117,18 @@ public final class KeptJobs<K, V> {
       @Nullable Deserializers<K, V> deserializers,
       Predicate<ConsumerRecord<?, ?>> needsNoTicket) {
     this.guard = guard;
-    removed = deserializers == null ? null : new RemovedJobs<>(consumer, settings, deserializers);
-    this.consumer = removed == null ? consumer : ConsumerView.of(removed);
-    copier = new Copier(guard, settings);
     this.needsNoTicket = needsNoTicket;
+    startsAtEarliest = "earliest".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
+    copier = new Copier(guard, settings);
     places = new Places(settings);
+    Predicate<String> opensTopic =
+        topic ->
+            deserializers != null
+                && !(deserializers.values() instanceof Decrypting<?> own && !own.opensTopic(topic));
+    finder = new CopyFinder(settings, places, copier, opensTopic);
+    removed = new RemovedJobs<>(consumer, settings, deserializers, finder);
+    this.consumer = ConsumerView.of(removed);
+    takeovers = new Takeovers(this.consumer, this::takeOver);
   }
 
   /** How many keys have a kept job, in all consumers of this process. */
@@ -167,11 +189,19 @@ public final class KeptJobs<K, V> {
     return isFirst;
   }
 
-  /** Names these partitions of the consumer's, as each member of its group does and no other. */
+  /**
+   * Names these new partitions of the consumer's, as each member of its group does and no other.
+   * One that the brokers do not name now is left out, and gives no job until they have.
+   */
   public Map<TopicPartition, UUID> placesOf(Collection<TopicPartition> partitions) {
+    needsPlaces = true;
+    Map<TopicPartition, UUID> named = new HashMap<>();
     try (places) {
-      return partitions.stream().collect(Collectors.toMap(each -> each, this::placeOf));
+      partitions.forEach(each -> named.put(each, places.of(each)));
+    } catch (ApiException unanswered) {
+      takeovers.postpone(partitions.stream().filter(each -> !named.containsKey(each)).toList());
     }
+    return named;
   }
 
   /** For an owner that wants its jobs from this offset on again, wherever the consumer is now. */
@@ -215,19 +245,86 @@ public final class KeptJobs<K, V> {
   }
 
   ConsumerRecords<K, V> poll(Duration timeout) {
+    takeovers.beforePoll();
+    finder.fetches();
+    if (System.nanoTime() - nextLookNanos >= 0) {
+      lookForResets();
+    }
     boolean isInUse = backlogs.values().stream().anyMatch(Backlog::isInUse);
     if (isInUse && System.nanoTime() - nextPlanNanos >= 0) {
       plan();
     }
+    finder.fetches();
     try {
       return new Screening(this::admit)
           .poll(consumer, isInUse && timeout.compareTo(STEP) > 0 ? STEP : timeout);
+    } catch (RecordDeserializationException garbled) {
+      if (!goesBackFrom(garbled.topicPartition(), garbled.offset())) {
+        throw garbled;
+      }
+      return ConsumerRecords.empty();
+    } catch (OffsetOutOfRangeException notReset) {
+      for (var at : notReset.offsetOutOfRangePartitions().entrySet()) {
+        if (!backlogOf(at.getKey()).isInUse()
+            || !removed.goesBackInto(at.getKey(), at.getValue(), at.getValue() + 1)) {
+          throw notReset;
+        }
+      }
+      return ConsumerRecords.empty();
     } finally {
       count();
     }
   }
 
+  /** Kafka resets a position that retention has passed, and no record need follow to show it. */
+  private void lookForResets() {
+    List<TopicPartition> partitions = new ArrayList<>(running());
+    // One that has no leader ends the round, and must not always come first.
+    Collections.shuffle(partitions);
+    try {
+      for (TopicPartition partition : partitions) {
+        if (backlogOf(partition).hasPosition()) {
+          locate(partition, STEP);
+        }
+      }
+    } catch (ApiException unanswered) {
+      LOG.log(Level.DEBUG, "a later poll asks for the positions again", unanswered);
+    }
+    nextLookNanos = System.nanoTime() + LOOK_NANOS;
+  }
+
+  private void locate(TopicPartition partition, Duration patience) {
+    long position = consumer.position(partition, patience);
+    backlogOf(partition)
+        .foundAt(goesBackFrom(partition, position) ? consumer.position(partition) : position);
+  }
+
+  /**
+   * Every move forwards is shown here before a backlog hears of it. If it may have jumped over kept
+   * jobs that the broker has removed, the consumer goes back for their copies.
+   */
+  private boolean goesBackFrom(TopicPartition partition, long position) {
+    return removed.goesBackInto(partition, backlogOf(partition).expectedFor(position), position);
+  }
+
+  /** Leaves the records behind a hole that may hide jobs for a later poll. */
   private BitSet admit(
+      TopicPartition partition,
+      List<? extends ConsumerRecord<?, ?>> records,
+      List<QueuedJob> jobs) {
+    if (goesBackFrom(partition, jobs.get(0).offset())) {
+      return new BitSet();
+    }
+    int count = 1;
+    while (count < jobs.size()
+        && !removed.goesBackInto(
+            partition, jobs.get(count - 1).offset() + 1, jobs.get(count).offset())) {
+      count++;
+    }
+    return judge(partition, records.subList(0, count), jobs.subList(0, count));
+  }
+
+  private BitSet judge(
       TopicPartition partition,
       List<? extends ConsumerRecord<?, ?>> records,
       List<QueuedJob> jobs) {
@@ -244,7 +341,11 @@ public final class KeptJobs<K, V> {
       jobs.set(i, jobs.get(i).judged(aside.judge(guard, record, needsNoTicket.test(record))));
     }
     backlogOf(partition).setBlind(aside != null && !hasLease);
-    return backlogOf(partition).admit(jobs, isFull);
+    BitSet admitted = backlogOf(partition).admit(jobs, isFull);
+    if (backlogOf(partition).isInUse()) {
+      admitted.stream().forEach(index -> finder.gaveOut(partition, jobs.get(index).offset()));
+    }
+    return admitted;
   }
 
   /** Null once the consumer has read all that an earlier owner may have set aside. */
@@ -254,22 +355,27 @@ public final class KeptJobs<K, V> {
 
   /** Call it after the fetch, since the topic may be made again with no new assignment. */
   private void confirmPlace(TopicPartition partition, long fetchedFrom) {
-    if (inheritedAside(partition) != null) {
-      UUID now = places.of(partition);
-      if (!now.equals(knownPlaces.put(partition, now))) {
-        backlogOf(partition).disinheritFrom(fetchedFrom);
-      }
+    if (inheritedAside(partition) != null && !places.isUnchanged(partition)) {
+      backlogOf(partition).disinheritFrom(fetchedFrom);
     }
   }
 
   void ownerSeeks(TopicPartition partition, long offset) {
-    backlogOf(partition).ownerSeeks(offset);
+    Backlog backlog = backlogOf(partition);
+    backlog.ownerSeeks(offset);
+    finder.seeks(partition);
+    if (offset == Backlog.BEGINNING || !backlog.hasGiven()) {
+      finder.rewound(partition);
+    }
   }
 
   /** What to commit in place of the owner's offsets. */
   Map<TopicPartition, OffsetAndMetadata> limit(Map<TopicPartition, OffsetAndMetadata> asked) {
     Map<TopicPartition, OffsetAndMetadata> allowed = new HashMap<>();
     asked.forEach((partition, offset) -> {
+      if (takeovers.isWaiting(partition)) {
+        return;
+      }
       Backlog backlog = backlogOf(partition);
       backlog.finish(offset.offset());
       if (!backlog.isInUse()) {
@@ -282,56 +388,63 @@ public final class KeptJobs<K, V> {
   }
 
   private OffsetAndMetadata commitOf(TopicPartition partition, Backlog backlog) {
-    return beforeSetAside(partition, backlog.commit(() -> placeOf(partition)));
+    return beforeSetAside(partition, backlog.commit(() -> places.orAny(partition)));
   }
 
   private OffsetAndMetadata beforeSetAside(TopicPartition partition, OffsetAndMetadata offset) {
     SetAside aside = asides.get(partition);
-    return aside == null ? offset : aside.before(offset, cluster, () -> placeOf(partition));
-  }
-
-  /** If the brokers do not answer, every job behind the group's offset runs. */
-  void takeOver(Collection<TopicPartition> partitions, Duration timeout) {
-    try {
-      if (!partitions.isEmpty()) {
-        consumer.committed(Set.copyOf(partitions), timeout).forEach(this::takeOver);
-      }
-    } catch (ApiException unknown) {
-      LOG.log(Level.DEBUG, "nothing is known of the kept jobs of " + partitions, unknown);
-    }
+    return aside == null ? offset : aside.before(offset, cluster, () -> places.orAny(partition));
   }
 
   private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
+    if (needsPlaces) {
+      var unused = places.of(partition);
+    }
     if (committed == null) {
-      return;
-    } else if (!KeptSummary.isIn(committed) && !SetAside.isNotedIn(committed)) {
-      backlogOf(partition).foundAt(committed.offset());
-      return;
+      finder.hasNoOffset(partition);
+      if (startsAtEarliest) {
+        // An owner that has kept every job has committed nothing.
+        backlogOf(partition).startAt(0);
+      }
+    } else if (KeptSummary.isIn(committed) || SetAside.isNotedIn(committed)) {
+      inherit(partition, committed);
+    } else {
+      backlogOf(partition).startAt(committed.offset());
     }
-    long start = retainedFrom(partition, committed.offset());
-    consumer.seek(partition, start);
-    long end = consumer.endOffsets(Set.of(partition)).getOrDefault(partition, 0L);
-    KeptSummary summary = KeptSummary.parse(committed, placeOf(partition), end);
+  }
+
+  private void inherit(TopicPartition partition, OffsetAndMetadata committed) {
+    UUID place = places.of(partition);
+    long end = SpareCopies.endOf(consumer, partition);
+    KeptSummary summary = KeptSummary.parse(committed, place, end);
     if (SetAside.isNotedIn(committed)) {
-      SetAside aside = SetAside.of(committed, placeOf(partition), end);
+      SetAside aside = SetAside.of(committed, place, end);
       asides.put(partition, aside);
-      summary = KeptSummary.behind(aside, committed.offset(), placeOf(partition), end);
+      summary = KeptSummary.behind(aside, committed.offset(), place, end);
     }
+    Backlog backlog = backlogOf(partition);
+    if (!backlog.isSought()) {
+      consumer.seek(partition, committed.offset());
+    }
+    backlog.startAt(committed.offset());
     if (summary != null) {
-      backlogOf(partition).inherit(summary);
-      backlogOf(partition).foundAt(start);
-      copier.add(copiesOf(partition), -1);
+      backlog.inherit(summary);
+      copier.add(partition, -1);
     }
   }
 
   void giveUp(Collection<TopicPartition> partitions) {
+    forget(partitions);
+    partitions.forEach(removed::forget);
+    takeovers.giveUp(partitions);
+  }
+
+  private void forget(Collection<TopicPartition> partitions) {
     for (TopicPartition partition : partitions) {
       Backlog backlog = backlogs.remove(partition);
-      knownPlaces.remove(partition);
-      spares.remove(partition);
-      if (removed != null) {
-        removed.forget(partition);
-      }
+      places.forget(partition);
+      finder.forget(partition);
+      copied.remove(partition);
       if (asides.remove(partition) != null || (backlog != null && backlog.isInUse())) {
         leftUnfinished.add(partition);
       }
@@ -340,18 +453,24 @@ public final class KeptJobs<K, V> {
   }
 
   void close() {
-    giveUp(List.copyOf(backlogs.keySet()));
-    places.close();
-    copier.close();
+    try (finder;
+        copier;
+        places) {
+      forget(List.copyOf(backlogs.keySet()));
+    }
   }
 
   /** A paused partition is left alone, since its owner may still hold records of it. */
-  private void plan() {
+  private Set<TopicPartition> running() {
     Set<TopicPartition> running = new HashSet<>(consumer.assignment());
     running.removeAll(consumer.paused());
+    return running;
+  }
+
+  private void plan() {
     Map<TopicPartition, OffsetAndMetadata> news = new HashMap<>();
     nextPlanNanos = System.nanoTime();
-    for (TopicPartition partition : running) {
+    for (TopicPartition partition : running()) {
       Backlog backlog = backlogOf(partition);
       try {
         if (backlog.isInUse()) {
@@ -372,7 +491,7 @@ public final class KeptJobs<K, V> {
 
   private void steer(TopicPartition partition, Backlog backlog) {
     if (backlog.needsPosition()) {
-      backlog.foundAt(consumer.position(partition, PATIENCE));
+      locate(partition, PATIENCE);
     }
     long position = backlog.followOwner();
     // A guard with no table knows of no hold.
@@ -387,9 +506,9 @@ public final class KeptJobs<K, V> {
     boolean isThere = target == position;
     try {
       if (!isThere) {
-        long start = target < position ? retainedFrom(partition, target) : target;
-        consumer.seek(partition, start);
-        backlog.foundAt(start);
+        finder.seeks(partition);
+        consumer.seek(partition, target);
+        backlog.foundAt(target);
         isThere = true;
       }
     } finally {
@@ -397,25 +516,6 @@ public final class KeptJobs<K, V> {
         backlog.stayAt(position);
       }
     }
-  }
-
-  /** At an offset that is gone, Kafka would reset the position, perhaps to the partition's end. */
-  private long retainedFrom(TopicPartition partition, long offset) {
-    long earliest =
-        consumer.beginningOffsets(Set.of(partition), PATIENCE).getOrDefault(partition, 0L);
-    if (earliest <= offset) {
-      return offset;
-    }
-    boolean hasCopies = removed != null && removed.fill(copiesOf(partition), offset, earliest);
-    LOG.log(
-        Level.ERROR,
-        "retention has removed offsets %d to %d of %s, and any kept jobs among them are lost%s"
-            .formatted(
-                offset,
-                earliest - 1,
-                partition,
-                hasCopies ? " unless they have spare copies" : ""));
-    return hasCopies ? offset : earliest;
   }
 
   private void count() {
@@ -447,20 +547,12 @@ public final class KeptJobs<K, V> {
   }
 
   private void copy(TopicPartition partition, QueuedJob job) {
-    SpareCopies copies =
-        EncryptedRecords.isAuthentic(job.tickets())
-            ? spares.computeIfAbsent(partition, this::copiesOf)
-            : spares.get(partition);
-    if (copies != null) {
-      copier.add(copies, job.offset());
+    finder.kept(partition, job.offset());
+    if (EncryptedRecords.isAuthentic(job.tickets())) {
+      copied.add(partition);
     }
-  }
-
-  private SpareCopies copiesOf(TopicPartition partition) {
-    return SpareCopies.of(partition, placeOf(partition));
-  }
-
-  private UUID placeOf(TopicPartition partition) {
-    return knownPlaces.computeIfAbsent(partition, places::of);
+    if (copied.contains(partition)) {
+      copier.add(partition, job.offset());
+    }
   }
 }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.clients.consumer.ConsumerConfig.GROUP_ID_CONFIG;
 
 import java.time.Duration;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -12,6 +12,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ final class Places implements AutoCloseable {
   private static final int ATTEMPTS = 3;
 
   private final Map<String, Object> settings;
+  private final Map<TopicPartition, UUID> known = new HashMap<>();
+  private long nextTryNanos = System.nanoTime();
 
   /** It is seldom needed, and is made again after {@link #close}. */
   private @Nullable Admin admin;
@@ -31,34 +34,71 @@ final class Places implements AutoCloseable {
     this.settings = settings;
   }
 
-  /** Asks the brokers. If they give no id, the name matches no other, so jobs are repeated. */
-  UUID of(TopicPartition partition) {
-    Uuid topic = Uuid.ZERO_UUID;
-    for (int i = 0; i < ATTEMPTS && topic.equals(Uuid.ZERO_UUID); i++) {
-      topic = idOf(partition.topic());
-    }
+  /** The name of the partition, in the topic with that id. */
+  static UUID nameOf(Uuid topic, TopicPartition partition, Map<String, Object> settings) {
     String name = topic + " " + partition.partition() + " " + settings.get(GROUP_ID_CONFIG);
-    return topic.equals(Uuid.ZERO_UUID)
-        ? UUID.randomUUID()
-        : UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
+    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8));
   }
 
-  private Uuid idOf(String topic) {
+  /**
+   * Asks the brokers, unless they have answered since {@link #forget}.
+   *
+   * @throws TimeoutException if they do not answer
+   */
+  UUID of(TopicPartition partition) {
+    return known.computeIfAbsent(partition, this::ask);
+  }
+
+  /** For a commit. If the brokers do not answer, the name matches none, so jobs are repeated. */
+  UUID orAny(TopicPartition partition) {
+    try {
+      if (known.containsKey(partition) || System.nanoTime() - nextTryNanos >= 0) {
+        return of(partition);
+      }
+    } catch (TimeoutException unknown) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "finished jobs may run again, since " + unknown.getMessage());
+      nextTryNanos = System.nanoTime() + KeptJobs.PATIENCE.toNanos();
+    }
+    return UUID.randomUUID();
+  }
+
+  /**
+   * Whether the brokers confirm that the topic has not been made again since they last answered.
+   */
+  boolean isUnchanged(TopicPartition partition) {
+    try {
+      UUID now = ask(partition);
+      return now.equals(known.put(partition, now));
+    } catch (TimeoutException unknown) {
+      LOG.log(
+          System.Logger.Level.WARNING, "finished jobs run again, since " + unknown.getMessage());
+      return false;
+    }
+  }
+
+  void forget(TopicPartition partition) {
+    known.remove(partition);
+  }
+
+  private UUID ask(TopicPartition partition) {
     if (admin == null) {
       admin = Admins.beside(settings);
     }
-    try {
-      var found = admin.describeTopics(List.of(topic)).allTopicNames().get();
-      return found.values().iterator().next().topicId();
-    } catch (ExecutionException unknown) {
-      LOG.log(
-          System.Logger.Level.WARNING,
-          "the id of the topic {0} is unknown, so jobs behind a set-aside record may run again: {1}",
-          topic,
-          unknown.getCause());
-      return Uuid.ZERO_UUID;
-    } catch (InterruptedException interrupted) {
-      throw new InterruptException(interrupted);
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return nameOf(Admins.describe(admin, partition.topic()).topicId(), partition, settings);
+      } catch (ExecutionException unknown) {
+        if (attempt == ATTEMPTS) {
+          throw new TimeoutException(
+              "the id of the topic %s is unknown: %s"
+                  .formatted(partition.topic(), unknown.getCause()),
+              unknown);
+        }
+      } catch (InterruptedException interrupted) {
+        throw new InterruptException(interrupted);
+      }
     }
   }
 

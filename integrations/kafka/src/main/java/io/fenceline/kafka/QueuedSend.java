@@ -22,6 +22,11 @@ public final class QueuedSend {
     void answered(RecordMetadata metadata, @Nullable Exception failure);
   }
 
+  /** Refuses a send that would overtake one which has failed. It must take no lock. */
+  public interface Turn {
+    void require() throws Refused;
+  }
+
   final Encoded record;
   final List<Ticket> tickets;
   final long queuedNanos = System.nanoTime();

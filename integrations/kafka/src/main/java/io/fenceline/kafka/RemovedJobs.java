@@ -1,8 +1,6 @@
 package io.fenceline.kafka;
 
 import io.fenceline.encryption.Unopened;
-import io.fenceline.guard.Gate;
-import io.fenceline.guard.Permit;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
@@ -15,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -23,9 +22,11 @@ import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
 import org.apache.kafka.common.errors.RecordDeserializationException.DeserializationExceptionOrigin;
 import org.apache.kafka.common.header.Headers;
@@ -33,16 +34,18 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before a consumer, and lets it seek and read in a stretch that retention has removed, as
- * if that held just the jobs which have {@link SpareCopies}. While a partition's position is in
- * such a gap, the real consumer is paused at the gap's end. Only the consumer's thread uses it.
+ * Stands before a consumer, and lets it read in a stretch that the broker has removed, as if that
+ * held just the jobs which have {@link SpareCopies}. While a partition's position is in such a gap,
+ * the real consumer is paused. Only the consumer's thread uses it.
  */
 final class RemovedJobs<K, V> implements InvocationHandler {
+  private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
   private static final Duration STEP = Duration.ofMillis(100);
 
   private final Consumer<K, V> real;
   private final Map<String, Object> settings;
-  private final KeptJobs.Deserializers<K, V> deserializers;
+  private final KeptJobs.@Nullable Deserializers<K, V> deserializers;
+  private final CopyFinder finder;
   private final Map<TopicPartition, Gap> gaps = new HashMap<>();
   private @Nullable List<ConsumerInterceptor<K, V>> interceptors;
 
@@ -50,48 +53,67 @@ final class RemovedJobs<K, V> implements InvocationHandler {
   private boolean gaveCopies;
 
   private static final class Gap {
-    final SpareCopies copies;
+    final TopicPartition partition;
+    final long start;
     long end;
-    boolean hasPosition;
-
-    /** These three count only while it {@link #hasPosition}. */
     long position;
-
     final Deque<ConsumerRecord<byte[], byte[]>> ahead = new ArrayDeque<>();
     boolean isPausedByOwner;
+    long nextTryNanos = System.nanoTime();
+    String trouble = "";
 
-    Gap(SpareCopies copies) {
-      this.copies = copies;
+    Gap(TopicPartition partition, long start, long end) {
+      this.partition = partition;
+      this.start = start;
+      this.end = end;
+      position = start;
+    }
+
+    void waitsFor(Throwable why) {
+      String now =
+          "paused at %s@%d, which is gone, until its spare copies can be read: %s"
+              .formatted(partition, position, why.getMessage());
+      if (!now.equals(trouble)) {
+        LOG.log(System.Logger.Level.ERROR, now);
+      }
+      trouble = now;
     }
   }
 
+  /** With no deserializers, the finder must give no copies. */
   RemovedJobs(
       Consumer<K, V> real,
       Map<String, Object> settings,
-      KeptJobs.Deserializers<K, V> deserializers) {
+      KeptJobs.@Nullable Deserializers<K, V> deserializers,
+      CopyFinder finder) {
     this.real = real;
     this.settings = settings;
     this.deserializers = deserializers;
+    this.finder = finder;
   }
 
-  /** Returns whether any job between the offsets has a copy. A seek may then go before the end. */
-  boolean fill(SpareCopies copies, long from, long end) {
-    boolean hasAny = !read(copies, from, end).isEmpty();
-    if (hasAny) {
-      gaps.computeIfAbsent(copies.source(), first -> new Gap(copies)).end = end;
+  /**
+   * Takes a running partition back into a hole that it has jumped over, if that may hide kept jobs,
+   * and says whether it did. It does not call the consumer, so it cannot fail a poll's records.
+   */
+  boolean goesBackInto(TopicPartition partition, long from, long end) {
+    long start =
+        from >= end || gaps.containsKey(partition)
+            ? end
+            : finder.firstInDoubt(partition, from, end);
+    if (start < end) {
+      gaps.put(partition, new Gap(partition, start, end));
     }
-    return hasAny;
+    return start < end;
   }
 
   void forget(TopicPartition partition) {
-    Gap gap = gaps.remove(partition);
+    Gap gap = gaps.get(partition);
     // A partition that comes straight back stays paused.
-    if (gap != null
-        && gap.hasPosition
-        && !gap.isPausedByOwner
-        && real.assignment().contains(partition)) {
+    if (gap != null && !gap.isPausedByOwner && real.assignment().contains(partition)) {
       real.resume(List.of(partition));
     }
+    gaps.remove(partition);
   }
 
   @Override
@@ -112,18 +134,18 @@ final class RemovedJobs<K, V> implements InvocationHandler {
       }
       case "seekToBeginning", "seekToEnd" -> {
         var named = (Collection<TopicPartition>) arguments[0];
-        (named.isEmpty() ? real.assignment() : named).forEach(each -> seek(each, Long.MAX_VALUE));
+        (named.isEmpty() ? real.assignment() : named).forEach(this::forget);
       }
       case "position" -> {
         Gap gap = gaps.get((TopicPartition) arguments[0]);
-        if (gap != null && gap.hasPosition) {
+        if (gap != null) {
           return gap.position;
         }
       }
       case "pause", "resume" -> {
         List<TopicPartition> others = new ArrayList<>((Collection<TopicPartition>) arguments[0]);
         gaps.forEach((partition, gap) -> {
-          if (gap.hasPosition && others.remove(partition)) {
+          if (others.remove(partition)) {
             gap.isPausedByOwner = method.getName().equals("pause");
           }
         });
@@ -131,7 +153,7 @@ final class RemovedJobs<K, V> implements InvocationHandler {
       }
       case "paused" -> {
         Set<TopicPartition> paused = new HashSet<>(real.paused());
-        running().forEach(gap -> paused.remove(gap.copies.source()));
+        running().forEach(gap -> paused.remove(gap.partition));
         return paused;
       }
       case "close" -> {
@@ -145,29 +167,28 @@ final class RemovedJobs<K, V> implements InvocationHandler {
     return ConsumerView.forward(real, method, arguments);
   }
 
-  /** Returns whether the offset is in a gap. */
+  /** Returns whether the offset is in the partition's gap. Any other ends the gap. */
   private boolean seek(TopicPartition partition, long offset) {
     Gap gap = gaps.get(partition);
     if (gap == null) {
       return false;
-    } else if (offset < gap.end && !gap.hasPosition) {
-      gap.isPausedByOwner = real.paused().contains(partition);
-      real.pause(List.of(partition));
-      real.seek(partition, gap.end);
-    } else if (offset >= gap.end && gap.hasPosition && !gap.isPausedByOwner) {
-      real.resume(List.of(partition));
+    } else if (offset < gap.start || offset >= gap.end) {
+      real.seek(partition, offset);
+      forget(partition);
+      return false;
     }
-    gap.hasPosition = offset < gap.end;
     gap.position = offset;
     gap.ahead.clear();
-    return gap.hasPosition;
+    return true;
   }
 
   private List<Gap> running() {
-    return gaps.values().stream().filter(gap -> gap.hasPosition && !gap.isPausedByOwner).toList();
+    return gaps.values().stream().filter(gap -> !gap.isPausedByOwner).toList();
   }
 
   private ConsumerRecords<K, V> poll(Duration timeout) {
+    gaps.keySet().retainAll(real.assignment());
+    real.pause(Set.copyOf(gaps.keySet()));
     if (gaveCopies) {
       gaveCopies = false;
       return real.poll(Duration.ZERO);
@@ -184,11 +205,8 @@ final class RemovedJobs<K, V> implements InvocationHandler {
 
   /** As with Kafka, the position stays at a record that cannot be deserialized. */
   private List<ConsumerRecord<?, ?>> next(Gap gap) {
-    if (gap.ahead.isEmpty()) {
-      gap.ahead.addAll(read(gap.copies, gap.position, gap.end));
-    }
-    if (gap.ahead.isEmpty()) {
-      leave(gap);
+    if (gap.ahead.isEmpty() && System.nanoTime() - gap.nextTryNanos >= 0) {
+      readOn(gap);
     }
     List<ConsumerRecord<?, ?>> jobs = new ArrayList<>();
     Object most =
@@ -208,44 +226,47 @@ final class RemovedJobs<K, V> implements InvocationHandler {
               && why.reason() != Unopened.Reason.DAMAGED;
       if (jobs.isEmpty() && !mayPass) {
         throw failure;
+      } else if (jobs.isEmpty()) {
+        gap.waitsFor(Objects.requireNonNull(failure.getCause()));
       }
     }
     return jobs;
   }
 
-  /** Retention may have gone on meanwhile. */
-  private void leave(Gap gap) {
-    TopicPartition partition = gap.copies.source();
-    long earliest =
-        real.beginningOffsets(List.of(partition), KeptJobs.PATIENCE).getOrDefault(partition, 0L);
-    if (earliest > gap.end) {
-      gap.end = earliest;
-    } else {
-      real.seek(partition, gap.end);
-      seek(partition, gap.end);
+  private void readOn(Gap gap) {
+    CopyFinder.Found found;
+    try {
+      found = finder.read(gap.partition, gap.start, gap.position, gap.end);
+    } catch (InterruptException stopping) {
+      throw stopping;
+    } catch (KafkaException unanswered) {
+      gap.waitsFor(unanswered);
+      gap.nextTryNanos = System.nanoTime() + KeptJobs.PATIENCE.toNanos();
+      return;
     }
-  }
-
-  private List<ConsumerRecord<byte[], byte[]>> read(SpareCopies copies, long from, long end) {
-    try (Permit.Scope own = Gate.exempt();
-        var reader = SpareCopies.reader(settings)) {
-      return copies.read(reader, from, end);
+    if (found != null) {
+      gap.end = found.end();
+      gap.ahead.addAll(found.jobs());
+      if (gap.ahead.isEmpty()) {
+        seek(gap.partition, gap.end);
+      }
     }
   }
 
   private ConsumerRecord<K, V> deserialized(ConsumerRecord<byte[], byte[]> raw) {
+    var opening = Objects.requireNonNull(deserializers);
     Headers headers = new RecordHeaders(raw.headers().toArray());
     var origin = DeserializationExceptionOrigin.KEY;
     try {
       K key =
           raw.key() == null
               ? null
-              : deserializers.keys().deserialize(raw.topic(), headers, wrap(raw.key()));
+              : opening.keys().deserialize(raw.topic(), headers, wrap(raw.key()));
       origin = DeserializationExceptionOrigin.VALUE;
       V value =
           raw.value() == null
               ? null
-              : deserializers.values().deserialize(raw.topic(), headers, wrap(raw.value()));
+              : opening.values().deserialize(raw.topic(), headers, wrap(raw.value()));
       return new ConsumerRecord<>(
           raw.topic(),
           raw.partition(),
@@ -286,8 +307,10 @@ final class RemovedJobs<K, V> implements InvocationHandler {
       String name = ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG;
       var only =
           new ConfigDef().define(name, ConfigDef.Type.LIST, "", ConfigDef.Importance.LOW, "");
+      Map<String, Object> screened = new HashMap<>(settings);
+      screened.put(name, Screening.interceptorsIn(settings));
       List<?> made =
-          new AbstractConfig(only, settings, false)
+          new AbstractConfig(only, screened, false)
               .getConfiguredInstances(name, ConsumerInterceptor.class);
       interceptors = (List<ConsumerInterceptor<K, V>>) made;
     }

@@ -79,6 +79,7 @@ public final class Screening {
         ? ""
         : Stream.concat(Stream.of(First.class), own.stream())
             .map(each -> each instanceof Class<?> type ? type.getName() : each.toString())
+            .distinct()
             .collect(Collectors.joining(","));
   }
 

@@ -7,6 +7,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Daemons;
 import io.fenceline.kafka.Encoder.Encoded;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * checked again together, and share one permit and one request. See journal/deferred-sends.md.
  *
  * <p>They are stored in their order, and before any send that comes after them and is not queued.
- * One fails for its own tickets, or else together with all that is behind it.
+ * One fails for its own tickets or behind a held one of its key, or else together with all that is
+ * behind it.
  *
  * <p>A failure that would last must be its own sender's. So a record is queued only if the topic
  * has stored one as large, and none is for a while after a failure that was no refusal.
@@ -98,7 +100,9 @@ final class SendQueue {
     largestStored = Math.max(largestStored, record.size());
   }
 
-  synchronized void add(QueuedSend send) {
+  /** The turn is checked under the monitor, so an earlier send's failure cannot miss this one. */
+  synchronized void add(QueuedSend send, QueuedSend.Turn turn) throws Refused {
+    turn.require();
     if (!isSending) {
       runOutside(this::sendAll);
       isSending = true;
@@ -203,9 +207,28 @@ final class SendQueue {
         if (!tickets.contains(named)) {
           throw refused;
         }
-        batch.stream()
-            .filter(send -> send.tickets.contains(named))
-            .forEach(send -> send.fail(refused));
+        var stopped = batch.stream().filter(send -> send.tickets.contains(named)).toList();
+        stopped.forEach(send -> send.fail(refused));
+        if (refused.isHeld()) {
+          failBehind(Set.copyOf(stopped));
+        }
+      }
+    }
+  }
+
+  /** A held send is made again after the lift, so no later one of its key may be stored before. */
+  private void failBehind(Set<QueuedSend> held) {
+    List<QueuedSend> all;
+    synchronized (this) {
+      all = Stream.concat(leaving.stream(), waiting.stream()).toList();
+    }
+    Set<ByteBuffer> keys = new HashSet<>();
+    for (QueuedSend send : all) {
+      byte[] key = send.record.key;
+      if (key != null && held.contains(send)) {
+        keys.add(ByteBuffer.wrap(key));
+      } else if (key != null && keys.contains(ByteBuffer.wrap(key))) {
+        send.fail(Refused.leaseExpired("an earlier send of its key is on hold"));
       }
     }
   }

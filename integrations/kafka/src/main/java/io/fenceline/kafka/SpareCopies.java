@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -43,8 +42,8 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
   /** More than any broker that can store the job is likely to allow. */
   static final int MAX_RECORD_BYTES = 30 << 20;
 
-  private static final int MAX_READ_BYTES = 8 << 20;
-  private static final int BYTES_PER_RECORD = 300;
+  static final Duration NO_LIMIT = Duration.ofNanos(Long.MAX_VALUE);
+
   private static final Duration STEP = Duration.ofMillis(100);
 
   private static final Map<String, String> SETTINGS =
@@ -74,6 +73,8 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
     settings.remove(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG);
     settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
     settings.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+    // Each later request waits behind the fetch that follows a scan's last record.
+    settings.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
     try (Permit.Scope own = Gate.ownConnections("org.apache.kafka.")) {
       return new KafkaConsumer<>(
           settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
@@ -87,9 +88,28 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
       long from,
       long end,
       java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> step) {
+    var unused = scan(reader, partition, from, end, NO_LIMIT, step);
+  }
+
+  /** As above, but it stops after about that time. Returns the offset that it has reached. */
+  static long scan(
+      Consumer<byte[], byte[]> reader,
+      TopicPartition partition,
+      long from,
+      long end,
+      Duration time,
+      java.util.function.Consumer<ConsumerRecord<byte[], byte[]>> step) {
+    if (from >= end) {
+      return end;
+    }
     reader.assign(List.of(partition));
     reader.seek(partition, from);
+    long startNanos = System.nanoTime();
     for (long until = end; reader.position(partition, KeptJobs.PATIENCE) < until; ) {
+      if (System.nanoTime() - startNanos > time.toNanos()
+          && reader.position(partition, KeptJobs.PATIENCE) > from) {
+        return reader.position(partition, KeptJobs.PATIENCE);
+      }
       var records = reader.poll(STEP);
       for (var record : records) {
         if (record.offset() < until) {
@@ -101,13 +121,20 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
         until = Math.min(until, endOf(reader, partition));
       }
     }
+    return end;
   }
 
-  private static long endOf(Consumer<?, ?> reader, TopicPartition partition) {
+  static long startOf(Consumer<?, ?> reader, TopicPartition partition) {
+    return reader
+        .beginningOffsets(List.of(partition), KeptJobs.PATIENCE)
+        .getOrDefault(partition, 0L);
+  }
+
+  static long endOf(Consumer<?, ?> reader, TopicPartition partition) {
     return reader.endOffsets(List.of(partition), KeptJobs.PATIENCE).getOrDefault(partition, 0L);
   }
 
-  /** A consumer that may not see the topic has made no copy either. */
+  /** False also for a consumer that may not see the topic, and so has no copy to delete. */
   boolean exists(Admin admin) throws ExecutionException, InterruptedException {
     try {
       return Admins.exists(admin, partition.topic());
@@ -119,18 +146,12 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
     }
   }
 
-  /** Makes the topic if need be, and returns the highest offset that has a copy, or -1. */
-  long open(Admin admin) throws ExecutionException, InterruptedException {
-    if (exists(admin)) {
-      return admin
-          .listOffsets(Map.of(partition, OffsetSpec.maxTimestamp()))
-          .partitionResult(partition)
-          .get()
-          .timestamp();
+  /** Makes the topic if need be. It gets as many replicas as the jobs have. */
+  void open(Admin admin, int replicas) throws ExecutionException, InterruptedException {
+    if (!exists(admin)) {
+      var topic = new NewTopic(partition.topic(), 1, (short) replicas);
+      admin.createTopics(List.of(topic.configs(SETTINGS))).all().get();
     }
-    var topic = new NewTopic(partition.topic(), Optional.of(1), Optional.empty());
-    admin.createTopics(List.of(topic.configs(SETTINGS))).all().get();
-    return -1;
   }
 
   ProducerRecord<byte[], byte[]> copyOf(ConsumerRecord<byte[], byte[]> job) {
@@ -158,50 +179,16 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
     return admin.listOffsets(Map.of(partition, which)).partitionResult(partition).get().offset();
   }
 
-  /**
-   * The first few megabytes of the jobs between these offsets, in order, as their topic had them.
-   */
-  List<ConsumerRecord<byte[], byte[]>> read(Consumer<byte[], byte[]> reader, long from, long end) {
-    try {
-      if (reader.partitionsFor(partition.topic(), KeptJobs.PATIENCE).isEmpty()) {
-        return List.of();
-      }
-    } catch (AuthorizationException madeNone) {
-      return List.of();
-    }
-    var start = reader.offsetsForTimes(Map.of(partition, from), KeptJobs.PATIENCE).get(partition);
-    var first = new TreeMap<Long, ConsumerRecord<byte[], byte[]>>();
-    long[] bytes = {0};
-    long[] limit = {end};
-    if (start != null) {
-      scan(
-          reader,
-          partition,
-          start.offset(),
-          endOf(reader, partition),
-          copy -> {
-            long offset = copy.timestamp();
-            if (offset >= from && offset < limit[0] && first.put(offset, copy) == null) {
-              bytes[0] += sizeOf(copy);
-            }
-            while (bytes[0] > MAX_READ_BYTES && first.size() > 1) {
-              limit[0] = first.lastKey();
-              bytes[0] -= sizeOf(first.pollLastEntry().getValue());
-            }
-          });
-    }
-    return first.values().stream().map(this::originalOf).toList();
+  /** The offset of the job that this is a copy of. */
+  long offsetOf(ConsumerRecord<?, ?> copy) {
+    return copy.timestamp();
   }
 
-  private static long sizeOf(ConsumerRecord<?, ?> copy) {
-    return (long) BYTES_PER_RECORD + copy.serializedKeySize() + copy.serializedValueSize();
-  }
-
-  private ConsumerRecord<byte[], byte[]> originalOf(ConsumerRecord<byte[], byte[]> copy) {
+  ConsumerRecord<byte[], byte[]> originalOf(ConsumerRecord<byte[], byte[]> copy) {
     return new ConsumerRecord<>(
         source.topic(),
         source.partition(),
-        copy.timestamp(),
+        offsetOf(copy),
         ByteBuffer.wrap(copy.headers().lastHeader(TIME).value()).getLong(),
         TimestampType.CREATE_TIME,
         copy.serializedKeySize(),

@@ -24,6 +24,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a partition's owner against a made-up broker and clock. */
 class BacklogTest {
@@ -101,6 +102,30 @@ class BacklogTest {
       assertThat(KeptSummary.parse(new OffsetAndMetadata(3, text.substring(0, length)), PLACE, 10))
           .isNull();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, Backlog.BEGINNING})
+  void aNewOwnerThatSeeksToItsFirstKeptJobIsGivenAllBehindIt(long where) {
+    var owner = new Owner(1, 10, i -> Queued.of(i, i, 0));
+    owner.isHeld = ticket -> ticket.grant() == 0;
+    owner.readToEnd();
+    owner.crash();
+    owner.backlog.ownerSeeks(where);
+    owner.finish();
+    assertThat(owner.runs).containsExactly(1, 2, 2, 2, 2, 2, 2, 2, 2, 2);
+  }
+
+  @Test
+  void aLiftedJobDoesNotWaitForTheHoldOfALaterJobOfItsKey() {
+    var owner = new Owner(1, 4, i -> Queued.of(0, i < 3 ? 0 : 2, 0));
+    owner.isHeld = ticket -> true;
+    owner.readToEnd();
+    owner.isHeld = ticket -> ticket.grant() == 2;
+    for (int poll = 0; poll < 50; poll++) {
+      owner.poll();
+    }
+    assertThat(owner.runs).containsExactly(1, 1, 1, 0);
   }
 
   private static Owner storm(int seed, int faultPercent) {

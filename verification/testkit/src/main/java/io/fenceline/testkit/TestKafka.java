@@ -1,5 +1,6 @@
 package io.fenceline.testkit;
 
+import java.nio.file.StandardOpenOption;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import java.io.IOException;
@@ -49,11 +50,28 @@ public final class TestKafka implements AutoCloseable {
    */
   public TestKafka(Path directory, List<Duration> clockErrors, String... javaOptions)
       throws Exception {
+    this(directory, "", clockErrors, javaOptions);
+  }
+
+  /** One broker that follows access rules, and allows whatever has none. */
+  public static TestKafka withAccessRules(Path directory) throws Exception {
+    String settings =
+        """
+        authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
+        allow.everyone.if.no.acl.found=true
+        """;
+    return new TestKafka(directory, settings, List.of(Duration.ZERO));
+  }
+
+  private TestKafka(Path directory, String settings, List<Duration> clockErrors, String... javaOptions)
+      throws Exception {
     int controllerPort = FreePorts.one();
     for (Duration error : clockErrors) {
       int id = brokers.size() + 1;
       Path own = id == 1 ? directory : directory.resolve("broker-" + id);
-      brokers.add(new Broker(Files.createDirectories(own), id, controllerPort, error, javaOptions));
+      var broker = new Broker(Files.createDirectories(own), id, controllerPort, error, javaOptions);
+      Files.writeString(broker.config, settings, StandardOpenOption.APPEND);
+      brokers.add(broker);
     }
     startAll();
   }

@@ -281,8 +281,11 @@ final class HeldOffsets implements MethodInterceptor {
       waysBack.forEach(kept::takeBack);
     }
     // A rebalance may have taken the partition further back already.
-    waysBack.forEach((partition, offset) ->
-        consumer.seek(partition, Math.min(offset, consumer.position(partition))));
+    waysBack.forEach((partition, offset) -> {
+      if (offset < consumer.position(partition)) {
+        consumer.seek(partition, offset);
+      }
+    });
     Object[] arguments = call.getArguments();
     if (redeliveries.isWaiting()
         && arguments[0] instanceof Duration timeout

@@ -97,6 +97,10 @@ final class ListenerAdvice implements MethodInterceptor {
     ListenerCall call = new ListenerCall((ProxyMethodInvocation) invocation);
     List<ConsumerRecord<?, ?>> records = call.records();
     Redeliveries.Call pass = HeldOffsets.ofThisThread().begin(records);
+    KeptJobs<?, ?> kept = HeldOffsets.keptOfThisThread();
+    if (kept != null) {
+      pass.setLane(kept.laneOf(records));
+    }
     var acknowledgments = new Acknowledgments(call.argument(Acknowledgment.class), pass, newest);
     OwnCommits commits = HeldOffsets.commitsOfThisThread();
     commits.callBegins(records);
@@ -272,14 +276,16 @@ final class ListenerAdvice implements MethodInterceptor {
     }
   }
 
-  /** False if an earlier job's send has failed, so that the call's jobs are delivered again. */
+  /**
+   * False if an earlier job's send or task has failed, so that the call's jobs are delivered again.
+   */
   private static boolean awaitTurn(Delivery delivery) {
     ListenerSends sends = HeldOffsets.sendsOfThisThread();
     if (sends == null) {
       return true;
     }
     sends.beforeCall();
-    return !sends.cutsShort(delivery.redeliveries());
+    return !sends.cutsShort(delivery.redeliveries()) && !delivery.redeliveries().isBehindRefused();
   }
 
   private void runHalves(Delivery delivery, List<Job> jobs) {
@@ -339,6 +345,9 @@ final class ListenerAdvice implements MethodInterceptor {
     }
     ListenerSends.Call sends = sendsOf(delivery, records);
     work.tasks().setSends(sends);
+    if (sends != null) {
+      work.tasks().setCall(delivery.redeliveries());
+    }
     Outcome outcome = perform(call, work, records, acknowledgment);
     if (sends == null || outcome.thrown() == null || outcome.refused() != null) {
       return outcome;

@@ -78,7 +78,11 @@ final class ListenerSends {
     <K, V> @Nullable QueuedSend send(
         GuardedProducer<K, V> producer, ProducerRecord<K, V> record, Callback callback) {
       QueuedSend send =
-          producer.sendSoon(record, callback, () -> new Task(this, Work.current(), callback));
+          producer.sendSoon(
+              record,
+              this::requireInTurn,
+              callback,
+              () -> new Task(this, Work.current(), callback));
       if (send != null) {
         last = send;
         pending.add(new Pending(send, this));

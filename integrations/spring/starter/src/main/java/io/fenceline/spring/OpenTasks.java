@@ -29,6 +29,7 @@ final class OpenTasks {
 
   private Tenures.@Nullable Claim claim;
   private ListenerSends.@Nullable Call sends;
+  private Redeliveries.@Nullable Call call;
 
   /** Whether a rebalance has yet to say who gets the job's partition. */
   private boolean suspended;
@@ -78,6 +79,10 @@ final class OpenTasks {
 
   synchronized void commitOnlyAs(Membership ofConsumer) {
     committer = ofConsumer;
+  }
+
+  synchronized void setCall(Redeliveries.Call ofListener) {
+    call = ofListener;
   }
 
   synchronized void setSends(ListenerSends.@Nullable Call ofCall) {
@@ -141,7 +146,7 @@ final class OpenTasks {
   }
 
   private synchronized boolean areWanted() {
-    return !abandoned;
+    return !abandoned && (late || call == null || !call.isBehindRefused());
   }
 
   /** As {@link #abandon}, for a call whose offsets no longer depend on these tasks. */

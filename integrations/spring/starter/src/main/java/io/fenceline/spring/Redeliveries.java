@@ -1,5 +1,6 @@
 package io.fenceline.spring;
 
+import io.fenceline.kafka.KeptJobs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -71,6 +73,9 @@ final class Redeliveries {
     final Set<Long> endedBelow = new LinkedHashSet<>();
 
     volatile long backTo = NEVER;
+
+    /** The first job of each lane whose task was refused. */
+    final Map<Long, Long> refused = new ConcurrentHashMap<>();
 
     /** The job before this offset runs again, so what its earlier call left must not finish it. */
     void forgetEnd(long offset) {
@@ -332,12 +337,25 @@ final class Redeliveries {
   }
 
   /** Where a call is in one partition, in which those offsets are its first and last. */
-  private record Place(Progress progress, Pass pass, long first, long last) {}
+  private record Place(Progress progress, Pass pass, long first, long last) {
+    boolean isBehindRefused(long lane) {
+      return lane == KeptJobs.ANY_LANE
+          ? pass.refused.values().stream().anyMatch(offset -> offset < first)
+          : pass.refused.getOrDefault(lane, NEVER) < first
+              || pass.refused.getOrDefault(KeptJobs.ANY_LANE, NEVER) < first;
+    }
+  }
 
   /** One call of the listener. */
   final class Call {
     private final Map<TopicPartition, Place> places = new HashMap<>();
     private final Thread consumer = Thread.currentThread();
+    private volatile long lane = KeptJobs.ANY_LANE;
+
+    /** Takes the answer of {@link KeptJobs#laneOf}. */
+    void setLane(long ofJobs) {
+      lane = ofJobs;
+    }
 
     Set<TopicPartition> partitions() {
       return places.keySet();
@@ -385,6 +403,12 @@ final class Redeliveries {
       return places.values().stream().allMatch(place -> place.pass().backTo <= place.first());
     }
 
+    /** Whether they will be, behind a refused job of their key which they must not overtake. */
+    boolean isBehindRefused() {
+      return isWhollyOvertaken()
+          && places.values().stream().anyMatch(place -> place.isBehindRefused(lane));
+    }
+
     /** Keeps the offsets before these of its jobs, until their tasks have ended. */
     void holdFor(OpenTasks tasks, List<ConsumerRecord<?, ?>> jobs) {
       synchronized (Redeliveries.this) {
@@ -402,6 +426,8 @@ final class Redeliveries {
     void redeliver(List<ConsumerRecord<?, ?>> jobs, String why, Runnable first) {
       synchronized (Redeliveries.this) {
         Map<TopicPartition, Long> firsts = firstOffsets(jobs);
+        firsts.forEach((partition, offset) ->
+            placeIn(partition).pass().refused.merge(lane, offset, Math::min));
         firsts.entrySet().removeIf(job -> placeIn(job.getKey()).pass().backTo <= job.getValue());
         if (!firsts.isEmpty()) {
           first.run();

@@ -36,6 +36,9 @@ final class Tenures {
   /** Those that a rebalance has taken, and may give straight back. */
   private final Map<TopicPartition, Tenure> suspended = new HashMap<>();
 
+  /** The generations of those that have no place yet. */
+  private final Map<TopicPartition, Integer> unplaced = new HashMap<>();
+
   /** One consumer's unbroken time with a partition. Its jobs' threads share it. */
   private static final class Tenure {
     final UUID id = UUID.randomUUID();
@@ -102,13 +105,21 @@ final class Tenures {
     current.putAll(suspended);
     var gained = partitions.stream().filter(each -> !suspended.containsKey(each)).toList();
     suspended.clear();
+    gained.forEach(partition -> unplaced.put(partition, generation));
+    place(gained);
+  }
+
+  private void place(Collection<TopicPartition> partitions) {
     places
-        .apply(gained)
-        .forEach((partition, place) -> current.put(partition, new Tenure(place, generation)));
+        .apply(partitions.stream().filter(unplaced::containsKey).toList())
+        .forEach((partition, place) ->
+            current.put(
+                partition, new Tenure(place, Objects.requireNonNull(unplaced.remove(partition)))));
   }
 
   void gaveUp(Collection<TopicPartition> partitions) {
     for (TopicPartition partition : partitions) {
+      unplaced.remove(partition);
       Tenure tenure = current.remove(partition);
       if (tenure != null) {
         suspended.put(partition, tenure);
@@ -118,6 +129,9 @@ final class Tenures {
 
   /** Null if the jobs have no tenure. The step is run when a database names a rival. */
   @Nullable Claim claimFor(Set<TopicPartition> partitions, Runnable doubt) {
+    if (!unplaced.isEmpty()) {
+      place(partitions);
+    }
     // In one order, so that two batches cannot wait for each other's rows.
     List<Tenure> tenures =
         partitions.stream()

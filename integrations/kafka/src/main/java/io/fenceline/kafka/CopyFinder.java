@@ -1,0 +1,249 @@
+package io.fenceline.kafka;
+
+import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
+import java.lang.System.Logger.Level;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out what became of the offsets that a consumer jumps over. Transactions leave harmless
+ * holes, but retention and compaction leave ones that may hide kept jobs. A question that the
+ * brokers do not answer never counts as a no. Only the consumer's thread uses it.
+ */
+final class CopyFinder implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
+
+  /** The longest that one poll reads copies for their index. */
+  private static final Duration STEP = Duration.ofMillis(500);
+
+  /** How long an index serves for holes that retention has not made. */
+  private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Some copies from a hole, or none if it has no more, and where the topic goes on behind it. */
+  record Found(List<ConsumerRecord<byte[], byte[]>> jobs, long end) {}
+
+  /** What is known of one partition. */
+  private static final class Trail {
+    /** The jobs that this owner has kept, and has not given out since. */
+    final OffsetSet kept = new OffsetSet();
+
+    /** Earlier owners have kept no job from here on. */
+    long inheritedBefore = Long.MAX_VALUE;
+
+    /** Whether the owner chose where to read, so that no hole is due to the group's offset. */
+    boolean isRewound;
+
+    boolean hadNoOffset;
+    @Nullable CopyIndex index;
+    long indexedUntilNanos = System.nanoTime();
+
+    /** Where the partition began in the poll with that number. */
+    long earliest;
+
+    long poll = -1;
+
+    /** The last stretch that proved to have no copy. */
+    long emptyFrom;
+
+    long emptyEnd;
+
+    long reportedBefore;
+  }
+
+  private final Map<String, Object> settings;
+  private final Places places;
+  private final Copier copier;
+  private final Predicate<String> opensTopic;
+  private final Map<TopicPartition, Trail> trails = new HashMap<>();
+  private @Nullable Consumer<byte[], byte[]> reader;
+  private long poll;
+
+  CopyFinder(
+      Map<String, Object> settings, Places places, Copier copier, Predicate<String> opensTopic) {
+    this.settings = settings;
+    this.places = places;
+    this.copier = copier;
+    this.opensTopic = opensTopic;
+  }
+
+  void kept(TopicPartition partition, long offset) {
+    trailOf(partition).kept.add(offset);
+  }
+
+  void gaveOut(TopicPartition partition, long offset) {
+    trailOf(partition).kept.remove(offset);
+  }
+
+  void hasNoOffset(TopicPartition partition) {
+    trailOf(partition).hadNoOffset = true;
+  }
+
+  void rewound(TopicPartition partition) {
+    trailOf(partition).isRewound = true;
+  }
+
+  /** Kafka may reset a position in a stretch that proved empty, and to any later offset. */
+  void seeks(TopicPartition partition) {
+    trailOf(partition).emptyEnd = 0;
+    trailOf(partition).emptyFrom = 0;
+  }
+
+  /** Where a partition began says nothing about the holes that a later fetch meets. */
+  void fetches() {
+    poll++;
+  }
+
+  private boolean mayHaveJobsFrom(TopicPartition partition, long offset) {
+    Trail trail = trailOf(partition);
+    return offset < trail.inheritedBefore || offset < trail.kept.end();
+  }
+
+  /** The offset in this hole from which to {@link #read}, or its end if it hides no job. */
+  long firstInDoubt(TopicPartition partition, long start, long end) {
+    Trail trail = trailOf(partition);
+    long from = start >= trail.emptyFrom ? Math.max(start, trail.emptyEnd) : start;
+    if (from >= end || !mayHaveJobsFrom(partition, from)) {
+      return end;
+    }
+    try (Permit.Scope own = Gate.exempt()) {
+      if (from < earliest(partition) || !catchUp(partition, false)) {
+        return from;
+      }
+    } catch (KafkaException unanswered) {
+      return from;
+    }
+    // An owner that reads a compacted topic afresh must not be given values that were replaced.
+    boolean hasCopy = !trail.isRewound && trail.index != null && trail.index.next(from) < end;
+    return hasCopy || trail.kept.next(from) < end ? from : end;
+  }
+
+  /**
+   * Reads on from an offset in the hole that has that start and end.
+   *
+   * @return null if it needs another call
+   * @throws KafkaException if the brokers do not tell
+   */
+  @Nullable Found read(TopicPartition partition, long start, long from, long endOfHole) {
+    Trail trail = trailOf(partition);
+    try (Permit.Scope own = Gate.exempt()) {
+      // After retention, Kafka may also have reset the position past jobs that are still there.
+      boolean isExpired = start < earliest(partition);
+      long end = isExpired ? Math.max(from, trail.earliest) : endOfHole;
+      boolean wasDue = !(trail.hadNoOffset || trail.isRewound) || trail.kept.next(from) < end;
+      trail.indexedUntilNanos = System.nanoTime();
+      if (!catchUp(partition, isExpired && wasDue)) {
+        return null;
+      }
+      List<ConsumerRecord<byte[], byte[]>> jobs =
+          trail.index == null ? List.of() : trail.index.read(reader(), from, end);
+      if (!isExpired) {
+        reportCompacted(partition, from, end);
+      } else if (wasDue || !jobs.isEmpty()) {
+        reportExpired(partition, start, trail.earliest, !jobs.isEmpty());
+      }
+      if (jobs.isEmpty()) {
+        trail.emptyFrom = from == trail.emptyEnd ? trail.emptyFrom : from;
+        trail.emptyEnd = end;
+      } else {
+        copier.add(partition, -1);
+      }
+      return new Found(jobs, end);
+    }
+  }
+
+  private void reportExpired(TopicPartition partition, long from, long end, boolean hasCopies) {
+    if (end > trailOf(partition).reportedBefore) {
+      trailOf(partition).reportedBefore = end;
+      LOG.log(
+          Level.ERROR,
+          "retention has removed offsets %d to %d of %s, and any kept jobs among them are lost%s"
+              .formatted(
+                  from, end - 1, partition, hasCopies ? " unless they have spare copies" : ""));
+    }
+  }
+
+  private void reportCompacted(TopicPartition partition, long from, long end) {
+    Trail trail = trailOf(partition);
+    for (long job = trail.kept.next(from); job < end; job = trail.kept.next(job + 1)) {
+      if (trail.index == null || trail.index.next(job) != job) {
+        trail.kept.remove(job);
+        LOG.log(
+            Level.ERROR,
+            "compaction has removed the kept job at offset %d of %s, which has no spare copy and is lost"
+                .formatted(job, partition));
+      }
+    }
+  }
+
+  private long earliest(TopicPartition partition) {
+    Trail trail = trailOf(partition);
+    if (trail.inheritedBefore == Long.MAX_VALUE) {
+      trail.inheritedBefore = SpareCopies.endOf(reader(), partition);
+    }
+    if (trail.poll != poll) {
+      trail.earliest = SpareCopies.startOf(reader(), partition);
+      trail.poll = poll;
+    }
+    return trail.earliest;
+  }
+
+  /** Returns whether the index is whole. Without {@code needsRights}, it may stay empty instead. */
+  private boolean catchUp(TopicPartition partition, boolean needsRights) {
+    Trail trail = trailOf(partition);
+    if (!opensTopic.test(partition.topic()) || System.nanoTime() - trail.indexedUntilNanos < 0) {
+      return true;
+    }
+    var copies = SpareCopies.of(partition, places.of(partition));
+    if (trail.index == null || !trail.index.copies.equals(copies)) {
+      trail.index = new CopyIndex(copies);
+    }
+    try {
+      if (!trail.index.catchUp(reader(), STEP)) {
+        return false;
+      }
+    } catch (AuthorizationException forbidden) {
+      if (needsRights) {
+        throw new KafkaException(
+            "give the consumer the right Read on the topics whose names start with "
+                + SpareCopies.prefixFor(partition.topic()),
+            forbidden);
+      }
+    }
+    trail.indexedUntilNanos = System.nanoTime() + FRESH_NANOS;
+    return true;
+  }
+
+  private Trail trailOf(TopicPartition partition) {
+    return trails.computeIfAbsent(partition, first -> new Trail());
+  }
+
+  private Consumer<byte[], byte[]> reader() {
+    if (reader == null) {
+      reader = SpareCopies.reader(settings);
+    }
+    return reader;
+  }
+
+  void forget(TopicPartition partition) {
+    trails.remove(partition);
+  }
+
+  @Override
+  public void close() {
+    if (reader != null) {
+      try (Permit.Scope own = Gate.exempt()) {
+        reader.close();
+      }
+    }
+  }
+}

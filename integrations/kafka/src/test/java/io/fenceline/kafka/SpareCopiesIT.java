@@ -1,0 +1,334 @@
+package io.fenceline.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
+import io.fenceline.data.Ticketed;
+import io.fenceline.guard.Guard;
+import io.fenceline.harness.Wait;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestKafka;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Kept jobs run in their order, whenever the broker removes them. */
+class SpareCopiesIT {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  private static TestCluster cluster;
+  private static TestKafka kafka;
+  private static Guard guard;
+  private static Map<String, Object> config;
+  private static Admin admin;
+  private static GuardedProducer<String, String> producer;
+
+  private final String topic = UUID.randomUUID().toString();
+  private final Map<String, Ticket> tickets = new HashMap<>();
+
+  /** In the order of their first runs. */
+  private final Set<String> ran = new LinkedHashSet<>();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    kafka = TestKafka.withAccessRules(directory.resolve("kafka"));
+    cluster = new TestCluster(directory, 1);
+    guard = cluster.addHost("host").guard("queue");
+    config = Map.of("bootstrap.servers", kafka.address());
+    admin = Admin.create(config);
+    producer = new GuardedProducer<>(guard, config, new StringSerializer(), new StringSerializer());
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    producer.close();
+    admin.close();
+    kafka.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createTopic() throws Exception {
+    var wanted = new NewTopic(topic, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+    admin.createTopics(List.of(wanted)).all().get();
+  }
+
+  /** No job has finished behind them, so no commit names them. No later record wakes the owner. */
+  @ParameterizedTest
+  @CsvSource({"0, earliest", "2, earliest", "2, latest"})
+  void aNewOwnerFindsThePartitionsLastJobs(int finished, String reset) throws Exception {
+    List<String> first = send("bob", 0, finished);
+    List<String> held = send("ann", 0, 5);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(first) && copies("ann") >= 5);
+    }
+    expireBefore(-1);
+    lift(hold);
+    try (var consumer = consumer(Map.of("auto.offset.reset", reset))) {
+      pollUntil(consumer, () -> ran.containsAll(held));
+    }
+    assertThat(ran).containsSubsequence(held);
+    assertThat(copies("ann")).as("the copies that are left").isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"earliest, classic", "latest, consumer", "none, classic"})
+  void retentionInTheMiddleOfAReplayLosesNoJob(String reset, String protocol) throws Exception {
+    List<String> held = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      held.addAll(send("ann", i, i + 1));
+    }
+    long removed = Topics.raw(kafka, topic).size();
+    held.addAll(send("ann", 12, 14));
+    List<String> free = send("bob", 0, 1);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of("group.protocol", protocol))) {
+      pollUntil(consumer, () -> ran.containsAll(free) && copies("ann") >= held.size());
+    }
+    var oneAtATime =
+        Map.of(
+            "auto.offset.reset", reset, "group.protocol", protocol, "max.partition.fetch.bytes", 1);
+    try (var consumer = consumer(oneAtATime)) {
+      List<String> later = send("bob", 1, 2);
+      pollUntil(consumer, () -> ran.containsAll(later));
+      lift(hold);
+      pollUntil(consumer, () -> ran.contains(held.get(0)));
+      expireBefore(removed);
+      held.addAll(send("ann", 14, 15));
+      pollUntil(consumer, () -> ran.contains("ann14"));
+    }
+    assertThat(ran).containsSubsequence(held);
+  }
+
+  @Test
+  void aJobThatIsKeptBeforeAnEarlierOwnersCopyIsCopiedToo() throws Exception {
+    List<String> first = send("ann", 0, 3);
+    List<String> second = send("bob", 0, 1);
+    long ofBob = hold("bob");
+    try (var consumer = consumer(Map.of())) {
+      Guard.HandOver<ConsumerRecord<String, String>, RuntimeException> failing =
+          job -> {
+            throw new IllegalStateException("a crash");
+          };
+      assertThatThrownBy(
+              () -> Wait.until("a job", MINUTE, () -> consumer.poll(MINUTE, failing) < 0))
+          .hasStackTraceContaining("a crash");
+      Wait.until("the copy", MINUTE, () -> copies("bob") > 0);
+    }
+    long ofAnn = hold("ann");
+    List<String> free = send("cy", 0, 1);
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(free) && copies("ann") >= first.size());
+      expireBefore(-1);
+      lift(ofAnn);
+      lift(ofBob);
+      pollUntil(consumer, () -> ran.containsAll(first) && ran.containsAll(second));
+    }
+  }
+
+  @Test
+  void jobsThatAreKeptWhileTheBrokerIsPausedAreFoundByTheNextOwner() throws Exception {
+    var unused = send("bob", 0, 1);
+    List<String> held = send("ann", 0, 3);
+    List<String> free = send("cy", 0, 1);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of("max.poll.records", 1))) {
+      pollUntil(consumer, () -> !ran.isEmpty());
+      kafka.signal("STOP");
+      try {
+        pollFor(consumer, Duration.ofSeconds(5));
+      } finally {
+        kafka.signal("CONT");
+      }
+      pollUntil(consumer, () -> ran.containsAll(free) && copies("ann") >= held.size());
+    }
+    expireBefore(-1);
+    lift(hold);
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(held));
+    }
+  }
+
+  @Test
+  void copiesThatAreOutOfReachStopTheirPartitionAndACensus() throws Exception {
+    List<String> held = new ArrayList<>(send("ann", 0, 3));
+    List<String> free = send("bob", 0, 1);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(free) && copies("ann") >= held.size());
+    }
+    expireBefore(-1);
+    lift(hold);
+    try (var consumer = consumer(Map.of())) {
+      try (AutoCloseable hidden = hideCopies()) {
+        assertThatThrownBy(() -> TopicCensus.of(guard, config, topic))
+            .hasMessageContaining("needs the right Read");
+        held.addAll(send("ann", 3, 4));
+        pollFor(consumer, Duration.ofSeconds(3));
+        assertThat(ran).containsExactlyElementsOf(free);
+      }
+      pollUntil(consumer, () -> ran.contains("ann3"));
+    }
+    assertThat(ran).containsSubsequence(held);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobsThatCompactionRemovesRunFromTheirCopies(boolean restarts) throws Exception {
+    var unused = send("first", 0, 1);
+    List<String> held = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      held.addAll(send("ann", i, i + 1));
+      unused = send("other" + i, 0, 1);
+    }
+    long hold = hold("ann");
+    var consumer = consumer(Map.of());
+    try {
+      pollUntil(consumer, () -> ran.contains("other20") && copies("ann") >= held.size());
+      compact();
+      if (restarts) {
+        consumer.close();
+        consumer = consumer(Map.of());
+      }
+      lift(hold);
+      pollUntil(consumer, () -> ran.contains("ann2"));
+    } finally {
+      consumer.close();
+    }
+    assertThat(ran).containsSubsequence(held);
+  }
+
+  private void compact() throws Exception {
+    var changes =
+        Stream.of("cleanup.policy=compact", "segment.ms=100", "min.cleanable.dirty.ratio=0")
+            .map(each -> new ConfigEntry(each.split("=", -1)[0], each.split("=", -1)[1]))
+            .map(entry -> new AlterConfigOp(entry, AlterConfigOp.OpType.SET))
+            .toList();
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    admin.incrementalAlterConfigs(Map.of(resource, changes)).all().get();
+    Wait.until(
+        "compaction",
+        MINUTE,
+        () -> {
+          // Only a new record ends the last segment.
+          producer.delete(topic, "filler");
+          return count(topic, "ann") == 1;
+        });
+  }
+
+  private AutoCloseable hideCopies() throws Exception {
+    String prefix = SpareCopies.prefixFor(topic);
+    var rule =
+        new AclBinding(
+            new ResourcePattern(ResourceType.TOPIC, prefix, PatternType.PREFIXED),
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.DENY));
+    admin.createAcls(List.of(rule)).all().get();
+    Wait.until("the rule", MINUTE, () -> topicsOfCopies().isEmpty());
+    return () -> admin.deleteAcls(List.of(rule.toFilter())).all().get();
+  }
+
+  /** Sends the jobs with these numbers under the patient's key, and returns their values. */
+  private List<String> send(String patient, int from, int end) throws Exception {
+    Ticket ticket = tickets.computeIfAbsent(patient, first -> cluster.grant(first, topic));
+    Wait.until("a lift", MINUTE, () -> guard.findHeld(List.of(ticket)).isEmpty());
+    List<String> values = IntStream.range(from, end).mapToObj(i -> patient + i).toList();
+    producer.sendAll(
+        values.stream()
+            .map(value -> Ticketed.of(ticket, new ProducerRecord<>(topic, patient, value)))
+            .toList());
+    return values;
+  }
+
+  private long hold(String patient) {
+    var grant = Targets.grant(patient, TestCluster.APP, topic);
+    return cluster.client().hold(grant, "case", "doubt").join().id();
+  }
+
+  private static void lift(long hold) throws Exception {
+    cluster.client().lift(hold, "cleared").get();
+  }
+
+  /** As retention does. The offset -1 is the end. */
+  private void expireBefore(long offset) throws Exception {
+    var which = Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset));
+    admin.deleteRecords(which).all().get();
+  }
+
+  private List<String> topicsOfCopies() throws ExecutionException, InterruptedException {
+    return admin.listTopics().names().get().stream()
+        .filter(name -> name.startsWith(SpareCopies.prefixFor(topic)))
+        .toList();
+  }
+
+  private long copies(String key) throws Exception {
+    return topicsOfCopies().stream().mapToLong(name -> count(name, key)).sum();
+  }
+
+  private static long count(String name, String key) {
+    return Topics.raw(kafka, name).stream().filter(record -> key.equals(record.key())).count();
+  }
+
+  private GuardedConsumer<String, String> consumer(Map<String, ?> more) {
+    Map<String, Object> settings = new HashMap<>(config);
+    settings.putAll(Map.of("group.id", topic, "fetch.max.wait.ms", 50));
+    settings.putAll(more);
+    var text = new StringDeserializer();
+    return new GuardedConsumer<>(
+        guard, settings, text, text, List.of(topic), (partition, offset, why) -> {});
+  }
+
+  private void pollFor(GuardedConsumer<String, String> consumer, Duration time) throws Exception {
+    long startNanos = System.nanoTime();
+    pollUntil(consumer, () -> System.nanoTime() - startNanos > time.toNanos());
+  }
+
+  private void pollUntil(GuardedConsumer<String, String> consumer, Callable<Boolean> done)
+      throws Exception {
+    Wait.until(
+        "the consumer",
+        MINUTE,
+        () -> {
+          consumer.poll(Duration.ofMillis(20), job -> ran.add(job.value()));
+          return done.call();
+        });
+  }
+}

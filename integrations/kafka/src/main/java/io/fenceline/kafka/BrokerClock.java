@@ -61,10 +61,10 @@ final class BrokerClock {
   private volatile @Nullable Reading last;
   private volatile @Nullable PinnedProducer checkedFor;
 
-  BrokerClock(Guard guard, Admin admin, int broker) {
+  BrokerClock(Guard guard, Admin admin, String prefix, int broker) {
     this.broker = broker;
     this.admin = admin;
-    topic = "fenceline-clock-" + broker;
+    topic = prefix + broker;
     lease = new ReceiverClock(guard);
   }
 

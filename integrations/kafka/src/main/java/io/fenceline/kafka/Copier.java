@@ -3,42 +3,42 @@ package io.fenceline.kafka;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Daemons;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the {@link SpareCopies} of one consumer's kept jobs, and deletes them once the group has
  * passed those jobs. It has a thread and clients of its own from the first kept job on, and no job
  * waits for it.
- *
- * <p>No permit covers a held ticket. So it copies only what shows nothing, within the brokers that
- * hold it already, and only while a lease shows that the job is not revoked.
  */
 final class Copier implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final Duration PATIENCE = Duration.ofSeconds(15);
   private static final Duration WITHOUT_RIGHTS = Duration.ofMinutes(5);
+
+  /** For how long jobs are read into memory at a time. */
+  private static final Duration STEP = Duration.ofMillis(20);
+
   private static final int ROUNDS_PER_DELETION = 15;
 
   private final Guard guard;
@@ -140,12 +140,11 @@ final class Copier implements AutoCloseable {
   }
 
   private final class Clients implements AutoCloseable {
-    private final EncryptedRecords encryption = new EncryptedRecords(guard, settings);
     private final Admin admin = Admins.beside(settings);
-    private @Nullable Consumer<byte[], byte[]> reader;
-    private @Nullable Producer<byte[], byte[]> writer;
+    private final Consumer<byte[], byte[]> reader = SpareCopies.reader(settings);
+    private @Nullable CopyWriter writer;
 
-    private final Map<TopicPartition, CopyIndex> indexes = new HashMap<>();
+    private final Map<TopicPartition, CopyShelf> shelves = new HashMap<>();
     private final Map<TopicPartition, Long> forbiddenAtNanos = new HashMap<>();
 
     /** One partition's failure does not keep another from its copies. */
@@ -182,23 +181,36 @@ final class Copier implements AutoCloseable {
     private void update(TopicPartition partition, OffsetSet offsets, boolean deletes)
         throws ExecutionException, InterruptedException {
       TopicDescription source = Admins.describe(admin, partition.topic());
-      var copies = SpareCopies.of(partition, Places.nameOf(source.topicId(), partition, settings));
-      CopyIndex index =
-          indexes.compute(
+      UUID place = Places.nameOf(source.topicId(), partition, settings);
+      CopyShelf shelf =
+          shelves.compute(
               partition,
               (same, old) ->
-                  old != null && old.copies.equals(copies) ? old : new CopyIndex(copies));
+                  old != null && old.place().equals(place) ? old : new CopyShelf(same, place));
       long finishedBefore = finishedBefore(partition);
       if (offsets.end() > finishedBefore) {
-        copies.open(admin, source.partitions().get(partition.partition()).replicas().size());
-        if (!copy(index, offsets, finishedBefore)) {
+        shelf
+            .newest()
+            .open(admin, source.partitions().get(partition.partition()).replicas().size());
+        if (!copy(shelf, offsets, finishedBefore)) {
           putBack(partition, offsets);
         }
       }
-      if (deletes && (!copies.exists(admin) || copies.deleteBefore(admin, finishedBefore))) {
+      if (deletes && delete(shelf, finishedBefore)) {
         wanted.computeIfPresent(partition, (same, left) -> left.isEmpty() ? null : left);
-        indexes.remove(partition);
+        shelves.remove(partition);
       }
+    }
+
+    /** Returns whether nothing is left for this consumer to delete. */
+    private boolean delete(CopyShelf shelf, long finishedBefore)
+        throws ExecutionException, InterruptedException {
+      try {
+        var unused = shelf.catchUp(reader, SpareCopies.NO_LIMIT);
+      } catch (AuthorizationException madeNone) {
+        return true;
+      }
+      return shelf.deleteBefore(reader, admin, finishedBefore);
     }
 
     /** Only the broker knows which of the consumer's commits have counted. */
@@ -215,53 +227,45 @@ final class Copier implements AutoCloseable {
     }
 
     /** False if it must be done again, since the guard had no lease. */
-    private boolean copy(CopyIndex index, OffsetSet offsets, long finishedBefore)
-        throws ExecutionException {
+    private boolean copy(CopyShelf shelf, OffsetSet offsets, long finishedBefore)
+        throws ExecutionException, InterruptedException {
       if (!guard.hasLease()) {
         return false;
       }
-      reader = reader == null ? SpareCopies.reader(settings) : reader;
-      var unused = index.catchUp(reader, SpareCopies.NO_LIMIT);
+      var unused = shelf.catchUp(reader, SpareCopies.NO_LIMIT);
+      SpareCopies copies = shelf.newest();
       long from = offsets.next(finishedBefore);
-      while (index.surelyHas(from)) {
+      while (shelf.surelyHas(from)) {
         from = offsets.next(from + 1);
       }
-      var failure = new AtomicReference<@Nullable Exception>();
-      var lackedLease = new AtomicBoolean();
-      SpareCopies.scan(
-          reader,
-          index.copies.source(),
-          from,
-          offsets.end(),
-          job -> {
-            lackedLease.compareAndSet(false, !guard.hasLease());
-            if (offsets.contains(job.offset())
-                && !index.surelyHas(job.offset())
-                && !lackedLease.get()
-                && failure.get() == null
-                && encryption.mayBeCopied(job)) {
-              var unusedAnswer =
-                  writer()
-                      .send(
-                          index.copies.copyOf(job),
-                          (stored, why) -> failure.compareAndSet(null, why));
+      try {
+        while (from != OffsetSet.NONE) {
+          List<ConsumerRecord<byte[], byte[]>> some = new ArrayList<>();
+          from =
+              offsets.next(
+                  SpareCopies.scan(reader, copies.source(), from, offsets.end(), STEP, some::add));
+          for (var job : some) {
+            if (offsets.contains(job.offset()) && !shelf.surelyHas(job.offset())) {
+              writer().add(copies, job);
             }
-          });
-      writer().flush();
-      if (failure.get() != null) {
-        throw new ExecutionException(failure.get());
+          }
+        }
+        if (writer != null) {
+          writer.flush(copies);
+        }
+        return true;
+      } catch (Refused notNow) {
+        return false;
+      } finally {
+        if (writer != null) {
+          writer.clear();
+        }
       }
-      return !lackedLease.get();
     }
 
-    private Producer<byte[], byte[]> writer() {
+    private CopyWriter writer() {
       if (writer == null) {
-        Map<String, Object> own = new HashMap<>(settings);
-        own.remove(ProducerConfig.CLIENT_ID_CONFIG);
-        own.remove(ProducerConfig.INTERCEPTOR_CLASSES_CONFIG);
-        own.put(ProducerConfig.ACKS_CONFIG, "all");
-        own.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, SpareCopies.MAX_RECORD_BYTES);
-        writer = new KafkaProducer<>(own, new ByteArraySerializer(), new ByteArraySerializer());
+        writer = new CopyWriter(guard, settings);
       }
       return writer;
     }
@@ -270,11 +274,9 @@ final class Copier implements AutoCloseable {
     public void close() {
       admin.close(Duration.ZERO);
       if (writer != null) {
-        writer.close(Duration.ZERO);
+        writer.close();
       }
-      if (reader != null) {
-        reader.close();
-      }
+      reader.close();
     }
   }
 }

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -44,7 +45,7 @@ final class CopyFinder implements AutoCloseable {
     boolean isRewound;
 
     boolean hadNoOffset;
-    @Nullable CopyIndex index;
+    @Nullable CopyShelf index;
     long indexedUntilNanos = System.nanoTime();
 
     /** Where the partition began in the poll with that number. */
@@ -203,9 +204,9 @@ final class CopyFinder implements AutoCloseable {
     if (!opensTopic.test(partition.topic()) || System.nanoTime() - trail.indexedUntilNanos < 0) {
       return true;
     }
-    var copies = SpareCopies.of(partition, places.of(partition));
-    if (trail.index == null || !trail.index.copies.equals(copies)) {
-      trail.index = new CopyIndex(copies);
+    UUID place = places.of(partition);
+    if (trail.index == null || !trail.index.place().equals(place)) {
+      trail.index = new CopyShelf(partition, place);
     }
     try {
       if (!trail.index.catchUp(reader(), STEP)) {

@@ -2,8 +2,12 @@ package io.fenceline.kafka;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -129,7 +133,37 @@ final class CopyIndex {
         });
   }
 
-  private static long sizeOf(ConsumerRecord<?, ?> copy) {
+  /**
+   * Deletes the copies of jobs before this offset, up to a later job's. Call it when it has caught
+   * up. Returns whether none is left.
+   */
+  boolean deleteBefore(Consumer<byte[], byte[]> reader, Admin admin, long offset)
+      throws ExecutionException, InterruptedException {
+    long[] needed = {end};
+    for (Block later : blocks.tailMap(offset / Long.SIZE, false).values()) {
+      needed[0] = Math.min(needed[0], later.first);
+    }
+    Block mixed = blocks.get(offset / Long.SIZE);
+    if (mixed != null && mixed.jobs >>> offset != 0) {
+      SpareCopies.scan(
+          reader,
+          copies.partition(),
+          Math.max(mixed.first, start),
+          Math.min(mixed.last + 1, needed[0]),
+          copy -> {
+            if (copies.offsetOf(copy) >= offset) {
+              needed[0] = Math.min(needed[0], copy.offset());
+            }
+          });
+    }
+    if (needed[0] > start) {
+      var which = Map.of(copies.partition(), RecordsToDelete.beforeOffset(needed[0]));
+      admin.deleteRecords(which).all().get();
+    }
+    return needed[0] == end;
+  }
+
+  static long sizeOf(ConsumerRecord<?, ?> copy) {
     return (long) BYTES_PER_RECORD + copy.serializedKeySize() + copy.serializedValueSize();
   }
 }

@@ -71,7 +71,20 @@ final class Delivery implements AutoCloseable {
   private PinnedProducer current;
   private boolean closed;
 
+  /** A consumer makes its copies' topics itself, and has rights only under their prefix. */
+  private final boolean isForCopies;
+
   Delivery(Guard guard, Map<String, Object> config, Encoder<?, ?> encoder) {
+    this(guard, config, encoder, false);
+  }
+
+  static Delivery ofCopies(Guard guard, Map<String, Object> config, Encoder<?, ?> encoder) {
+    return new Delivery(guard, config, encoder, true);
+  }
+
+  private Delivery(
+      Guard guard, Map<String, Object> config, Encoder<?, ?> encoder, boolean isForCopies) {
+    this.isForCopies = isForCopies;
     this.guard = guard;
     this.encoder = encoder;
     settings = new HashMap<>(config);
@@ -96,7 +109,12 @@ final class Delivery implements AutoCloseable {
   /** Waits until all are stored. With no tickets nothing is checked, which is for deletions. */
   List<RecordMetadata> store(List<Encoded> records, List<Ticket> tickets)
       throws Refused, ExecutionException, InterruptedException {
-    var call = new Call(records, tickets);
+    return store(records, tickets.isEmpty() ? null : new Cover.OfJobs(guard, tickets));
+  }
+
+  List<RecordMetadata> store(List<Encoded> records, @Nullable Cover cover)
+      throws Refused, ExecutionException, InterruptedException {
+    var call = new Call(records, cover);
     long startNanos = System.nanoTime();
     for (long pauseMillis = 0; ; pauseMillis = Math.min(2 * pauseMillis + 1, MAX_PAUSE_MILLIS)) {
       Throwable failure = call.tryOnce();
@@ -154,7 +172,7 @@ final class Delivery implements AutoCloseable {
   /** One call's records, over all attempts. */
   private final class Call {
     private final List<Encoded> records;
-    private final List<Ticket> tickets;
+    private final @Nullable Cover cover;
     private final RecordMetadata[] stored;
     private final int turn = ThreadLocalRandom.current().nextInt();
     private final Map<BrokerClock, Reading> readings = new HashMap<>();
@@ -163,9 +181,9 @@ final class Delivery implements AutoCloseable {
     /** When the broker has stored all that was sent, or would turn it down as late. */
     long landedByNanos = System.nanoTime();
 
-    Call(List<Encoded> records, List<Ticket> tickets) {
+    Call(List<Encoded> records, @Nullable Cover cover) {
       this.records = records;
-      this.tickets = tickets;
+      this.cover = cover;
       stored = new RecordMetadata[records.size()];
       unstored = IntStream.range(0, records.size()).boxed().toList();
     }
@@ -210,7 +228,7 @@ final class Delivery implements AutoCloseable {
       Map<TopicPartition, Integer> leaders = new HashMap<>();
       routes.forEach(route -> leaders.put(route.partition(), route.clock().broker));
       var topics = leaders.keySet().stream().map(TopicPartition::topic).distinct().toList();
-      return new Pin(version, leaders, () -> rules.holdFor(topics), true);
+      return new Pin(version, leaders, () -> isForCopies || rules.holdFor(topics), true);
     }
 
     private List<Route> route(PinnedProducer producer, long version)
@@ -223,7 +241,9 @@ final class Delivery implements AutoCloseable {
         List<PartitionInfo> partitions = topics.get(record.topic());
         if (partitions == null) {
           // First, since the producer's look-up would have brokers create a missing topic.
-          rules.require(record.topic(), producer, version);
+          if (!isForCopies) {
+            rules.require(record.topic(), producer, version);
+          }
           partitions = producer.partitions(record.topic());
           topics.put(record.topic(), partitions);
         }
@@ -235,7 +255,7 @@ final class Delivery implements AutoCloseable {
           known.put(chosen, clock);
         }
         // This comes before the clocks are read, so it takes none of the time that a send has.
-        boolean encrypts = mustEncrypt(record, version);
+        boolean encrypts = !isForCopies && mustEncrypt(record, version);
         routes.add(
             new Route(chosen, clock, encrypts ? record.encrypted(encryption) : record, encrypts));
       }
@@ -246,17 +266,22 @@ final class Delivery implements AutoCloseable {
         throws ExecutionException, InterruptedException {
       // It asks for a deletion marker too, after which the topic would no longer count as new.
       boolean isMarked = encryptedTopics.include(record.topic(), version);
-      return record.isPlainJob() && (isMarked || record.asksForEncryption());
+      boolean encrypts = isMarked || record.asksForEncryption();
+      if (record.isPlainJob() && !encrypts) {
+        encryptedTopics.requireLeftPlain(record.topic());
+      }
+      return record.isPlainJob() && encrypts;
     }
 
     private BrokerClock leadersClock(
         PinnedProducer producer, TopicPartition chosen, List<PartitionInfo> partitions)
         throws ExecutionException, InterruptedException {
+      String prefix = (isForCopies ? SpareCopies.PREFIX : "fenceline-") + "clock-";
       for (PartitionInfo partition : partitions) {
         if (partition.partition() == chosen.partition() && partition.leader() != null) {
           BrokerClock clock =
               clocks.computeIfAbsent(
-                  partition.leader().id(), broker -> new BrokerClock(guard, admin, broker));
+                  partition.leader().id(), broker -> new BrokerClock(guard, admin, prefix, broker));
           clock.prepare(producer);
           return clock;
         }
@@ -277,10 +302,10 @@ final class Delivery implements AutoCloseable {
         for (BrokerClock clock : leaders) {
           readings.put(clock, clock.read(producer));
         }
-        if (tickets.isEmpty() || leaders.stream().allMatch(this::isCovered)) {
+        if (cover == null || leaders.stream().allMatch(this::isCovered)) {
           return;
         }
-        guard.check(tickets);
+        cover.check();
         // From the first answers, so that a broker that stalls does not use the time up.
         sinceNanos = round == 0 ? System.nanoTime() : sinceNanos;
         ReceiverClock.requireWithinTimeout(sinceNanos);
@@ -307,10 +332,10 @@ final class Delivery implements AutoCloseable {
     private List<Outcome> send(
         PinnedProducer producer, Pin pin, List<ProducerRecord<byte[], byte[]>> stamped)
         throws Refused, InterruptedException {
-      if (tickets.isEmpty()) {
+      if (cover == null) {
         return producer.send(pin, stamped);
       }
-      try (Permit permit = guard.begin(tickets, OPTIONS)) {
+      try (Permit permit = cover.begin(OPTIONS)) {
         boolean over = false;
         try {
           List<Outcome> outcomes = producer.send(pin, stamped);

@@ -72,6 +72,12 @@ final class Encoder<K, V> implements AutoCloseable {
       this.ofKey = ofKey;
     }
 
+    /** For a record whose bytes a topic already holds. */
+    static Encoded asItIs(ProducerRecord<byte[], byte[]> record) {
+      List<Header> headers = List.of(record.headers().toArray());
+      return new Encoded(record, record.key(), record.value(), headers, List.of(), List.of());
+    }
+
     /** False for a deletion marker, and for a job that is encrypted already. */
     boolean isPlainJob() {
       return !tickets.isEmpty();

@@ -24,7 +24,7 @@ import org.apache.kafka.common.errors.AuthorizationException;
  *
  * <p>Kafka has no room for a setting of ours on a topic, so an empty topic beside it is its mark. A
  * producer marks a topic that has never held a record. Any other may have consumers that cannot
- * decrypt, so only its operator marks it.
+ * decrypt, so it takes no job until its operator marks it or lists it as plain.
  */
 final class EncryptedTopics {
   private static final System.Logger LOG = System.getLogger(GuardedProducer.class.getName());
@@ -83,6 +83,18 @@ final class EncryptedTopics {
           markOf(topic));
     }
     return false;
+  }
+
+  /** Refuses a readable job for a topic without a mark, unless the settings ask for that. */
+  void requireLeftPlain(String topic) {
+    if (!leftPlain.contains(topic)) {
+      throw new IllegalStateException(
+          ("the topic %s has older records and is not marked for encryption, so its revoked jobs would"
+                  + " stay readable. Once all its consumers can decrypt, run: kafka-topics.sh"
+                  + " --bootstrap-server BROKER --create --partitions 1 --topic %s. Until then, list it"
+                  + " in the producer's setting %s")
+              .formatted(topic, markOf(topic), GuardedProducer.PLAIN_TOPICS_CONFIG));
+    }
   }
 
   private boolean hasOrGetsMark(TopicDescription topic, boolean isKnown)

@@ -12,10 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -23,7 +22,6 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
@@ -32,11 +30,12 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * Each copy is the record as its own topic stores it, and only encrypted jobs and deletion markers
  * have one. See journal/spare-copies.md.
  *
- * <p>A copy's timestamp is its job's offset, by which the broker can then find it. Copies may come
- * in any order, and more than once.
+ * <p>Copies may come in any order, and more than once.
  */
 record SpareCopies(TopicPartition source, TopicPartition partition) {
-  /** The header with the job's own timestamp. */
+  static final String PREFIX = "fenceline-kept-";
+
+  /** The header with the job's own timestamp, and then its offset. */
   private static final String TIME = "fenceline-kept-time";
 
   /** More than any broker that can store the job is likely to allow. */
@@ -52,16 +51,21 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
           TopicConfig.RETENTION_MS_CONFIG, "-1",
           TopicConfig.RETENTION_BYTES_CONFIG, "-1",
           TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG, "CreateTime",
-          TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG, Long.toString(Long.MAX_VALUE),
+          TopicConfig.MESSAGE_TIMESTAMP_BEFORE_MAX_MS_CONFIG,
+              Long.toString(TopicRules.WINDOW.toMillis()),
           TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(MAX_RECORD_BYTES));
 
-  static SpareCopies of(TopicPartition source, UUID place) {
-    return new SpareCopies(source, new TopicPartition(prefixFor(source.topic()) + place, 0));
+  /** A topic for each format. The first takes new copies, and the other may hold earlier ones. */
+  static List<SpareCopies> allOf(TopicPartition source, UUID place) {
+    String name = prefixFor(source.topic()) + place;
+    return Stream.of(name + "-2", name)
+        .map(topic -> new SpareCopies(source, new TopicPartition(topic, 0)))
+        .toList();
   }
 
   /** How the names start of the topics with copies from this one. */
   static String prefixFor(String topic) {
-    return "fenceline-kept-" + UUID.nameUUIDFromBytes(topic.getBytes(UTF_8)) + "-";
+    return PREFIX + UUID.nameUUIDFromBytes(topic.getBytes(UTF_8)) + "-";
   }
 
   /** A consumer of records as they are stored, which is in no group. */
@@ -134,21 +138,9 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
     return reader.endOffsets(List.of(partition), KeptJobs.PATIENCE).getOrDefault(partition, 0L);
   }
 
-  /** False also for a consumer that may not see the topic, and so has no copy to delete. */
-  boolean exists(Admin admin) throws ExecutionException, InterruptedException {
-    try {
-      return Admins.exists(admin, partition.topic());
-    } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof AuthorizationException) {
-        return false;
-      }
-      throw failure;
-    }
-  }
-
   /** Makes the topic if need be. It gets as many replicas as the jobs have. */
   void open(Admin admin, int replicas) throws ExecutionException, InterruptedException {
-    if (!exists(admin)) {
+    if (!Admins.exists(admin, partition.topic())) {
       var topic = new NewTopic(partition.topic(), 1, (short) replicas);
       admin.createTopics(List.of(topic.configs(SETTINGS))).all().get();
     }
@@ -156,32 +148,21 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
 
   ProducerRecord<byte[], byte[]> copyOf(ConsumerRecord<byte[], byte[]> job) {
     var copy =
-        new ProducerRecord<>(
-            partition.topic(), 0, job.offset(), job.key(), job.value(), job.headers());
-    copy.headers().add(TIME, ByteBuffer.allocate(Long.BYTES).putLong(job.timestamp()).array());
+        new ProducerRecord<>(partition.topic(), 0, null, job.key(), job.value(), job.headers());
+    copy.headers()
+        .add(
+            TIME,
+            ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(job.timestamp())
+                .putLong(job.offset())
+                .array());
     return copy;
   }
 
-  /**
-   * Deletes copies of jobs before this offset, up to a later job's. Returns whether none is left.
-   */
-  boolean deleteBefore(Admin admin, long offset) throws ExecutionException, InterruptedException {
-    long end = find(admin, OffsetSpec.latest());
-    long needed = find(admin, OffsetSpec.forTimestamp(offset));
-    admin
-        .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(needed < 0 ? end : needed)))
-        .all()
-        .get();
-    return needed < 0;
-  }
-
-  private long find(Admin admin, OffsetSpec which) throws ExecutionException, InterruptedException {
-    return admin.listOffsets(Map.of(partition, which)).partitionResult(partition).get().offset();
-  }
-
-  /** The offset of the job that this is a copy of. */
+  /** The offset of the job that this is a copy of. Format 1 has it as the copy's timestamp. */
   long offsetOf(ConsumerRecord<?, ?> copy) {
-    return copy.timestamp();
+    var origin = ByteBuffer.wrap(copy.headers().lastHeader(TIME).value());
+    return origin.limit() > Long.BYTES ? origin.getLong(Long.BYTES) : copy.timestamp();
   }
 
   ConsumerRecord<byte[], byte[]> originalOf(ConsumerRecord<byte[], byte[]> copy) {

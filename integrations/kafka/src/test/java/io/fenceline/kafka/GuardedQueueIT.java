@@ -861,14 +861,15 @@ class GuardedQueueIT {
     if (!encrypted) {
       plain.send(new ProducerRecord<>(topic, "older", null)).get();
     }
-    producer.sendAll(
+    sendAll(
+        encrypted,
         List.of(
             job(held, "k", "k1"),
             job(free, "a", "a1"),
             job(free, "k", "k2"),
             job(ended, "e", "e1")));
     producer.delete(topic, "k");
-    producer.send(job(free, "a", "a2"));
+    sendAll(encrypted, List.of(job(free, "a", "a2")));
     long hold = hold("held");
     var unused = hold("ended");
     var settings = Map.of("group.protocol", protocol, "max.poll.interval.ms", 300_000);
@@ -881,7 +882,7 @@ class GuardedQueueIT {
     assertThat(committed()).isEqualTo(first);
 
     events.clear();
-    producer.sendAll(List.of(job(free, "k", "k3"), job(free, "a", "a3")));
+    sendAll(encrypted, List.of(job(free, "k", "k3"), job(free, "a", "a3")));
     try (var restarted = consumer(guard, settings)) {
       pollUntil(restarted, guard, batch, () -> events.contains("a3"));
       cluster.revoke("ended", topic);
@@ -1042,12 +1043,12 @@ class GuardedQueueIT {
     }
     Ticket held = cluster.grant("held", topic);
     Ticket free = cluster.grant("free", topic);
-    producer.sendAll(List.of(job(held, "first"), job(held, "second"), job(free, "a")));
+    sendAll(encrypted, List.of(job(held, "first"), job(held, "second"), job(free, "a")));
     long hold = hold("held");
     try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, false, () -> events.contains("a"));
     }
-    producer.send(job(free, "b"));
+    sendAll(encrypted, List.of(job(free, "b")));
     admin
         .deleteRecords(
             Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(encrypted ? 1 : 2)))
@@ -1185,19 +1186,24 @@ class GuardedQueueIT {
     var older = new ProducerRecord<String, String>(topic, "older");
     older.headers().add(Tickets.HEADER, ticket.toString().getBytes(US_ASCII));
     plain.send(older).get();
-    producer.send(job(ticket, "before"));
-    assertThat(producer.unprotectedTopics()).contains(topic);
+    assertThatThrownBy(() -> producer.send(job(ticket, "secret")))
+        .hasMessageContainingAll(
+            "fenceline-encrypted-" + topic, GuardedProducer.PLAIN_TOPICS_CONFIG);
+    try (var listing = leavingPlain()) {
+      listing.send(job(ticket, "before"));
+      assertThat(listing.unprotectedTopics()).contains(topic);
 
-    var mark = new NewTopic("fenceline-encrypted-" + topic, 1, (short) 1);
-    admin.createTopics(List.of(mark)).all().get();
-    Wait.until(
-        "the producer to see the mark",
-        Duration.ofMinutes(1),
-        () -> {
-          producer.send(job(ticket, "meanwhile"));
-          return !producer.unprotectedTopics().contains(topic);
-        });
-    producer.send(job(ticket, "secret"));
+      var mark = new NewTopic("fenceline-encrypted-" + topic, 1, (short) 1);
+      admin.createTopics(List.of(mark)).all().get();
+      Wait.until(
+          "the producer to see the mark",
+          Duration.ofMinutes(1),
+          () -> {
+            listing.send(job(ticket, "meanwhile"));
+            return !listing.unprotectedTopics().contains(topic);
+          });
+      listing.send(job(ticket, "secret"));
+    }
     assertThat(Topics.raw(kafka, topic).toString())
         .contains("older", "before")
         .doesNotContain("secret");
@@ -1581,6 +1587,19 @@ class GuardedQueueIT {
 
   private Ticketed<ProducerRecord<String, String>> job(Ticket ticket, String key, String value) {
     return Ticketed.of(ticket, new ProducerRecord<>(topic, key, value));
+  }
+
+  private void sendAll(boolean encrypted, List<Ticketed<ProducerRecord<String, String>>> jobs)
+      throws Exception {
+    try (var listing = encrypted ? null : leavingPlain()) {
+      (listing == null ? producer : listing).sendAll(jobs);
+    }
+  }
+
+  private GuardedProducer<String, String> leavingPlain() {
+    var config =
+        Map.of("bootstrap.servers", kafka.address(), GuardedProducer.PLAIN_TOPICS_CONFIG, topic);
+    return new GuardedProducer<>(guard, config, new StringSerializer(), new StringSerializer());
   }
 
   private List<String> members() throws Exception {

@@ -7,9 +7,14 @@ import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Guard;
+import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestKafka;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -29,6 +35,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AccessControlEntry;
@@ -39,6 +46,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -237,6 +245,77 @@ class SpareCopiesIT {
     assertThat(ran).containsSubsequence(held);
   }
 
+  /** The copier stalls just after each check that finds the job unrevoked, in turn. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aCopyThatIsHeldUpIsNotStoredAfterItsReceipt(int check) throws Exception {
+    var unused = send("ann", 0, 1);
+    unused = send("bob", 0, 1);
+    hold("ann");
+    hold("bob");
+    var checks = new AtomicInteger();
+    InvocationHandler stalling =
+        (proxy, method, arguments) -> {
+          Object answer;
+          try {
+            answer = method.invoke(guard, arguments);
+          } catch (InvocationTargetException failure) {
+            throw failure.getTargetException();
+          }
+          if (Thread.currentThread().getName().startsWith("fenceline-copier")
+              && method.getName().endsWith("Revoked")
+              && arguments[0].toString().contains(String.valueOf(tickets.get("ann")))
+              && checks.incrementAndGet() == check) {
+            Threads.submit(() -> cluster.revoke("ann", topic)).get();
+          }
+          return answer;
+        };
+    var stalled =
+        (Guard)
+            Proxy.newProxyInstance(
+                Guard.class.getClassLoader(), new Class<?>[] {Guard.class}, stalling);
+    try (var consumer = consumer(stalled, Map.of())) {
+      // A later poll would drop the revoked job, and its copy would then be deleted.
+      pollUntil(consumer, consumer::isPaused);
+      Wait.until("the other copy", MINUTE, () -> copies("bob") > 0);
+      assertThat(copies("ann")).as("the copies of the revoked job").isZero();
+      assertThat(checks).hasValueGreaterThanOrEqualTo(check);
+    }
+  }
+
+  @Test
+  void copiesInTheFirstFormatStillRun() throws Exception {
+    List<String> held = send("ann", 0, 3);
+    var source = new TopicPartition(topic, 0);
+    UUID place =
+        Places.nameOf(Admins.describe(admin, topic).topicId(), source, Map.of("group.id", topic));
+    String former = SpareCopies.prefixFor(topic) + place;
+    var forEver = Map.of("retention.ms", "-1");
+    admin.createTopics(List.of(new NewTopic(former, 1, (short) 1).configs(forEver))).all().get();
+    var raw = new ByteArraySerializer();
+    try (var reader = SpareCopies.reader(config);
+        var writer = new KafkaProducer<>(config, raw, raw)) {
+      SpareCopies.scan(
+          reader,
+          source,
+          0,
+          SpareCopies.endOf(reader, source),
+          job -> {
+            byte[] time = ByteBuffer.allocate(Long.BYTES).putLong(job.timestamp()).array();
+            var headers = job.headers().add("fenceline-kept-time", time);
+            var unused =
+                writer.send(
+                    new ProducerRecord<>(former, 0, job.offset(), job.key(), job.value(), headers));
+          });
+    }
+    expireBefore(-1);
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(held));
+    }
+    assertThat(ran).containsExactlyElementsOf(held);
+    assertThat(copies("ann")).as("the copies that are left").isZero();
+  }
+
   private void compact() throws Exception {
     var changes =
         Stream.of("cleanup.policy=compact", "segment.ms=100", "min.cleanable.dirty.ratio=0")
@@ -308,12 +387,16 @@ class SpareCopiesIT {
   }
 
   private GuardedConsumer<String, String> consumer(Map<String, ?> more) {
+    return consumer(guard, more);
+  }
+
+  private GuardedConsumer<String, String> consumer(Guard owner, Map<String, ?> more) {
     Map<String, Object> settings = new HashMap<>(config);
     settings.putAll(Map.of("group.id", topic, "fetch.max.wait.ms", 50));
     settings.putAll(more);
     var text = new StringDeserializer();
     return new GuardedConsumer<>(
-        guard, settings, text, text, List.of(topic), (partition, offset, why) -> {});
+        owner, settings, text, text, List.of(topic), (partition, offset, why) -> {});
   }
 
   private void pollFor(GuardedConsumer<String, String> consumer, Duration time) throws Exception {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.Targets;
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.EffectOptions;
@@ -45,6 +46,7 @@ import org.apache.kafka.clients.producer.ProducerInterceptor;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -366,6 +368,35 @@ class ThreeBrokersIT {
         awaitBrokers();
       }
     }
+  }
+
+  @Test
+  void aKeptJobsCopyHasAsManyReplicasAsTheJob() throws Exception {
+    var wanted = new NewTopic(topic, Map.of(0, List.of(RIGHT, BEHIND)));
+    admin.createTopics(List.of(wanted.configs(GuardedProducer.TOPIC_CONFIG))).all().get();
+    awaitBrokers();
+    try (var producer = producer(Map.of())) {
+      producer.send(job("held"));
+    }
+    cluster.client().hold(Targets.grant("held", TestCluster.APP, topic), "case", "doubt").join();
+    var config = Map.of("bootstrap.servers", kafka.address(), "group.id", topic);
+    var text = new StringDeserializer();
+    try (var consumer =
+        new GuardedConsumer<>(guard, config, text, text, List.of(topic), (at, offset, why) -> {})) {
+      until(
+          "the job",
+          () -> consumer.poll(Duration.ofMillis(20), job -> {}) == 0 && consumer.isPaused());
+      until("the copies' topic", () -> !topicsOfCopies().isEmpty());
+    }
+    awaitBrokers();
+    assertThat(Admins.describe(admin, topicsOfCopies().get(0)).partitions().get(0).replicas())
+        .hasSize(2);
+  }
+
+  private List<String> topicsOfCopies() throws Exception {
+    return admin.listTopics().names().get().stream()
+        .filter(name -> name.startsWith(SpareCopies.prefixFor(topic)))
+        .toList();
   }
 
   private long bytesOnLeader() throws Exception {

@@ -1,6 +1,5 @@
 package io.fenceline.testkit;
 
-import java.nio.file.StandardOpenOption;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,8 @@ public final class TestKafka implements AutoCloseable {
     return new TestKafka(directory, settings, List.of(Duration.ZERO));
   }
 
-  private TestKafka(Path directory, String settings, List<Duration> clockErrors, String... javaOptions)
+  private TestKafka(
+      Path directory, String settings, List<Duration> clockErrors, String... javaOptions)
       throws Exception {
     int controllerPort = FreePorts.one();
     for (Duration error : clockErrors) {

@@ -3,6 +3,8 @@ package io.fenceline.spring.clinic;
 import io.fenceline.guard.Guard;
 import io.fenceline.spring.Work;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
@@ -17,6 +19,7 @@ class Announcements {
   private final Guard guard;
   private final Charts charts;
   private final KafkaTemplate<String, String> kafka;
+  private final Executor worker = Executors.newSingleThreadExecutor();
 
   Announcements(Guard guard, Charts charts, KafkaTemplate<String, String> kafka) {
     this.guard = guard;
@@ -25,6 +28,8 @@ class Announcements {
   }
 
   @KafkaListener(id = "${topic}-rescues", topics = "${topic}-rescues", autoStartup = "false")
+  @KafkaListener(id = "${topic}-trails", topics = "${topic}-trails", autoStartup = "false")
+  @KafkaListener(id = "${topic}-lines-up", topics = "${topic}-lines-up", autoStartup = "false")
   @KafkaListener(id = "${topic}-quotes", topics = "${topic}-quotes", autoStartup = "false")
   @KafkaListener(id = "${topic}-ahead", topics = "${topic}-ahead", autoStartup = "false")
   @KafkaListener(id = "${topic}-marks", topics = "${topic}-marks", autoStartup = "false")
@@ -53,6 +58,11 @@ class Announcements {
         case "join" -> CompletableFuture.allOf(sent).join();
         case "save" -> charts.save(new Chart(name, ""));
         case "wait" -> Clinic.awaitTest(name);
+        case "task" ->
+            worker.execute(() -> {
+              Clinic.awaitTest(job.topic());
+              Clinic.say("ran " + name);
+            });
         case "rest" -> LockSupport.parkNanos(500_000);
         default -> Clinic.say(step + " " + name);
       }

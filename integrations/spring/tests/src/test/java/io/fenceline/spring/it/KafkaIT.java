@@ -47,7 +47,11 @@ class KafkaIT {
       broker.create(boot.id(), boot.id() + "-batch", boot.id() + "-slow");
     }
     site.startApps(boot ->
-        List.of("--topic=" + boot.id(), "--fenceline.kafka.unguarded=audit", broker.setting()));
+        List.of(
+            "--topic=" + boot.id(),
+            "--fenceline.kafka.unguarded=audit",
+            "--spring.kafka.producer.properties.fenceline.plain.topics=" + boot.id() + "-older",
+            broker.setting()));
   }
 
   @AfterAll

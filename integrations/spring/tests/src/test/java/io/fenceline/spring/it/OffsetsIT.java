@@ -271,6 +271,59 @@ class OffsetsIT extends ClinicWithBroker {
     assertThat(app.said("passed " + topic + 1)).isOne();
   }
 
+  @Test
+  void aQueuedTaskDoesNotOvertakeAHeldOneOfItsKey() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient held = site.patient();
+    Patient other = site.patient();
+    String topic = announce(Boot.BOOT4, "lines-up", other, "task");
+    queue(topic, held, "task");
+    queue(topic, new Patient(held.id(), other.ticket()), "task");
+    queue(topic, other, "task passed");
+    broker.flush();
+    app.awaitSaid("passed " + topic + 3);
+    long hold = site.hold(held);
+    site.open(topic);
+    app.awaitSaid("ran " + topic + 3);
+    assertThat(app.said("ran " + topic + 2)).as("runs before the lift").isZero();
+
+    site.lift(hold);
+    awaitCommitted(Boot.BOOT4, topic, 4);
+    assertThat(app.child.output()).containsSubsequence("ran " + topic + 1, "ran " + topic + 2);
+  }
+
+  @Test
+  void norDoesAQueuedSend() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient held = site.patient();
+    Patient other = site.patient();
+    String topic = newTopic(Boot.BOOT4, "trails");
+    broker.createGuarded(topic + "-out");
+    queue(topic, other, "send");
+    queue(topic, other, "wait send");
+    queue(topic, held, "send");
+    queue(topic, new Patient(held.id(), other.ticket()), "send");
+    queue(topic, other, "send");
+    listen(Boot.BOOT4, topic);
+    app.awaitSaid("at " + topic + 1);
+    long hold;
+    broker.signal("STOP");
+    try {
+      // The producer must then ask the broker before it sends anything.
+      Thread.sleep(300);
+      site.open(topic + 1);
+      Thread.sleep(300);
+      hold = site.hold(held);
+    } finally {
+      broker.signal("CONT");
+    }
+    app.child.await("the other key's send", () -> sentFor(topic).contains(4));
+    site.lift(hold);
+    awaitCommitted(Boot.BOOT4, topic, 5);
+
+    assertThat(sentFor(topic).stream().distinct()).containsSubsequence(2, 3);
+  }
+
   private static String announce(Boot boot, String name, Patient patient, String... jobs)
       throws Exception {
     String topic = newTopic(boot, name);

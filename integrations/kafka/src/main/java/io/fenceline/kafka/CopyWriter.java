@@ -1,0 +1,103 @@
+package io.fenceline.kafka;
+
+import io.fenceline.guard.EffectOptions;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import io.fenceline.kafka.Encoder.Encoded;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * Stores {@link SpareCopies} with the deadline of any other send.
+ *
+ * <p>No permit can name a held ticket. So each request has one that every receipt waits for, and
+ * goes out only if none of its jobs is revoked once that is open.
+ */
+final class CopyWriter implements Cover, AutoCloseable {
+  /** A request has a second to reach its broker. */
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private final Guard guard;
+  private final EncryptedRecords encryption;
+  private final Delivery delivery;
+  private final List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
+  private long bytes;
+
+  CopyWriter(Guard guard, Map<String, Object> consumerSettings) {
+    this.guard = guard;
+    encryption = new EncryptedRecords(guard, consumerSettings);
+    Map<String, Object> own = new HashMap<>(consumerSettings);
+    own.keySet().removeAll(Encoder.SETTINGS);
+    own.remove(ProducerConfig.CLIENT_ID_CONFIG);
+    own.put(ProducerConfig.ACKS_CONFIG, "all");
+    own.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+    own.put(ProducerConfig.BATCH_SIZE_CONFIG, BATCH_BYTES);
+    own.put(ProducerConfig.MAX_REQUEST_SIZE_CONFIG, SpareCopies.MAX_RECORD_BYTES);
+    var raw = new ByteArraySerializer();
+    delivery = Delivery.ofCopies(guard, own, new Encoder<>(own, raw, raw));
+  }
+
+  /** Has the job copied by the next {@link #flush} at the latest, unless it may have no copy. */
+  void add(SpareCopies copies, ConsumerRecord<byte[], byte[]> job)
+      throws Refused, ExecutionException, InterruptedException {
+    batch.add(job);
+    bytes += CopyIndex.sizeOf(job);
+    if (bytes >= BATCH_BYTES) {
+      flush(copies);
+    }
+  }
+
+  void flush(SpareCopies copies) throws Refused, ExecutionException, InterruptedException {
+    while (true) {
+      batch.removeIf(job -> !encryption.mayBeCopied(job));
+      try {
+        if (!batch.isEmpty()) {
+          var unused =
+              delivery.store(
+                  batch.stream().map(job -> Encoded.asItIs(copies.copyOf(job))).toList(), this);
+        }
+        clear();
+        return;
+      } catch (Refused refused) {
+        // Anyone's revoke refuses such a permit if it comes at that very moment.
+        if (!guard.hasLease() || refused.isGuardFull()) {
+          throw refused;
+        }
+        Thread.sleep(10);
+      }
+    }
+  }
+
+  /** Forgets the jobs that have not been stored. */
+  void clear() {
+    batch.clear();
+    bytes = 0;
+  }
+
+  @Override
+  public void check() throws Refused {
+    guard.requireLease();
+  }
+
+  @Override
+  public Permit begin(EffectOptions options) throws Refused {
+    Permit permit = guard.beginForAll(options);
+    if (!batch.stream().allMatch(encryption::mayBeCopied) || !guard.hasLease()) {
+      permit.close();
+      throw Refused.leaseExpired("a job may have been revoked before it was copied");
+    }
+    return permit;
+  }
+
+  @Override
+  public void close() {
+    delivery.close();
+  }
+}

@@ -106,7 +106,7 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
       Screening.noteKey(headers, data);
     }
     return markOf(topic, headers) == null
-        ? inner().deserialize(topic, headers, data)
+        ? fromPlain(topic, headers, data)
         : deserialize(topic, headers, Utils.toArray(data));
   }
 
@@ -123,7 +123,25 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
     } else if (mark != null) {
       headers.add(new KeyBytes(data));
     }
-    return plain == null ? null : inner().deserialize(topic, headers, ByteBuffer.wrap(plain));
+    return plain == null ? null : fromPlain(topic, headers, ByteBuffer.wrap(plain));
+  }
+
+  private @Nullable T fromPlain(String topic, Headers headers, ByteBuffer plain) {
+    Originals originals = Screening.originals();
+    if (originals == null || plain == null) {
+      return inner().deserialize(topic, headers, plain);
+    }
+    // A deserializer uses its buffer up, and may remove the headers that name a type.
+    ByteBuffer unread = plain.duplicate();
+    Header[] given = headers.toArray();
+    T part = inner().deserialize(topic, headers, plain);
+    if (part != null && Refetches.mayChange(part)) {
+      byte[] bytes = Utils.toArray(unread);
+      originals.note(
+          part,
+          () -> inner().deserialize(topic, new RecordHeaders(given.clone()), ByteBuffer.wrap(bytes.clone())));
+    }
+    return part;
   }
 
   @Override

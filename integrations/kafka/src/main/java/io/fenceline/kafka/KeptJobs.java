@@ -100,6 +100,9 @@ public final class KeptJobs<K, V> {
 
   private boolean isFull;
 
+  /** Those of the last poll that had jobs, or null if the owner needs none. */
+  private @Nullable Originals originals;
+
   /** The cluster of the last job that a leased guard could judge, or 0. */
   private int cluster;
 
@@ -139,6 +142,16 @@ public final class KeptJobs<K, V> {
   /** What the owner must use in place of its consumer. */
   public Consumer<K, V> consumer() {
     return ConsumerView.of(new ConsumerView(consumer, this));
+  }
+
+  /** Has later polls keep the bytes that {@link #originalOf} needs. */
+  public void keepOriginals() {
+    originals = new Originals();
+  }
+
+  /** A key or value of the last poll as it was deserialized, whatever a job has done to it since. */
+  public @Nullable Object originalOf(@Nullable Object part) {
+    return originals == null ? part : originals.of(part);
   }
 
   /** Whether a job of the last poll has been kept, or waits behind one that has. */
@@ -256,8 +269,12 @@ public final class KeptJobs<K, V> {
     }
     finder.fetches();
     try {
-      return new Screening(this::admit)
-          .poll(consumer, isInUse && timeout.compareTo(STEP) > 0 ? STEP : timeout);
+      Originals noted = originals == null ? null : new Originals();
+      ConsumerRecords<K, V> polled =
+          new Screening(this::admit, noted)
+              .poll(consumer, isInUse && timeout.compareTo(STEP) > 0 ? STEP : timeout);
+      originals = polled.isEmpty() ? originals : noted;
+      return polled;
     } catch (RecordDeserializationException garbled) {
       if (!goesBackFrom(garbled.topicPartition(), garbled.offset())) {
         throw garbled;

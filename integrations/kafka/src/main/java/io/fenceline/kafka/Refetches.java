@@ -52,7 +52,7 @@ public final class Refetches {
     return mayChange(record.key()) || mayChange(record.value());
   }
 
-  private static boolean mayChange(@Nullable Object part) {
+  static boolean mayChange(@Nullable Object part) {
     return part != null && !UNCHANGING.contains(part.getClass());
   }
 

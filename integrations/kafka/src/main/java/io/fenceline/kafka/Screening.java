@@ -49,6 +49,9 @@ public final class Screening {
   private final List<ConsumerRecord<?, ?>> hidden = new ArrayList<>();
   private boolean isDone;
 
+  /** Null unless the consumer's owner needs them. */
+  private final @Nullable Originals originals;
+
   /** The interceptor that {@link #interceptorsIn} puts first. */
   public static final class First implements ConsumerInterceptor<Object, Object> {
     @Override
@@ -67,7 +70,8 @@ public final class Screening {
     public void close() {}
   }
 
-  Screening(Admission admit) {
+  Screening(Admission admit, @Nullable Originals originals) {
+    this.originals = originals;
     this.admit = admit;
   }
 
@@ -119,6 +123,12 @@ public final class Screening {
   /** Whether a held record that this thread deserializes will be kept. */
   static boolean isUnderWay() {
     return UNDER_WAY.get() != null;
+  }
+
+  /** Those of the poll that is under way on this thread, if it has any. */
+  static @Nullable Originals originals() {
+    Screening poll = UNDER_WAY.get();
+    return poll == null ? null : poll.originals;
   }
 
   static void noteKey(Headers ofRecord, ByteBuffer key) {

@@ -1,5 +1,10 @@
 package io.fenceline.spring;
 
+import java.util.List;
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import io.fenceline.kafka.Refetches;
 import io.fenceline.guard.Guard;
 import io.fenceline.kafka.KeptJobs;
 import java.time.Duration;
@@ -42,6 +47,9 @@ final class HeldOffsets implements MethodInterceptor {
   private final OwnCommits ownCommits = new OwnCommits();
   private final ListenerSends sends = new ListenerSends();
   private final Membership membership;
+
+  /** The last poll that had jobs. */
+  private ConsumerRecords<?, ?> given = ConsumerRecords.empty();
 
   /** Null if offsets reach the broker by other ways too, as only an unguarded topic's may. */
   private final @Nullable KeptJobs<?, ?> kept;
@@ -97,12 +105,14 @@ final class HeldOffsets implements MethodInterceptor {
       Consumer<K, V> plain,
       Map<String, Object> settings,
       Set<String> unguardedTopics) {
-    return new KeptJobs<>(
+    var kept = new KeptJobs<>(
         guard,
         plain,
         settings,
         Decryption.deserializersOf(plain),
         job -> Recovery.unguardedSource(job, unguardedTopics) != null);
+    kept.keepOriginals();
+    return kept;
   }
 
   /** That of the consumer which polls on this thread. A test may call a listener without one. */
@@ -133,6 +143,30 @@ final class HeldOffsets implements MethodInterceptor {
   static @Nullable KeptJobs<?, ?> keptOfThisThread() {
     HeldOffsets polled = POLLED.get();
     return polled == null ? null : polled.kept;
+  }
+
+  /**
+   * Gives these records of this thread's last poll their original keys and values back. That must be
+   * done in place, since the container and exceptions hold the same records.
+   */
+  static void undoChanges(List<ConsumerRecord<?, ?>> records) {
+    HeldOffsets polled = POLLED.get();
+    if (polled == null || polled.kept == null) {
+      return;
+    }
+    // An interceptor may have given the listener other records around the same objects.
+    List<ConsumerRecord<?, ?>> all = new ArrayList<>(records);
+    Set<Long> offsets = records.stream().map(ConsumerRecord::offset).collect(Collectors.toSet());
+    for (TopicPartition partition : Redeliveries.firstOffsets(records).keySet()) {
+      polled.given.records(partition).stream()
+          .filter(record -> offsets.contains(record.offset()))
+          .forEach(all::add);
+    }
+    for (ConsumerRecord<?, ?> record : all.stream().distinct().filter(Refetches::mayChange).toList()) {
+      var fields = new DirectFieldAccessor(record);
+      fields.setPropertyValue("key", polled.kept.originalOf(record.key()));
+      fields.setPropertyValue("value", polled.kept.originalOf(record.value()));
+    }
   }
 
   /** Null unless this thread's consumer holds every offset for its jobs' sends. */
@@ -251,8 +285,8 @@ final class HeldOffsets implements MethodInterceptor {
   @SuppressWarnings("unchecked")
   private Runnable commitOf(String method, @Nullable Object[] arguments) {
     Map<TopicPartition, OffsetAndMetadata> named =
-        arguments.length > 0 && arguments[0] instanceof Map<?, ?> given
-            ? Map.copyOf((Map<TopicPartition, OffsetAndMetadata>) given)
+        arguments.length > 0 && arguments[0] instanceof Map<?, ?> asked
+            ? Map.copyOf((Map<TopicPartition, OffsetAndMetadata>) asked)
             : null;
     Object last = arguments.length == 0 ? null : arguments[arguments.length - 1];
     return () -> {
@@ -315,6 +349,7 @@ final class HeldOffsets implements MethodInterceptor {
       }
     });
     if (!records.isEmpty()) {
+      given = records;
       sends.polledJobs();
     }
     return records;

@@ -246,7 +246,7 @@ final class ListenerAdvice implements MethodInterceptor {
           acknowledgments.countDown();
         }
         followTasks(delivery, doneBefore(outcome.thrown(), jobs), attempts, work, () -> {});
-        RuntimeException failure = forErrorHandler(outcome.thrown(), work, call.records());
+        RuntimeException failure = forErrorHandler(outcome.thrown(), work, call.records(), restoreHeaders);
         throw call.isBatch() ? ofBatch(failure, jobs) : failure;
       }
       restoreHeaders.run();
@@ -405,12 +405,19 @@ final class ListenerAdvice implements MethodInterceptor {
 
   /** What a handler stores for any of the call's records has only that record's tickets. */
   private RuntimeException forErrorHandler(
-      RuntimeException failure, Work work, List<ConsumerRecord<?, ?>> records) {
+      RuntimeException failure, Work work, List<ConsumerRecord<?, ?>> records, Runnable restoreHeaders) {
     List<Ticket> quoted = work.holdings().ticketsWithParts();
     if (records.stream().allMatch(record -> ticketsOf(record).containsAll(quoted))) {
       return failure;
     }
     LOG.debug("the call that began at " + place(records.get(0)) + " failed", failure);
+    // The listener may also have put what it read into its records.
+    restoreHeaders.run();
+    try {
+      HeldOffsets.undoChanges(records);
+    } catch (RuntimeException notNow) {
+      throw Recovery.refetchFrom(records.get(0));
+    }
     return BlankFailures.of(failure);
   }
 

@@ -497,6 +497,17 @@ class JobsIT extends ClinicWithBroker {
 
   @ParameterizedTest
   @EnumSource
+  void aRecovererIsGivenTheRecordWithoutWhatItsListenerFilledIn(Boot boot) throws Exception {
+    String topic = newTopic(boot, "fills-in");
+    Patient patient = site.patientWithChart();
+    broker.send(topic, patient.id(), "job", site.reader(patient, "importer").toString());
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    assertThat(site.app(boot).said("recovered " + topic + ": job, null")).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aRevokedJobThatCannotBeParkedIsSkipped(Boot boot) throws Exception {
     assertJobBehindRuns(boot, "parks", revokedPatient().ticket().toString());
   }

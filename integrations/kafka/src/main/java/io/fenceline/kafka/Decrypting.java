@@ -139,7 +139,10 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
       byte[] bytes = Utils.toArray(unread);
       originals.note(
           part,
-          () -> inner().deserialize(topic, new RecordHeaders(given.clone()), ByteBuffer.wrap(bytes.clone())));
+          () ->
+              inner()
+                  .deserialize(
+                      topic, new RecordHeaders(given.clone()), ByteBuffer.wrap(bytes.clone())));
     }
     return part;
   }

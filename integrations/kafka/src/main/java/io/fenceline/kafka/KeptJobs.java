@@ -149,7 +149,9 @@ public final class KeptJobs<K, V> {
     originals = new Originals();
   }
 
-  /** A key or value of the last poll as it was deserialized, whatever a job has done to it since. */
+  /**
+   * A key or value of the last poll as it was deserialized, whatever a job has done to it since.
+   */
   public @Nullable Object originalOf(@Nullable Object part) {
     return originals == null ? part : originals.of(part);
   }

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes the keys and values of one poll again from their bytes, if a job could change them. */
 final class Originals {
-  private final IdentityHashMap<Object, Supplier<@Nullable Object>> makers = new IdentityHashMap<>();
+  private final IdentityHashMap<Object, Supplier<@Nullable Object>> makers =
+      new IdentityHashMap<>();
 
   void note(Object part, Supplier<@Nullable Object> maker) {
     makers.put(part, maker);

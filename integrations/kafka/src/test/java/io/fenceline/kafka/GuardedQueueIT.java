@@ -491,7 +491,7 @@ class GuardedQueueIT {
   @Test
   void aRecordWithoutTicketsHoldsUpNoOtherJob() throws Exception {
     plain.send(new ProducerRecord<>(topic, "bare")).get();
-    producer.send(job(cluster.grant("behind", topic), "a"));
+    sendAll(false, List.of(job(cluster.grant("behind", topic), "a")));
     try (var consumer = consumer(guard)) {
       for (int i = 0; i < 3 && events.isEmpty(); i++) {
         var unused =
@@ -508,7 +508,7 @@ class GuardedQueueIT {
     for (String value : List.of("a", "b")) {
       plain.send(new ProducerRecord<>(topic, "bare")).get();
       producer.delete(topic, value);
-      producer.send(job(ticket, value));
+      sendAll(false, List.of(job(ticket, value)));
     }
     try (var consumer = consumer(guard)) {
       assertThatThrownBy(() -> pollUntil(consumer, guard, batch, () -> false))
@@ -522,7 +522,7 @@ class GuardedQueueIT {
 
     events.clear();
     passOver = true;
-    producer.send(job(ticket, "c"));
+    sendAll(false, List.of(job(ticket, "c")));
     try (var willing = consumer(guard, Map.of("max.poll.records", 2))) {
       pollUntil(willing, guard, batch, () -> events.contains("c"));
     }
@@ -584,19 +584,19 @@ class GuardedQueueIT {
   void aConsumerOfTheWrongClusterVouchesForNoJob() throws Exception {
     Ticket ticket = cluster.grant("vouches", topic);
     plain.send(new ProducerRecord<>(topic, "bare")).get();
-    producer.send(job(ticket, "a"));
+    sendAll(false, List.of(job(ticket, "a")));
     try (var consumer = consumer(guard)) {
       assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
           .hasMessageStartingWith("cannot run offset 0 of");
       pollUntil(consumer, guard, false, () -> events.contains("a"));
     }
-    producer.send(job(ticket, "b"));
+    sendAll(false, List.of(job(ticket, "b")));
     producer.delete(topic, "end");
     try (var consumer = consumer(misled())) {
       pollUntil(consumer, guard, false, () -> events.contains("deleted end"));
     }
     events.clear();
-    producer.send(job(ticket, "c"));
+    sendAll(false, List.of(job(ticket, "c")));
     try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, false, () -> events.contains("c"));
     }
@@ -664,13 +664,13 @@ class GuardedQueueIT {
   void retentionThatRemovesAKeptRecordCostsNoLaterJob() throws Exception {
     Ticket ticket = cluster.grant("retained", topic);
     plain.send(new ProducerRecord<>(topic, "bare")).get();
-    producer.send(job(ticket, "a"));
+    sendAll(false, List.of(job(ticket, "a")));
     try (var consumer = consumer(guard)) {
       assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
           .hasMessageStartingWith("cannot run offset 0 of");
       pollUntil(consumer, guard, false, () -> events.contains("a"));
     }
-    producer.send(job(ticket, "b"));
+    sendAll(false, List.of(job(ticket, "b")));
     admin
         .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
         .all()
@@ -1356,7 +1356,7 @@ class GuardedQueueIT {
     var foreign = new ProducerRecord<String, String>(topic, "foreign");
     foreign.headers().add(Tickets.HEADER, new Ticket(1, 0, 0, 0).toString().getBytes(US_ASCII));
     plain.send(foreign).get();
-    producer.send(job(cluster.grant("own", topic), "a"));
+    sendAll(false, List.of(job(cluster.grant("own", topic), "a")));
     passOver = true;
     try (var consumer = consumer(guard)) {
       pollUntil(consumer, guard, true, () -> events.size() >= 2);

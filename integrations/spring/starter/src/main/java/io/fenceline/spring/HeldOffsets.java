@@ -1,23 +1,23 @@
 package io.fenceline.spring;
 
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import io.fenceline.kafka.Refetches;
 import io.fenceline.guard.Guard;
 import io.fenceline.kafka.KeptJobs;
+import io.fenceline.kafka.Refetches;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.commons.logging.LogFactory;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
@@ -105,12 +105,13 @@ final class HeldOffsets implements MethodInterceptor {
       Consumer<K, V> plain,
       Map<String, Object> settings,
       Set<String> unguardedTopics) {
-    var kept = new KeptJobs<>(
-        guard,
-        plain,
-        settings,
-        Decryption.deserializersOf(plain),
-        job -> Recovery.unguardedSource(job, unguardedTopics) != null);
+    var kept =
+        new KeptJobs<>(
+            guard,
+            plain,
+            settings,
+            Decryption.deserializersOf(plain),
+            job -> Recovery.unguardedSource(job, unguardedTopics) != null);
     kept.keepOriginals();
     return kept;
   }
@@ -146,8 +147,8 @@ final class HeldOffsets implements MethodInterceptor {
   }
 
   /**
-   * Gives these records of this thread's last poll their original keys and values back. That must be
-   * done in place, since the container and exceptions hold the same records.
+   * Gives these records of this thread's last poll their original keys and values back. That must
+   * be done in place, since the container and exceptions hold the same records.
    */
   static void undoChanges(List<ConsumerRecord<?, ?>> records) {
     HeldOffsets polled = POLLED.get();
@@ -162,7 +163,8 @@ final class HeldOffsets implements MethodInterceptor {
           .filter(record -> offsets.contains(record.offset()))
           .forEach(all::add);
     }
-    for (ConsumerRecord<?, ?> record : all.stream().distinct().filter(Refetches::mayChange).toList()) {
+    for (ConsumerRecord<?, ?> record :
+        all.stream().distinct().filter(Refetches::mayChange).toList()) {
       var fields = new DirectFieldAccessor(record);
       fields.setPropertyValue("key", polled.kept.originalOf(record.key()));
       fields.setPropertyValue("value", polled.kept.originalOf(record.value()));

@@ -246,7 +246,8 @@ final class ListenerAdvice implements MethodInterceptor {
           acknowledgments.countDown();
         }
         followTasks(delivery, doneBefore(outcome.thrown(), jobs), attempts, work, () -> {});
-        RuntimeException failure = forErrorHandler(outcome.thrown(), work, call.records(), restoreHeaders);
+        RuntimeException failure =
+            forErrorHandler(outcome.thrown(), work, call.records(), restoreHeaders);
         throw call.isBatch() ? ofBatch(failure, jobs) : failure;
       }
       restoreHeaders.run();
@@ -405,7 +406,10 @@ final class ListenerAdvice implements MethodInterceptor {
 
   /** What a handler stores for any of the call's records has only that record's tickets. */
   private RuntimeException forErrorHandler(
-      RuntimeException failure, Work work, List<ConsumerRecord<?, ?>> records, Runnable restoreHeaders) {
+      RuntimeException failure,
+      Work work,
+      List<ConsumerRecord<?, ?>> records,
+      Runnable restoreHeaders) {
     List<Ticket> quoted = work.holdings().ticketsWithParts();
     if (records.stream().allMatch(record -> ticketsOf(record).containsAll(quoted))) {
       return failure;

@@ -38,7 +38,8 @@ public class Orders {
     ConsumerRecordRecoverer show =
         (job, failure) ->
             Clinic.say(
-                "recovered %s: %s, %s".formatted(job.topic(), job.value(), job.headers().lastHeader("chart")));
+                "recovered %s: %s, %s"
+                    .formatted(job.topic(), job.value(), job.headers().lastHeader("chart")));
     var factory = new ConcurrentKafkaListenerContainerFactory<Object, Object>();
     factory.setConsumerFactory(consumers);
     factory.setCommonErrorHandler(new DefaultErrorHandler(show, new FixedBackOff(0, 1)));

@@ -62,7 +62,12 @@ class StoredCellsTest extends OnOneNode {
       assertThat(apply(state, revoking("k", LABS, target("p1", "", ""))).getRepeated()).isTrue();
       assertThat(ticket(state, LABS, 2)).isEqualTo(new Ticket(7, 0, 0, 2));
       assertThat(ticket(state, OTHER, 0)).isEqualTo(new Ticket(7, 1, 0, 0));
-      assertThat(grant(state, NOTES, 1)).isEqualTo(GrantState.newBuilder().setEpoch(3).build());
+      assertThat(grant(state, NOTES, 1))
+          .isEqualTo(
+              GrantState.newBuilder()
+                  .setEpoch(3)
+                  .setRefusal(GrantState.Refusal.REFUSAL_OTHER_EPOCH)
+                  .build());
       assertThat(state.history().compact(4).orElseThrow().target().app()).isEqualTo("coach");
 
       assertThat(apply(state, revoking("", LABS, OTHER)).getFirstPosition()).isEqualTo(5);

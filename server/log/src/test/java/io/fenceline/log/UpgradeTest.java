@@ -243,7 +243,11 @@ class UpgradeTest extends OnOneNode {
             target("Jos\u00e9", "diary", "labs"),
             target("Jos\u00e9", "coach", "new"))) {
       assertThat(ask(granting(late, 0)).getGrants(0))
-          .isEqualTo(GrantState.newBuilder().setEpoch(1).build());
+          .isEqualTo(
+              GrantState.newBuilder()
+                  .setEpoch(1)
+                  .setRefusal(GrantState.Refusal.REFUSAL_OTHER_EPOCH)
+                  .build());
     }
 
     Answer retry = ask(revoking("k2", target("Jose\u0301", "", "")));

@@ -362,12 +362,14 @@ class LibraryContractTest {
   }
 
   private static EntryMeta.Builder data(long term) {
-    return EntryMeta.newBuilder().setTerm(term).setType(EntryType.ENTRY_TYPE_DATA);
+    return EntryMeta.newBuilder().setTerm(term).setType(EntryType.ENTRY_TYPE_DATA).setDataLen(1);
   }
 
   private CompletableFuture<Message> take(
       AppendEntriesRequest.Builder request, EntryMeta.Builder... entries) {
     List.of(entries).forEach(request::addEntries);
+    long bytes = request.getEntriesList().stream().mapToLong(EntryMeta::getDataLen).sum();
+    request.setData(ByteString.copyFrom(new byte[(int) bytes]));
     CompletableFuture<Message> answer = new CompletableFuture<>();
     var later =
         new RpcRequestClosure(null) {
@@ -376,11 +378,7 @@ class LibraryContractTest {
             answer.complete(message);
           }
         };
-    assertThat(
-            jraft
-                .node()
-                .handleAppendEntriesRequest(request.setData(ByteString.EMPTY).build(), later))
-        .isNull();
+    assertThat(jraft.node().handleAppendEntriesRequest(request.build(), later)).isNull();
     return answer;
   }
 }

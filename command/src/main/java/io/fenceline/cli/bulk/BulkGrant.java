@@ -6,6 +6,7 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Granted;
+import io.fenceline.client.HeldBy;
 import io.fenceline.client.Hold;
 import java.io.IOException;
 import java.time.Instant;
@@ -15,13 +16,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Grants a file's rows. It needs no record of its progress: a grant names the epoch that it
  * expects, so a repeat changes nothing, and cannot undo a revoke that came in between.
  */
 public final class BulkGrant {
-  private record Result(RowStatus status, Object detail) {}
+  /** The hold is one that covers the row's live grant. */
+  private record Result(RowStatus status, Object detail, @Nullable HeldBy hold) {
+    Result(RowStatus status, Object detail) {
+      this(status, detail, null);
+    }
+
+    Result under(@Nullable HeldBy hold) {
+      return new Result(status, detail, hold);
+    }
+  }
 
   /** A row is no new consent, so it closes only the kind of hold that outlives its grant. */
   private static final Set<String> CLOSED_HOLDS = Set.of(Hold.IN_DOUBT);
@@ -102,6 +113,9 @@ public final class BulkGrant {
         results.set(end.index(), new Result(RowStatus.ENDS_EARLIER, end.ends()));
       }
     }
+    for (Granted.Held held : granted.held()) {
+      results.set(held.index(), results.get(held.index()).under(held.hold()));
+    }
     for (var conflict : granted.conflicts()) {
       Grant grant = grants.get(conflict.index());
       boolean over = grant.ends() != null && grant.epoch() == conflict.epoch();
@@ -117,6 +131,10 @@ public final class BulkGrant {
   private void count(List<Row> rows, List<Result> results) throws IOException {
     for (int i = 0; i < rows.size(); i++) {
       rowReport.add(rows.get(i), results.get(i).status(), results.get(i).detail());
+      HeldBy hold = results.get(i).hold();
+      if (hold != null) {
+        rowReport.pointOut(rows.get(i), RowStatus.TICKET_HELD, hold.describe());
+      }
     }
   }
 
@@ -126,7 +144,18 @@ public final class BulkGrant {
         BatchPipeline.USUAL_WINDOW,
         (_, rows) -> BatchSplitter.call(Lists.transform(rows, Row::target), client::lookUpBatch),
         (rows, states) ->
-            count(rows, Streams.zip(rows.stream(), states.stream(), this::preview).toList()));
+            count(
+                rows,
+                Streams.zip(
+                        rows.stream(),
+                        states.stream(),
+                        (row, state) ->
+                            preview(row, state)
+                                .under(
+                                    state.ticket() != null && state.epoch() == row.epoch()
+                                        ? state.hold()
+                                        : null))
+                    .toList()));
     return rowReport.outcome(true, null, null);
   }
 

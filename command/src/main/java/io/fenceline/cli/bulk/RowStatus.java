@@ -24,6 +24,8 @@ public enum RowStatus {
   WOULD_REVOKE("granted now, and would be revoked", false),
   NOT_GRANTED_NOW("ending nothing, as an earlier revoke or row has covered them", true),
   UNKNOWN("ending nothing, as they match no known grant", true),
+  /** Not a row itself, but more about one whose grant is live. */
+  TICKET_HELD("of them under a hold, so that their tickets do not work", true),
   /** Not a row itself: see {@link OtherSpelling}. */
   OTHER_SPELLING("with live grants under another spelling of the patient", true),
   /** Not a row itself: see {@link OverlappingScopes}. */
@@ -43,6 +45,8 @@ public enum RowStatus {
       case OTHER_EPOCH ->
           "not granted, as it is in epoch " + detail + "; name that only if consent was given anew";
       case HELD -> "not granted while " + Printable.of("" + detail) + " is open";
+      case TICKET_HELD ->
+          "its ticket does not work while " + Printable.of("" + detail) + " is open";
       case END_PASSED -> "not granted, as its end has passed; it does not end a live grant";
       case WOULD_SHORTEN -> "the live grant would end earlier than it does now, at " + detail;
       case ENDS_EARLIER ->

@@ -82,6 +82,11 @@ class HoldsIT extends OnLocalCluster {
     assertThat(shell.fenceline("hold revoke " + hold("nobody")).expect(4).err())
         .contains("check the spelling");
     String revoke = "hold revoke " + hold("di");
+    write("held.csv", "patient,app,scope\ndi,coach,labs\n");
+    for (String run : List.of("", " --dry-run")) {
+      assertThat(shell.fenceline("grant --file held.csv" + run).expect(4).err())
+          .contains("of case '15'");
+    }
     shell.ok(revoke);
     await(client.grant(new Grant(Targets.grant("di", "coach", "labs"), 1)));
     assertThat(shell.fenceline(revoke).expect(4).err()).contains("GRANTED AGAIN");

@@ -42,7 +42,8 @@ class WiringIT {
               .contains("flyway: started")
               .contains("liquibase: started")
               .contains("the job is recorded under 0")
-              .contains("FAILED", "Caused by: java.lang.NumberFormatException\n\tat ")
+              .contains(
+                  "FAILED", "Caused by: java.lang.NumberFormatException", "Miswired$Batch.job(")
               .doesNotContain("a-quoted-value")
               .contains("the cache that is a bean gives null")
               .containsPattern("http2: Fenceline cannot .* Set server.http2.enabled to false")

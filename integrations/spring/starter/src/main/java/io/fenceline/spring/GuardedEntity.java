@@ -46,6 +46,9 @@ public abstract class GuardedEntity {
 
   private transient boolean loaded;
 
+  /** Whether its first tickets came from Hibernate, with or without an event. */
+  private transient boolean hasStoredTickets;
+
   /** The tickets of the grants that its data came under. */
   public List<Ticket> tickets() {
     return managed == null ? carried : Work.union(carried, managed.carried);
@@ -106,7 +109,9 @@ public abstract class GuardedEntity {
     if (!isSaid()) {
       var from = new Inheritance();
       String what = "a changed " + getClass().getSimpleName();
-      List<Ticket> inherited = Inheritance.require(from.ofChangedRow(carried), what, REMEDY);
+      List<Ticket> found =
+          hasStoredTickets ? from.ofStoredRow(carried) : from.ofChangedRow(carried);
+      List<Ticket> inherited = Inheritance.require(found, what, REMEDY);
       from.requireWritersAmong(inherited, what);
       carried = inherited;
     }
@@ -190,6 +195,7 @@ public abstract class GuardedEntity {
     List<Ticket> tickets = Arrays.stream(stored).map(Ticket::parse).toList();
     said &= tickets.equals(carried);
     carried = tickets;
+    hasStoredTickets |= overwritten.isEmpty();
     Work work = Work.orNull();
     if (work != null) {
       work.holdings().mayHaveSeen(tickets);

@@ -45,6 +45,17 @@ final class Inheritance {
   }
 
   /**
+   * As {@link #ofChangedRow}. The row is a source of its own even if other work has loaded it, so
+   * it cannot take the only row that this work has read for its source.
+   */
+  @Nullable List<Ticket> ofStoredRow(List<Ticket> has) {
+    List<Ticket> known = union(has, withoutReaders(principal.input()));
+    return findSource(known, other -> !withJobs(other).containsAll(has)) == null
+        ? ofChangedRow(has)
+        : null;
+  }
+
+  /**
    * Refuses a change after which a row with these tickets may keep a reader's data for too long.
    */
   void requireWritersAmong(List<Ticket> tickets, String what) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.ward.Ward;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -265,6 +267,37 @@ class WardIT {
         app.getWith(path + 100, ann.ticket(), "Via", "proxy", "Fenceline-Proxy", "bounded");
     assertThat(bodyOf(bounded).length()).isEqualTo(2_000_000);
     assertThat(app.get(path + 100, ann.ticket()).body().length()).isEqualTo(2_000_000);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRowThatAPartHasLoadedTakesNoUnrelatedReadForItsSource(Boot boot) throws Exception {
+    for (String way : List.of("/rename-left-over", "/rename-stateless")) {
+      Patient ann = person();
+      Patient bob = person();
+      var response =
+          site.app(boot)
+              .post(way + "?read=" + ann.id() + "&other=" + bob.id(), site.reader(ann, "viewer"));
+      assertThat(site.carries("person", bob.id(), bob.ticket())).as(way).isTrue();
+      assertThat(response.statusCode()).as(way).isEqualTo(500);
+    }
+    site.app(boot).child.awaitOutput("cannot tell which grants a changed Person comes under");
+  }
+
+  @Test
+  @KnownBug(name = "joined-future-loses-tickets", failsWith = "what was joined")
+  void aResultThatAHandlerTakesFromAFutureKeepsItsTickets() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = person();
+    var late =
+        app.send(
+            "GET",
+            "/early/joined?id=" + ann.id() + "&gate=" + ann.id(),
+            site.reader(ann, "viewer"));
+    app.awaitSaid("at " + ann.id());
+    site.revoke(ann);
+    site.open(ann.id());
+    assertThat(bodyOf(late)).as("what was joined").doesNotContain(nameOf(ann));
   }
 
   private static String bodyOf(CompletableFuture<HttpResponse<String>> response) {

@@ -67,6 +67,34 @@ class Changes {
     transactions.executeWithoutResult(status -> person.name = "renamed");
   }
 
+  @PostMapping("/rename-left-over")
+  @Transactional
+  void renameLeftOver(String read, String other) {
+    Work.current().readerAddsNothing();
+    Person person;
+    try (var part = Work.begin(guard)) {
+      person = context.find(Person.class, other);
+    }
+    context.find(Person.class, read);
+    person.name = "renamed";
+  }
+
+  @PostMapping("/rename-stateless")
+  void renameStateless(String read, String other) {
+    Work.current().readerAddsNothing();
+    factory
+        .unwrap(SessionFactory.class)
+        .inStatelessTransaction(session -> {
+          Person person;
+          try (var part = Work.begin(guard)) {
+            person = session.get(Person.class, other);
+          }
+          session.get(Person.class, read);
+          person.name = "renamed";
+          session.update(person);
+        });
+  }
+
   @PostMapping("/add-in-part")
   void addInPart(String id) {
     try (var part = Work.begin(guard)) {

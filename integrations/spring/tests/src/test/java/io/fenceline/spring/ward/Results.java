@@ -38,6 +38,11 @@ class Results {
     return future(id, gate).thenApply(String::strip);
   }
 
+  @GetMapping("/early/joined")
+  String joined(String id, String gate) throws InterruptedException {
+    return future(id, gate).join();
+  }
+
   @GetMapping("/early/events")
   SseEmitter events(String id, String gate) throws InterruptedException {
     var events = new SseEmitter();

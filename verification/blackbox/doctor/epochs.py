@@ -39,6 +39,11 @@ def reversed_epoch(record: Record) -> None:
     pick(record, "receipt")["epoch"] -= 1
 
 
+@breaks("epochs")
+def revoke_that_is_only_a_lift(record: Record) -> None:
+    pick(record, "receipt", lambda each: "hold" not in each).update(format=4, hold={"action": "lift"})
+
+
 @breaks("linearizable")
 def stale_lookup(record: Record) -> None:
     call = hot_lookup(record)

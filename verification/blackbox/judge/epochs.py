@@ -35,7 +35,8 @@ def stored_once(record: Record) -> Iterator[Violation]:
 
 def counted(record: Record) -> Iterator[Violation]:
     for i, receipt in record.receipts.items():
-        epoch = 0 if i in record.holds else bisect_right(record.covering(key_of(receipt["target"])), i)
+        revokes_nothing = i in record.holds or i in record.lifts
+        epoch = 0 if revokes_nothing else bisect_right(record.covering(key_of(receipt["target"])), i)
         if receipt["epoch"] != epoch:
             yield Violation("epochs", f"receipt {i} has epoch {receipt['epoch']}, not {epoch}")
 

@@ -47,9 +47,10 @@ class Record:
         self._check_time_base()
         self.receipts = {receipt["id"]: receipt for receipt in self.events["receipt"]}
         self.holds = {i for i, each in self.receipts.items() if each.get("hold", {}).get("action") == "hold"}
+        self.lifts = {i for i, each in self.receipts.items() if each.get("hold", {}).get("action") == "lift"}
         self._ids: dict[Key, list[int]] = defaultdict(list)
         for receipt_id, receipt in sorted(self.receipts.items()):
-            if receipt_id not in self.holds:
+            if receipt_id not in self.holds and receipt_id not in self.lifts:
                 self._ids[key_of(receipt["target"])].append(receipt_id)
         self._registries = {each["version"]: each["components"] for each in self.events["registry"]}
         self._covering: dict[Key, list[int]] = {}

@@ -3,6 +3,7 @@ package io.fenceline.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
@@ -10,6 +11,7 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
@@ -151,6 +153,20 @@ class OwnersIT {
           .containsExactly("{" + newer + "}");
       assertRestores();
       assertThat(new TablePurge(guard, source("postgres"), "results").run()).isOne();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "upgraded-table-is-not-purged", failsWith = "what verify says")
+  void anUpgradedTableThatNothingPurgesIsReportedUntilItsOwnerHasChosen() throws Exception {
+    try (var server = open(false);
+        var old = OwnersIT.class.getResourceAsStream("/protect-version-3.sql")) {
+      install(new String(Objects.requireNonNull(old).readAllBytes(), UTF_8));
+      owner(Protection.script());
+      server.execute("ALTER ROLE component SET fenceline.purge = on");
+      assertThat(catchThrowable(source("postgres")::verify))
+          .as("what verify says")
+          .hasMessageContaining("purge_by_default");
     }
   }
 

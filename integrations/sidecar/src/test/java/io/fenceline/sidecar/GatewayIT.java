@@ -18,6 +18,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
@@ -92,6 +93,9 @@ class GatewayIT {
       exchange
           .getResponseBody()
           .write((path.equals("/keys") ? new JWKSet(key).toString() : "secret").getBytes(UTF_8));
+      if ("full".equals(exchange.getRequestURI().getQuery())) {
+        exchange.getResponseBody().write(new byte[1_500_000]);
+      }
       for (int i = 0; path.equals("/download") && i < 10_000; i++) {
         exchange.getResponseBody().write(new byte[65_536]);
       }
@@ -171,6 +175,14 @@ class GatewayIT {
     assertThat(send("GET", "/metadata/../Patient/1", "")).startsWith("401");
     assertThat(send("PUT", "/metadata", "")).startsWith("401");
     assertThat(send("OPTIONS", "/Patient/1", "")).startsWith("200").doesNotContain("secret");
+  }
+
+  @Test
+  @KnownBug(name = "gateway-refuses-large-metadata", failsWith = "the open path's status")
+  void anOpenPathMayBeLarge() throws Exception {
+    assertThat(send("GET", "/metadata?full", "").substring(0, 3))
+        .as("the open path's status")
+        .isEqualTo("200");
   }
 
   private static JWTClaimsSet.Builder claims(String patient) {

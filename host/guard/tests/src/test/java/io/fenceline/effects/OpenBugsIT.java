@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.util.LRUMap;
 import com.google.common.util.concurrent.MoreExecutors;
+import com.sun.net.httpserver.HttpServer;
 import io.fenceline.guard.Gate;
 import io.fenceline.harness.KnownBug;
 import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +39,34 @@ class OpenBugsIT extends OnCluster {
     revoke();
     var unused = catchThrowable(() -> guard.run(othersTicket, permit -> shared.flush()));
     assertThat(path).content().as("the shared file").doesNotContain(SECRET);
+  }
+
+  @Test
+  @KnownBug(name = "download-to-file-is-refused", failsWith = "a valid download")
+  void aDownloadIsWrittenToAFileUnderItsEffect() throws Exception {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 500_000);
+            exchange.getResponseBody().write(new byte[500_000]);
+          }
+        });
+    Gate.declare("listener:" + server.getAddress().getPort());
+    server.start();
+    try {
+      var request =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
+              .build();
+      var client = HttpClient.newHttpClient();
+      var toFile = BodyHandlers.ofFile(directory.resolve("download"));
+      assertThat(catchThrowable(() -> guard.run(ticket, permit -> client.send(request, toFile))))
+          .as("a valid download")
+          .isNull();
+    } finally {
+      server.stop(0);
+    }
   }
 
   @Test

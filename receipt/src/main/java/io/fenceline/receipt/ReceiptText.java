@@ -75,6 +75,9 @@ public final class ReceiptText {
   public static String warnings(Receipt r) {
     return Printable.of(
         (r.action().revokes() && r.endedNothing() ? " It ended no grant." : "")
+            + (r.absent() == null || r.action() == HoldStep.Action.LIFT
+                ? ""
+                : " Some components were ABSENT.")
             + (r.restored() == null ? "" : " It was closed after a restore.")
             + (r.action() == HoldStep.Action.LIFT
                 ? ""

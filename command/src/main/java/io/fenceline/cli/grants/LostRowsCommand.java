@@ -1,5 +1,7 @@
 package io.fenceline.cli.grants;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.cli.common.BaseCommand;
 import io.fenceline.cli.common.Exit;
@@ -9,6 +11,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -46,7 +49,8 @@ final class LostRowsCommand extends BaseCommand {
         GuardOptions.of(shared, "recover-lost", "command", "operator")
             .withEnforcement(Enforcement.RECEIVER)
             .withoutInterception();
-    try (BufferedReader lines = Files.newBufferedReader(file);
+    // This reader replaces bytes that are not UTF-8, and a ticket has none.
+    try (var lines = new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8));
         Guard guard = Guard.open(options)) {
       requireLease(guard);
       List<String> lost = lines.lines().filter(line -> hasLost(line, guard)).toList();

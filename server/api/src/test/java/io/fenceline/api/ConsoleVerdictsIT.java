@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
 import io.fenceline.guard.Enforcement;
@@ -319,6 +320,8 @@ class ConsoleVerdictsIT {
     browser.search(Map.of("case", "only-holds"));
     browser.shows("#case", "only holds and lifts");
 
+    assertThatThrownBy(() -> await(client.revokeAndBar("suspect", Hold.IN_DOUBT, "why", "kept")))
+        .hasMessageContaining("kept for the holds of connectors");
     long bar = await(client.revokeAndBarHeld(ofApp, "confirmed")).id();
     browser.shows("#holds-note", "1 hold and 1 bar open");
     browser.search(Map.of("patient", "max", "app", "suspect"));

@@ -1,5 +1,6 @@
 package io.fenceline.acceptance;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,7 +91,10 @@ class RecoverIT extends OnSite {
     Ticket renewed = Ticket.parse(client.grant(new Grant(of("again"), 1)).get());
     awaitWorking(guard, renewed);
     assertLost(guard, ofGap, givenAgain, wasDead);
-    Files.write(site.file("rows"), List.of("1|" + renewed, "2|{" + renewed + "," + ofGap + "}"));
+    Files.write(
+        site.file("rows"),
+        List.of("1|" + renewed, "2|{" + renewed + "," + ofGap + "}|Müller"),
+        ISO_8859_1);
     assertThat(site.run(4, "recover lost rows --shared " + site.shared("h1")))
         .contains("2|")
         .doesNotContain("1|");

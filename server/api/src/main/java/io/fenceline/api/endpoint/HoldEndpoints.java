@@ -16,6 +16,7 @@ import io.fenceline.log.intake.DueWithdrawals;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Bar;
 import io.fenceline.protocol.pb.ClosedHold;
+import io.fenceline.protocol.pb.HoldRequest;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.receipt.HoldStep.Action;
@@ -84,6 +85,10 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
         .compose(body -> {
           RequestFields fields = RequestReader.fields(body, List.of("app", "case", "reason"));
           var _ = fields.requiredText("app");
+          ConnectorHolds.admit(
+              HoldRequest.newBuilder()
+                  .addTargets(target(call, fields))
+                  .setCaseReference(caseOf(fields)));
           Request.Builder request = Request.newBuilder();
           request
               .getRevokeBuilder()

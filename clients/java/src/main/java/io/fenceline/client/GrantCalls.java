@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +37,35 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
             FencelineClient.query(
                 item.needsKey() ? request.asGrantOnce() : request.asLine("grant"),
                 GrantState.class));
-    return answer
-        .handle((state, failure) ->
+    return followed(
+        answer,
+        answer.handle((state, failure) ->
             failure == null
                 ? next(item, state.hold(), true)
-                : next(item, holdBehind(failure), false))
-        .thenCompose(next -> next == null ? answer : one(next));
+                : next(item, holdBehind(failure), false)),
+        next -> next == null ? answer : one(next));
+  }
+
+  /**
+   * As {@code thenCompose}, but a caller who cancels the result also ends the requests behind it.
+   */
+  private static <S extends @Nullable Object, T> CompletableFuture<T> followed(
+      CompletableFuture<?> request,
+      CompletableFuture<S> step,
+      Function<S, CompletableFuture<T>> next) {
+    CompletableFuture<Boolean> over = new CompletableFuture<>();
+    CompletableFuture<T> result =
+        step.thenCompose(value -> {
+          CompletableFuture<T> following = next.apply(value);
+          var unused = over.thenRun(() -> following.cancel(false));
+          return following;
+        });
+    var unused =
+        result.whenComplete((value, failure) -> {
+          request.cancel(false);
+          over.complete(true);
+        });
+    return result;
   }
 
   private static @Nullable HeldBy holdBehind(Throwable failure) {
@@ -65,14 +89,21 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
     Exchange request =
         Exchange.post("/v1/grants/batch?tickets=" + withTickets, Bodies.grants(items));
     boolean keyed = items.stream().anyMatch(Item::needsKey);
-    return client
-        .bulk(FencelineClient.query(keyed ? request.once() : request, Granted.class))
-        .thenCompose(first -> {
+    CompletableFuture<Granted> answer =
+        client.bulk(FencelineClient.query(keyed ? request.once() : request, Granted.class));
+    return followed(
+        answer,
+        answer,
+        first -> {
           NavigableMap<Integer, Item> again = toAskAgain(items, first);
-          return again.isEmpty()
-              ? completedFuture(first)
-              : send(List.copyOf(again.values()), withTickets)
-                  .thenApply(second -> merged(first, List.copyOf(again.keySet()), second));
+          if (again.isEmpty()) {
+            return answer;
+          }
+          CompletableFuture<Granted> rest = send(List.copyOf(again.values()), withTickets);
+          return followed(
+              rest,
+              rest,
+              second -> completedFuture(merged(first, List.copyOf(again.keySet()), second)));
         });
   }
 

@@ -26,7 +26,9 @@ statements of an unwrapped connection, so for one of those it now also asks the 
 
 ## Test
 
-`TenantsIT.aCommitThatReturnsKeepsTheSchemaWhateverItHasRead`.
+`TenantsIT.aCommitThatReturnsKeepsTheSchemaWhateverItHasRead` and
+`NotificationsIT.aRevokedReadThatCommitsKeepsItsSettingsOnEitherConnection`. The first passed on 0.5.0's jars at first,
+because HikariCP answers `getSchema` from memory. It now asks the server.
 
 ## Cost
 

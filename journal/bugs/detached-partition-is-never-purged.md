@@ -25,6 +25,11 @@ Giving the partition its parent's grants would purge it with no step, but would 
 I assumed that a partition which is detached outside a migration stays protected. It loses its row triggers, and so passed
 for a table of an old release, which `protect` then marked as never to be purged by default. Its policy now tells them apart.
 
+## What the fix broke
+
+A table whose component reaches it by `SET ROLE` counted as abandoned, and kept all other components from starting. A model
+tester found that. Every role that a component can take now counts.
+
 ## Test
 
 `PurgeIT.aPartitionThatNoComponentCouldPurgeIsNotDetachedInSilence`, which failed on 0.5.0's jars.

@@ -16,6 +16,11 @@ A read of the table with that policy failed with `42501` on `team_stored`.
 
 `definitions_on` now gives policies too, for `protect` and for migrations. The policy then sees only live rows.
 
+## What the fix broke
+
+A model tester found that each migration then deadlocked the readers of the table with the policy, since `ALTER POLICY`
+locked it last. `lock_all` now takes such tables first. The same test has that case.
+
 ## Test
 
 `ValidWorkIT.aPolicyThatReadsAProtectedTableSeesItsLiveRowsAlsoAfterAMigration`, which failed on 0.5.0's jars.

@@ -24,6 +24,11 @@ function, the stack shows the callers' texts and not the upsert's own, so such a
 
 Counting every replaced row as read on 18 is simpler, but would refuse `RETURNING new.value`, which works on 15.
 
+## What the fix broke
+
+Counting a SQL function's text as unknown refused every plain upsert in one, as a model tester found. The text now comes
+from the catalog, by the name in the stack (`ValidWorkIT.anUpsertInASqlFunctionReplacesAnothersRow`).
+
 ## Test
 
 `CopiesIT.soDoesARowThatItReplacesIfItReturnsTheOldValues`, in three spellings, on a live row, on a revoked one and in a

@@ -23,6 +23,11 @@ One permit for the whole directory would exceed the guard's limit of tickets, an
 patient's entries, since `close` cannot be repeated. Refusing comments would break valid programs. My first build
 installed no hooks at all, since each hook is first called with nulls.
 
+## What the fix broke
+
+A model tester closed the guard before the stream. The permit's `IllegalStateException` then cost the file its directory.
+It now costs only the comment (`zipStreamWithACommentGetsItsDirectoryAfterItsGuardHasClosed`).
+
 ## Test
 
 `DeferredOutputIT.commentsOfAZipStreamAreWrittenOnlyWhileTheirTicketsAreCurrent`, which failed on 0.5.0's jars.

@@ -78,7 +78,10 @@ BEGIN
   IF TG_OP = 'UPDATE' AND TG_NARGS = 0 THEN
     -- An upsert can pass the row that it meets on to another write, unless its text shows no RETURNING.
     -- The stack has the texts of a SQL function's callers, and not its own.
-    source := lower(CASE WHEN stack LIKE E'%\nSQL function%' THEN '' WHEN stack LIKE E'%\n%SQL%' THEN stack ELSE current_query() END);
+    source := substring(split_part(stack, E'\n', 2) FROM '^SQL function "(.*)"');
+    source := lower(CASE WHEN source IS NOT NULL
+      THEN (SELECT string_agg(coalesce(pg_get_function_sqlbody(oid), prosrc), ' ') FROM pg_proc WHERE proname = source::name)
+      WHEN stack LIKE E'%\n%SQL%' THEN stack ELSE current_query() END);
     may_return := (strpos(source, 'conflict') > 0 AND strpos(source, 'returning') = 0) IS NOT TRUE;
     -- From PostgreSQL 18 on, it can also return the values that it has replaced, if it says OLD.
     may_return_old := current_setting('server_version_num')::int >= 180000 AND (strpos(source, 'conflict') > 0 AND source !~ '\mold\M') IS NOT TRUE;

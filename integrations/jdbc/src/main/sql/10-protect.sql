@@ -357,8 +357,8 @@ BEGIN
     WHERE oid = ANY (parts) AND relkind = 'r' AND pg_has_role(relowner, 'USAGE')), '');
 END $$;
 
--- Locks these tables, their plain parents and the caller's views, outermost first. A component that waited for
--- one while it held another would fail as a deadlock, so this lets go in time, and starts again.
+-- Locks these tables, their plain parents, the tables whose policies read them and the caller's views, outermost first.
+-- A component that waited for one while it held another would fail as a deadlock, so this lets go in time, and starts again.
 CREATE OR REPLACE FUNCTION fenceline_guard.lock_all(parts regclass[]) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -369,13 +369,17 @@ DECLARE
   relations oid[];
   holders text[];
   pause float8 := 0.1;
+  policed regclass[] := ARRAY(SELECT DISTINCT polrelid FROM pg_depend JOIN pg_policy p ON (classid, objid) = (p.tableoid, p.oid)
+    WHERE refclassid = 'pg_class'::regclass AND polrelid <> refobjid
+      AND refobjid = ANY (parts || ARRAY(SELECT shown FROM fenceline_guard.tables WHERE stored = ANY (parts))));
 BEGIN
-  PERFORM fenceline_guard.stop_autovacuum(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))));
+  PERFORM fenceline_guard.stop_autovacuum(policed || parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))));
   LOOP
     relations := ARRAY(WITH RECURSIVE above(id, depth) AS (
-        SELECT unnest(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))))::oid, 0 UNION SELECT ev_class, depth + 1 FROM above
+        SELECT unnest(parts || ARRAY(SELECT fenceline_guard.plain_parents(unnest(parts))))::oid, 0 UNION SELECT unnest(policed)::oid, 3
+        UNION SELECT ev_class, depth + 1 FROM above
           JOIN pg_depend ON (classid, refclassid, refobjid) = ('pg_rewrite'::regclass, 'pg_class'::regclass, id)
-          JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth < 2)
+          JOIN pg_rewrite r ON r.oid = objid AND ev_class <> id AND depth % 3 < 2)
       SELECT id FROM above JOIN pg_class c ON c.oid = id WHERE pg_has_role(relowner, 'USAGE') ORDER BY depth DESC, relispartition);
     holders := ARRAY(SELECT id FROM fenceline_guard.holders_of(relations));
     BEGIN

@@ -97,8 +97,9 @@ LANGUAGE sql STABLE AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.is_abandoned(stored regclass, shown regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   SELECT fenceline_guard.expects_purge(stored)
-    AND NOT EXISTS (SELECT FROM pg_roles WHERE rolcanlogin AND NOT rolsuper AND rolconfig @> '{log_parameter_max_length=0}'
-      AND has_any_column_privilege(oid, shown, 'SELECT, INSERT, UPDATE'))
+    AND NOT EXISTS (SELECT FROM pg_roles login JOIN pg_roles taken ON pg_has_role(login.oid, taken.oid, 'MEMBER')
+      WHERE login.rolcanlogin AND NOT login.rolsuper AND login.rolconfig @> '{log_parameter_max_length=0}'
+        AND has_any_column_privilege(taken.oid, shown, 'SELECT, INSERT, UPDATE'))
     AND EXISTS (SELECT FROM fenceline_guard.with_children(stored) AS part WHERE pg_relation_size(part) > 0) $$;
 
 -- Whether a table is to be purged by default, and no component's role may purge all of it. A role that has

@@ -213,6 +213,9 @@ class PurgeIT extends Patients {
       assertThatThrownBy(source::verify).hasMessageContainingAll("t2", "detached outside");
       postgres.execute("SELECT fenceline_guard.protect('s.t2')");
       assertThatThrownBy(source::verify).hasMessageContainingAll("t2", "no component may purge");
+      postgres.execute(
+          "CREATE ROLE archive; CREATE ROLE archiver LOGIN NOINHERIT IN ROLE archive; GRANT ALL ON s.t2 TO archive; SELECT fenceline_guard.hide_values('archiver')");
+      source.verify();
     }
     awaitNoPurger();
   }

@@ -92,6 +92,6 @@ class TenantsIT extends Patients {
     assertThat(run("TABLE t")).isEmpty();
     ((GuardedConnection) connection).join(read);
     connection.commit();
-    assertThat(connection.getSchema()).isEqualTo("south");
+    assertThat(run("SELECT current_schema()")).containsExactly("south");
   }
 }

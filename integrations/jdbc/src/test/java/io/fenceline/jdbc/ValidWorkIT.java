@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.harness.FaultProxy;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,31 @@ class ValidWorkIT extends Patients {
     for (int use = 0; use < 10; use++) {
       assertThat(run("TABLE wards")).containsExactly("2");
     }
+    try (Connection reader = hold("LOCK s.wards IN ACCESS SHARE MODE")) {
+      var migration =
+          inBackground(() ->
+              postgres.number("SELECT count(*) FROM fenceline_guard.begin_migration('s.team')"));
+      await()
+          .pollInterval(Duration.ofMillis(10))
+          .until(() ->
+              postgres.number(
+                      "SELECT count(*) FROM pg_stat_activity WHERE wait_event IN ('relation', 'PgSleep')")
+                  > 0);
+      reader.createStatement().execute("LOCK s.team IN ACCESS SHARE MODE");
+      reader.commit();
+      assertThat(migration.get()).as("with no deadlock").isOne();
+    }
+  }
+
+  @Test
+  void anUpsertInASqlFunctionReplacesAnothersRow() throws Exception {
+    create(
+        "CREATE TABLE saved (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO saved VALUES (1, $CY)",
+        "saved");
+    create(
+        "CREATE FUNCTION save(text[]) RETURNS void LANGUAGE sql AS 'INSERT INTO s.saved VALUES (1, $1) ON CONFLICT (id) DO UPDATE SET tickets = excluded.tickets'");
+    run("SELECT save($BOB)");
+    assertThat(run("SELECT id FROM saved WHERE tickets = $BOB")).containsExactly("1");
   }
 
   @Test

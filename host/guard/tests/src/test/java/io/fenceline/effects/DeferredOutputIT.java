@@ -217,6 +217,19 @@ class DeferredOutputIT extends OnCluster {
     assertThat(comments("cut-off.zip")).containsExactly(null, null, null);
   }
 
+  @Test
+  void zipStreamWithACommentGetsItsDirectoryAfterItsGuardHasClosed() throws Exception {
+    var zip = new ZipOutputStream(Files.newOutputStream(directory.resolve("late.zip")));
+    var entry = new ZipEntry("r");
+    entry.setComment("a comment");
+    try (var closing = host.guard("closing")) {
+      closing.run(ticket, permit -> zip.putNextEntry(entry));
+    }
+    assertThatThrownBy(zip::finish).hasMessageContaining("lacks a comment");
+    zip.close();
+    assertThat(entries("late.zip")).isOne();
+  }
+
   private ZipOutputStream commented(String name) throws Exception {
     var zip =
         new ZipOutputStream(

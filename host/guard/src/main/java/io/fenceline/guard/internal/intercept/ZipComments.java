@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * need the directory. Unless it was revoked, the call then fails once the directory is whole.
  */
 final class ZipComments {
+  private static final String LACKS_COMMENT =
+      "the zip file has all its entries, and lacks a comment";
+
   /** By the entry or the stream that has the comment. */
   private static final WeakIdentityMap<Writer> WRITERS = new WeakIdentityMap<>();
 
@@ -80,14 +83,13 @@ final class ZipComments {
     } catch (Refused refused) {
       if (refused.reason() != Refused.Reason.REVOKED
           || !writer.tickets().contains(refused.ticket())) {
-        INCOMPLETE.put(
-            stream,
-            DeferredOutput.failure(
-                "the zip file has all its entries, and lacks a comment", refused));
+        INCOMPLETE.put(stream, DeferredOutput.failure(LACKS_COMMENT, refused));
       }
-      Interception.write(field, holder, null);
-      return () -> Interception.write(field, holder, comment);
+    } catch (IllegalStateException | IllegalArgumentException closedOrForeign) {
+      INCOMPLETE.put(stream, new IOException(LACKS_COMMENT, closedOrForeign));
     }
+    Interception.write(field, holder, null);
+    return () -> Interception.write(field, holder, comment);
   }
 
   private static void finished(@Nullable Object stream) throws IOException {

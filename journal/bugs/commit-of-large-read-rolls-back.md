@@ -24,6 +24,13 @@ Changing the library's `ROLLBACK` to `COMMIT` was not enough: the guard's own ho
 silent rollback for plain connections, which is mended too. And the rollback had hidden that the library does not see the
 statements of an unwrapped connection, so for one of those it now also asks the hook's record of texts.
 
+## What the fix broke
+
+A model tester found a notification that the search missed, and that was therefore sent after its receipt: the server cuts a
+function's name to 63 bytes, so no text had it as a word. A notifying function with so long a name now counts as always
+called. Any other miss would leak in the same way. Rolling back and setting everything again would be safe against all of
+them, but nothing tells a `SET LOCAL` from a `SET`, or lists custom settings.
+
 ## Test
 
 `TenantsIT.aCommitThatReturnsKeepsTheSchemaWhateverItHasRead` and

@@ -21,11 +21,14 @@ A read of the table with that policy failed with `42501` on `team_stored`.
 A model tester found that each migration then deadlocked the readers of the table with the policy, since `ALTER POLICY`
 locked it last. `lock_all` now takes such tables first. The same test has that case.
 
+Every migration also failed if that table had another owner. Such a policy is now left alone, so **the bug is still open for
+it** (`anothers-policy-fails-on-protected-table`).
+
 ## Test
 
 `ValidWorkIT.aPolicyThatReadsAProtectedTableSeesItsLiveRowsAlsoAfterAMigration`, which failed on 0.5.0's jars.
 
 ## Cost
 
-The caller of `protect` must own the table that has the policy, as with views. A table that is already protected is
+A migration also locks the table that has the policy. A table that is already protected is
 mended by its next migration.

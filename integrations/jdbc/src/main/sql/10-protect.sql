@@ -51,7 +51,7 @@ LANGUAGE sql STABLE AS $$
     WHERE (classid, refclassid, refobjid) = ('pg_proc'::regclass, 'pg_class'::regclass, target)
     UNION SELECT format('ALTER POLICY %I ON %s %s %s', polname, polrelid::regclass,
       'USING (' || pg_get_expr(polqual, polrelid) || ')', 'WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
-    FROM pg_depend JOIN pg_policy p ON p.oid = objid
+    FROM pg_depend JOIN pg_policy p ON p.oid = objid JOIN pg_class c ON c.oid = polrelid AND pg_has_role(relowner, 'USAGE')
     WHERE (classid, refclassid, refobjid) = ('pg_policy'::regclass, 'pg_class'::regclass, target) AND polrelid <> target) $$;
 
 -- Gives one relation the grants of another and no others, or none at all.

@@ -108,6 +108,7 @@ class NotificationsIT extends Patients {
       quoteCharacter = '`',
       textBlock =
           """
+          SELECT tell_everyone_who_listens_on_the_channel_about_the_newest_results_now() | CREATE FUNCTION tell_everyone_who_listens_on_the_channel_about_the_newest_results_now() RETURNS int LANGUAGE sql AS 'SELECT announce(1, 1)'
           SELECT 1::told | CREATE DOMAIN told AS int CHECK (announce(VALUE, 1) = 1)
           SELECT take(1) | CREATE DOMAIN told AS int CHECK (pg_notify('news', '')::text = ''); CREATE FUNCTION take(n told) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN n; END'
           SELECT 'news' <-> ''::text | CREATE OPERATOR <-> (FUNCTION = pg_notify, LEFTARG = text, RIGHTARG = text)

@@ -60,7 +60,8 @@ public final class Notifications {
    * The names that lead to one, and whether the transaction may have got there by no name. "Places"
    * has every catalog whose entries can call a function. Locks show which tables' entries it may
    * have used, and an entry of no table always counts. No trigger has run after a row, as none was
-   * written. A command that changes nothing still fires event triggers.
+   * written. A command that changes nothing still fires event triggers. The server may have cut a
+   * long name short, so no text shows whether that one was called.
    */
   private static final String ROUTES =
       CALLERS.formatted(NOTIFIES, RUNS_STRINGS)
@@ -82,6 +83,7 @@ public final class Notifications {
               FROM needing WHERE classid = 'pg_event_trigger'::regclass),
             EXISTS (SELECT FROM used JOIN places USING (relation) WHERE (to_write OR NOT is_of_write)
               AND (lower(tree COLLATE "C") ~ (%s || '|' || %s) OR (class, id) IN (TABLE needing)))
+              OR EXISTS (SELECT FROM notifying WHERE NOT is_trigger AND octet_length(name) >= 60)
           """
               .formatted(NOTIFIES, CALLS_RUNNER);
 

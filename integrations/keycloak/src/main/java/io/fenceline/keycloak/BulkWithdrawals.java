@@ -61,7 +61,7 @@ final class BulkWithdrawals {
   void renamed(ClientModel client, String oldName) {
     for (GrantEntity grant : unusedWhere(client.getRealm(), "c.clientId = :key", client.getId())) {
       grant.app = oldName;
-      entities.persist(grant.outdate());
+      entities.persist(grant.outdate().lost());
       entities.persist(grant);
     }
     outdateWhere("g.clientId = :key AND g.app <> :name", client.getId(), client.getClientId());
@@ -87,7 +87,7 @@ final class BulkWithdrawals {
     }
   }
 
-  /** {@link GrantEntity#outdate} for many rows. A copy's id starts as no UUID does. */
+  /** {@link GrantEntity#outdate} and {@link GrantEntity#lost} for many rows. */
   private void outdateWhere(String condition, String key, String name) {
     String marked =
         "g.withdrawn = false AND g.ticket LIKE '%s%%' AND %s"
@@ -101,10 +101,10 @@ final class BulkWithdrawals {
                 .formatted(SPARE_NEWER, condition),
             """
             INSERT INTO GrantEntity (id, realmId, userId, clientId, scopeId, patient, app, scope, ticket, withdrawn)
-            SELECT concat('r', substring(g.id, 2)), g.realmId, g.userId, g.clientId, g.scopeId,
+            SELECT concat('%s', substring(g.id, 2)), g.realmId, g.userId, g.clientId, g.scopeId,
               g.patient, g.app, g.scope, g.ticket, true FROM GrantEntity g WHERE %s
             """
-                .formatted(marked),
+                .formatted(GrantEntity.LOST, marked),
             "UPDATE GrantEntity g SET g.ticket = NULL WHERE " + marked);
     entities.flush();
     for (String step : steps) {

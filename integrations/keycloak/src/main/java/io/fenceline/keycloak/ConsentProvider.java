@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
 import org.keycloak.models.ClientScopeModel;
+import org.keycloak.models.Constants;
 import org.keycloak.models.FederatedIdentityModel;
 import org.keycloak.models.KeycloakContext;
 import org.keycloak.models.KeycloakSession;
@@ -24,6 +25,7 @@ import org.keycloak.models.jpa.UserAdapter;
 import org.keycloak.representations.AccessToken;
 import org.keycloak.services.ErrorResponseException;
 import org.keycloak.services.resources.account.AccountRestService;
+import org.keycloak.services.resources.admin.RealmAdminResource;
 import org.keycloak.services.resources.admin.UserResource;
 
 /**
@@ -118,12 +120,36 @@ final class ConsentProvider extends JpaUserProvider {
     UserModel stored = user.getFederationLink() == null ? getUserById(realm, user.getId()) : null;
     UserModel leaving =
         stored != null ? stored : DirectoryUser.unlessStale(grants.entities, realm, user);
-    grants.lockConsents(realm, user.getId()).forEach(consent -> withdraw(leaving, consent));
+    boolean decided = isDecided(user);
+    for (UserConsentModel consent : grants.lockConsents(realm, user.getId())) {
+      if (decided) {
+        withdraw(leaving, consent);
+      } else {
+        grants.lose(leaving, consent);
+        super.revokeConsentForClient(realm, user.getId(), consent.getClient().getId());
+      }
+    }
     if (isCallTo(UserResource.class)) {
       // The user is gone, so there is nothing to try again.
       grants.withdrawals.answerIfNotAccepted(Response.Status.ACCEPTED);
     }
     return super.removeUser(realm, user);
+  }
+
+  /**
+   * Whether someone has asked for this deletion. Keycloak also deletes a user whom an import
+   * overwrites, and its copy of one whom a directory does not show.
+   */
+  private boolean isDecided(UserModel deleted) {
+    KeycloakContext context = session.getContext();
+    if (context.getBearerToken() != null
+        && context.getHttpRequest().getHttpMethod().equals("DELETE")) {
+      return true;
+    }
+    var login = context.getAuthenticationSession();
+    return deleted.getFederationLink() == null
+        ? !isCallTo(RealmAdminResource.class)
+        : login != null && "delete_account".equals(login.getClientNote(Constants.KC_ACTION));
   }
 
   @Override
@@ -234,6 +260,8 @@ final class ConsentProvider extends JpaUserProvider {
       grants.awaitEarlierWithdrawals(user, client);
       grants.withdrawals.answerIfNotAccepted(Response.Status.SERVICE_UNAVAILABLE);
     }
+    grants.settleTakenOut(
+        user, before, now, byPortal && SentConsent.isDated() && !SentConsent.follows(before));
     removed.forEach(scope -> grants.withdraw(user, client, scope));
     Set<String> leftOut = new HashSet<>();
     if (byPortal) {

@@ -1,6 +1,7 @@
 package io.fenceline.keycloak;
 
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.GrantState;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
@@ -32,6 +33,12 @@ public class GrantEntity {
 
   /** In place of that time, comes before the ticket that was live then. */
   private static final String UNUSED_BESIDE = UNUSED_SINCE + ONLY;
+
+  /**
+   * Begins the id of a withdrawn row that is a {@link LostConsent}'s, as it begins no UUID. A node
+   * of an earlier release revokes for such a row.
+   */
+  static final String LOST = "h";
 
   @Id
   @Column(name = "ID")
@@ -134,6 +141,32 @@ public class GrantEntity {
 
   /** Sends a withdrawn row's revoke: see {@link Outbox#settled}. */
   Revocation<Receipt> revoke(FencelineClient fenceline) {
+    return isLost()
+        ? new LostConsent(fenceline, this).holdOrElse(() -> end(fenceline))
+        : end(fenceline);
+  }
+
+  /** For a row that is not stored yet. */
+  GrantEntity lost() {
+    id = LOST + id.substring(1);
+    return this;
+  }
+
+  boolean isLost() {
+    return id.startsWith(LOST);
+  }
+
+  /** Whether that grant is live, and may be the one that this withdrawn row's consent stood for. */
+  boolean mayHave(GrantState state) {
+    if (ticket == null || state.ticket() == null) {
+      return false;
+    }
+    return ticket.endsWith(ONLY + state.ticket())
+        || (ticket.startsWith(UNUSED_SINCE)
+            && (state.epoch() == 0 || !ticket.startsWith(UNUSED_BESIDE)));
+  }
+
+  private Revocation<Receipt> end(FencelineClient fenceline) {
     if (ticket != null && ticket.startsWith(UNUSED_BESIDE)) {
       String liveThen = ticket.substring(UNUSED_BESIDE.length());
       return new UnusedConsent(fenceline, target()).revokeBeside(liveThen, id);

@@ -36,6 +36,7 @@ import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.JpaUserProvider;
 import org.keycloak.models.jpa.entities.UserConsentEntity;
+import org.keycloak.models.utils.KeycloakModelUtils;
 import org.keycloak.services.ErrorResponseException;
 
 /**
@@ -157,7 +158,11 @@ final class Grants {
     forget(live(user, client, scope), user, client, scope);
     GrantEntity row = new GrantEntity(user.getId(), patient, client, scope);
     GrantState state = await(lookUpAfterWithdrawals(row, user, client));
-    return agreed.test(new Grant(row.target(), state.epoch())) && give(row, state);
+    if (!agreed.test(new Grant(row.target(), state.epoch()))) {
+      return false;
+    }
+    GrantState next = await(onceRevoked(row.target(), state));
+    return next.epoch() <= state.epoch() + 1 && give(row, next);
   }
 
   /** Stores the row with its ticket. A hold or a bar fails no request, which may withdraw too. */
@@ -196,14 +201,41 @@ final class Grants {
             .findFirst()
             .filter(row -> row.target().equals(present.target()))
             .map(row -> row.ticket)
-            .filter(text -> {
-              GrantState state = answer(fenceline.lookUp(present.target()), TOKEN_TIMEOUT);
-              return state == null || text.equals(state.ticket());
-            });
+            .filter(text -> mayIssue(present, text));
     if (ticket.isEmpty()) {
       Removal.schedule(session, user, client, scope, ids(stored));
     }
     return ticket;
+  }
+
+  /** False if the ticket's grant has ended. It throws while a hold hides whether it has. */
+  private boolean mayIssue(GrantEntity grant, String ticket) {
+    GrantState state = answer(fenceline.lookUp(grant.target()), TOKEN_TIMEOUT);
+    if (state == null) {
+      return true;
+    }
+    if (hidesItsTicket(state)) {
+      throw unavailable();
+    }
+    // Another consent to the same grant was lost, and this one still stands.
+    if (ticket.equals(state.ticket())
+        && isHeldAs(state, Hold.UNCONFIRMED)
+        && isStored(grant.userId, ticket)) {
+      answer(fenceline.grant(new Grant(grant.target(), state.epoch())), TOKEN_TIMEOUT);
+    }
+    return ticket.equals(state.ticket());
+  }
+
+  /** It asks the database, since the rows that this transaction has read may be gone by now. */
+  private boolean isStored(String userId, String ticket) {
+    return !entities
+        .createQuery(
+            "SELECT g.id FROM GrantEntity g WHERE g.userId = :user AND g.ticket = :ticket AND g.withdrawn = false",
+            String.class)
+        .setParameter("user", userId)
+        .setParameter("ticket", ticket)
+        .getResultList()
+        .isEmpty();
   }
 
   /** Ends a grant whose user has lost their patient where no write showed it, as in a directory. */
@@ -244,19 +276,69 @@ final class Grants {
   }
 
   static boolean isRevoked(GrantState state) {
-    return state.ticket() == null && state.epoch() > 0;
+    return state.ticket() == null && state.epoch() > 0 && !hidesItsTicket(state);
+  }
+
+  /** Such a grant has not ended, and has its ticket again if the hold is lifted. */
+  static boolean hidesItsTicket(GrantState state) {
+    return isHeldAs(state, Hold.WITHDRAWN);
   }
 
   /**
-   * Drops the scope's rows, unless the user has consented anew. Take it out of the consent next.
+   * Drops the scope's rows, unless the user has consented anew. Take it out of the consent next. A
+   * row that reads have listed stays until {@link #settleTakenOut}.
    */
   boolean forget(UserModel user, Removal removal) {
     List<GrantEntity> stored = live(user, removal.getClient(), removal.scope);
     if (!removal.rows.containsAll(ids(stored))) {
       return false;
     }
-    forget(stored, user, removal.getClient(), removal.scope);
+    ClientModel client = removal.getClient();
+    forget(
+        stored.stream()
+            .filter(row -> row.isOutdated() || !row.isOf(user, client, removal.scope))
+            .toList(),
+        user,
+        client,
+        removal.scope);
     return true;
+  }
+
+  /**
+   * Drops the rows of the scopes that a {@link Removal} has taken out since the consent's last
+   * write.
+   *
+   * @param readBefore whether the writer read the consent before that. Leaving such a scope out is
+   *     then the user's No.
+   */
+  void settleTakenOut(
+      UserModel user, UserConsentModel before, UserConsentModel now, boolean readBefore) {
+    ClientModel client = now.getClient();
+    for (GrantEntity row : rows(user, client, false)) {
+      ClientScopeModel scope =
+          KeycloakModelUtils.findClientScopeById(client.getRealm(), client, row.scopeId);
+      if (scope == null || before.isClientScopeGranted(scope)) {
+        continue;
+      }
+      if (readBefore
+          && !now.isClientScopeGranted(scope)
+          && !row.isOutdated()
+          && row.isOf(user, client, scope)) {
+        withdraw(row);
+      } else {
+        entities.remove(row);
+      }
+    }
+  }
+
+  /** Holds the consent's own grants: see {@link LostConsent}. */
+  void lose(UserModel user, UserConsentModel consent) {
+    for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
+      rowOf(user, consent.getClient(), scope)
+          .map(row -> entities.contains(row) ? row : imports.unused(row, consent.getCreatedDate()))
+          .ifPresent(row -> withdraw(row.outdate().lost()));
+    }
+    rows(user, consent.getClient(), false).forEach(entities::remove);
   }
 
   /**
@@ -301,7 +383,9 @@ final class Grants {
       String ticket = stored.get(0).ticket;
       return ticket == null
           ? CompletableFuture.completedFuture(true)
-          : fenceline.lookUp(stored.get(0).target()).thenApply(now -> !ticket.equals(now.ticket()));
+          : fenceline
+              .lookUp(stored.get(0).target())
+              .thenApply(now -> !ticket.equals(now.ticket()) && !hidesItsTicket(now));
     }
     String patient = TicketMapper.patientOf(user, scope);
     return patient == null
@@ -442,7 +526,7 @@ final class Grants {
     if (!stored.isEmpty() || !consented || isRevoked(state)) {
       return stored;
     }
-    if (!give(grant, state)) {
+    if (hidesItsTicket(state) || !give(grant, state)) {
       throw unavailable();
     }
     return List.of(grant);
@@ -467,9 +551,7 @@ final class Grants {
       revokes.add(Outbox.settled(row.revoke(fenceline).accepted()));
     }
     Target target = grant.target();
-    return all(revokes)
-        .thenCompose(done -> fenceline.lookUp(target))
-        .thenCompose(state -> onceRevoked(target, state));
+    return all(revokes).thenCompose(done -> fenceline.lookUp(target));
   }
 
   /** A withdrawal that is still only held would raise the epoch under the user's new consent. */
@@ -477,7 +559,7 @@ final class Grants {
     return isHeldAs(state, Hold.WITHDRAWN)
         ? Outbox.settled(
                 fenceline.revokeHeld(
-                    Objects.requireNonNull(state.hold()).id(), "the user is asked again"))
+                    Objects.requireNonNull(state.hold()).id(), "the user has consented anew"))
             .thenCompose(done -> fenceline.lookUp(grant))
         : CompletableFuture.completedFuture(state);
   }

@@ -5,6 +5,7 @@ import static io.fenceline.client.FencelineClient.await;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
+import java.util.concurrent.CompletableFuture;
 import org.jboss.logging.Logger;
 
 /** Places and lifts the holds of {@link HoldEntity} rows. Any node may repeat any step. */
@@ -18,6 +19,21 @@ record Holds(Database database, FencelineClient fenceline) {
   static boolean areOff(FencelineException failure) {
     return failure.problem().is(Problem.Kind.HOLDS_OFF)
         || failure.problem().is(Problem.Kind.NOT_FOUND);
+  }
+
+  /** Yields false if the log refuses. A hold that someone has closed has had its answer. */
+  static CompletableFuture<Boolean> isTaken(CompletableFuture<Long> call) {
+    return call.handle((id, failure) -> {
+      try {
+        FencelineClient.await(Outbox.settled(call));
+        return true;
+      } catch (FencelineException refusal) {
+        if (areOff(refusal) || refusal.problem().is(Problem.Kind.INVALID)) {
+          return false;
+        }
+        throw refusal;
+      }
+    });
   }
 
   /** If the log takes no holds yet, the row waits for that. */

@@ -23,6 +23,7 @@ import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.RealmModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.JpaUserProvider;
+import org.keycloak.models.jpa.entities.UserEntity;
 import org.keycloak.models.utils.ComponentUtil;
 import org.keycloak.provider.Provider;
 
@@ -159,10 +160,24 @@ record MissingUsers(Holds holds) {
         await(holds.fenceline().lookUpBatch(rows.stream().map(HoldEntity::target).toList()))
             .iterator();
     for (HoldEntity row : rows) {
-      if (states.next().epoch() != row.grantEpoch) {
+      if (states.next().epoch() != row.grantEpoch || isSettled(row.userId)) {
         holds.lift(row);
       }
     }
+  }
+
+  /** Whether the user is deleted, and the outbox has revoked their grants or held them anew. */
+  private boolean isSettled(String userId) {
+    return holds
+        .database()
+        .call(entities ->
+            entities.find(UserEntity.class, userId) == null
+                && entities
+                    .createQuery(
+                        "SELECT g.id FROM GrantEntity g WHERE g.userId = :user", String.class)
+                    .setParameter("user", userId)
+                    .getResultList()
+                    .isEmpty());
   }
 
   private List<User> usersAfter(String id) {

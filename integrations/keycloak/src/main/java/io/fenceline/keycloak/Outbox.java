@@ -119,7 +119,8 @@ final class Outbox {
         String outcome =
             FencelineClient.await(settled(call.accepted()))
                 .map(revoke -> "has receipt " + revoke.first())
-                .orElse("is dropped, as its grant had ended and a newer one is live");
+                .orElse(
+                    "is dropped, as its grant is held instead, or had ended and a newer one is live");
         LOG.infof("withdrawal %s %s", call.idempotencyKey(), outcome);
         accepted.add(call.idempotencyKey());
       } catch (FencelineException failure) {

@@ -4,10 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
-import io.fenceline.client.FencelineException;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Hold;
-import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
@@ -39,21 +37,9 @@ record UnusedConsent(FencelineClient fenceline, Target grant) {
         key);
   }
 
-  /** Yields false if the log refuses. A hold that someone has closed has had its answer. */
   private CompletableFuture<Boolean> hold(String key) {
     String why = "it may rest on a consent in Keycloak that has ended";
-    CompletableFuture<Long> call = fenceline.beginHold(grant, Hold.IN_DOUBT, why, "hold-" + key);
-    return call.handle((id, failure) -> {
-      try {
-        FencelineClient.await(Outbox.settled(call));
-        return true;
-      } catch (FencelineException refusal) {
-        if (Holds.areOff(refusal) || refusal.problem().is(Problem.Kind.INVALID)) {
-          return false;
-        }
-        throw refusal;
-      }
-    });
+    return Holds.isTaken(fenceline.beginHold(grant, Hold.IN_DOUBT, why, "hold-" + key));
   }
 
   private Revocation<Receipt> revoke(

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.Threads;
 import io.fenceline.receipt.Target;
@@ -362,21 +363,22 @@ class KeycloakGrantsIT {
     login(scope).accessToken();
     String address = "/client-scopes/" + keycloak.scopeId(scope) + "/";
     keycloak.admin("PUT", address, "{\"name\":\"new-" + scope + "\"}");
-    awaitRevoked(APP, scope);
+    awaitHeld(APP, scope);
   }
 
   @Test
-  void aRenameEndsTheOldNamesGrantWithoutAnyRequest() throws Exception {
+  void aRenameHoldsTheOldNamesGrantWithoutAnyRequest() throws Exception {
     keycloak.addApp("before", true);
     keycloak.addScope("old-scope", "before");
     new Login(keycloak, patient, "before", LABS + " old-scope").accessToken();
     String scope = "/client-scopes/" + keycloak.scopeId("old-scope");
     keycloak.admin("PUT", scope, "{\"name\":\"new-scope\"}");
-    awaitRevoked("before", "old-scope");
+    awaitHeld("before", "old-scope");
+    assertThat(state("before", LABS).hold()).isNull();
     assertThat(state("before", LABS).ticket()).isNotNull();
     keycloak.admin("PUT", "/clients/" + keycloak.clientId("before"), "{\"clientId\":\"after\"}");
-    awaitRevoked("before", LABS);
-    assertThat(state("before", "old-scope").epoch()).isOne();
+    awaitHeld("before", LABS);
+    assertThat(await(client.holdsOf(patient))).hasSize(2);
   }
 
   @ParameterizedTest
@@ -551,6 +553,73 @@ class KeycloakGrantsIT {
     }
   }
 
+  @Test
+  void aUserWhomAWrongFilterDeletesHasTheSameTicketsAfterConsentingAgain() throws Exception {
+    String name = "ldap-" + patient;
+    Target labs = Targets.grant(name, APP, LABS);
+    try (LdapDirectory ldap = new LdapDirectory(keycloak)) {
+      ldap.add(name);
+      try {
+        Login login = new Login(keycloak, name, APP, LABS);
+        GrantState given = await(client.lookUp(labs));
+        GrantState elsewhere = await(client.grantState(Grant.of(name, APP, "elsewhere")));
+        configure(ldap, "customUserSearchFilter", "(cn=mistyped)");
+        keycloak.child.await("a hold", () -> await(client.lookUp(labs)).hold() != null);
+        assertThat(login.refresh().statusCode()).isEqualTo(400);
+        keycloak.child.await("an empty outbox", () -> !isRevokeOwed(name));
+        assertThat(await(client.lookUp(labs)).hold()).isNotNull();
+        assertThat(await(client.lookUp(Targets.grant(name, APP, "elsewhere"))))
+            .isEqualTo(elsewhere);
+        configure(ldap, "customUserSearchFilter", "(cn=A)");
+        Login anew = new Login(keycloak, name, APP, LABS);
+        keycloak.child.await(
+            "the same ticket",
+            () -> anew.refresh().statusCode() == 200 && await(client.lookUp(labs)).equals(given));
+      } finally {
+        keycloak.admin("DELETE", ldap.provider, "");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGrantThatIsHeldAsWithdrawnKeepsItsConsentAndItsTokens(boolean hasARow) throws Exception {
+    Login login = login(LABS + " offline_access");
+    GrantState given = state(APP, LABS);
+    if (!hasARow) {
+      execute("DELETE FROM fenceline_grant WHERE patient = '" + patient + "'");
+    }
+    long hold =
+        await(client.hold(Targets.grant(patient, APP, LABS), Hold.WITHDRAWN, "a file")).id();
+    assertThat(login.refresh().statusCode()).isEqualTo(503);
+    String read = keycloak.account(patient, "GET", CONSENT, "").body();
+    assertThat(keycloak.account(patient, "PUT", CONSENT, read).body())
+        .contains(keycloak.scopeId(LABS));
+    await(client.lift(hold, ""));
+    assertThat(login.refresh().statusCode()).isEqualTo(200);
+    assertThat(state(APP, LABS)).isEqualTo(given);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aScopeThatARefreshTookOutIsWithdrawnOnlyByAPageThatListedIt(boolean listed)
+      throws Exception {
+    Login login = login(BOTH);
+    client.revoke(Targets.grant(patient, APP, DRUGS)).await();
+    await(client.grant(new Grant(Targets.grant(patient, APP, DRUGS), 1)));
+    String early = keycloak.account(patient, "GET", CONSENT, "").body();
+    assertThat(login.refresh().statusCode()).isEqualTo(400);
+    var page =
+        (ObjectNode)
+            Keycloak.JSON.readTree(
+                listed ? early : keycloak.account(patient, "GET", CONSENT, "").body());
+    page.remove("grantedScopes");
+    assertThat(
+            keycloak.account(patient, "PUT", CONSENT, adding(LABS, page.toString())).statusCode())
+        .isEqualTo(200);
+    assertThat(live()).contains(LABS).hasSize(listed ? 1 : 2);
+  }
+
   /** The directory has corrected the user's patient id, and Keycloak's imported copy has not. */
   @Nested
   class WithADirectory {
@@ -609,7 +678,7 @@ class KeycloakGrantsIT {
       ldap.delete(user);
       keycloak.admin("POST", "/clear-user-cache", "");
       keycloak.admin("GET", "/users?exact=true&username=" + user, "");
-      awaitRevoked(APP, LABS);
+      awaitHeld(APP, LABS);
       keycloak.child.await("the outbox", () -> !isRevokeOwed(user));
       assertThat(formersTicket()).isEqualTo(formers);
     }
@@ -823,7 +892,7 @@ class KeycloakGrantsIT {
       assertThat(login(scope).refreshAt(second, scope).statusCode()).isEqualTo(200);
       keycloak.admin(
           "PUT", "/client-scopes/" + keycloak.scopeId(scope), "{\"name\":\"" + renamed + "\"}");
-      awaitRevoked(APP, scope);
+      awaitHeld(APP, scope);
       keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
       assertThat(login(renamed).answer.statusCode()).isEqualTo(400);
       Login anew = login(renamed);
@@ -926,6 +995,11 @@ class KeycloakGrantsIT {
 
   private void awaitRevoked(String app, String scope) throws Exception {
     keycloak.child.await("the revoke", () -> Objects.isNull(state(app, scope).ticket()));
+  }
+
+  private void awaitHeld(String app, String scope) throws Exception {
+    keycloak.child.await("the hold", () -> state(app, scope).hold() != null);
+    assertThat(state(app, scope).ticket()).isNotNull();
   }
 
   private GrantState state(String app, String scope) {

@@ -135,7 +135,7 @@ class OAuthIT {
 
     assertThat(new Login(keycloak, patient.id(), "new-name", LABS).answer.body())
         .contains("invalid_grant");
-    awaitEnded(patient, before);
+    awaitHeld(patient, before);
     String after = new Login(keycloak, patient.id(), "new-name", LABS).accessToken();
     assertReads(patient, after);
     site.cluster.client().revoke(Targets.app("new-name")).await();
@@ -278,7 +278,7 @@ class OAuthIT {
               assertThat(keycloak.asAdmin("DELETE", user + "/consents/" + APP, "").statusCode())
                   .isEqualTo(404);
         }
-        assertEnded(patient, login.accessToken());
+        assertHeld(patient, login.accessToken());
       }
       assertReads(staying, kept);
       keycloak.admin("DELETE", ldap.provider, "");
@@ -389,7 +389,17 @@ class OAuthIT {
     assertThat(login.askedForConsent).isFalse();
     assertReads(untouched, login.accessToken());
 
-    // The user that is overwritten is deleted, and the copy of the consent undoes no revoke.
+    // The user that is overwritten has withdrawn nothing, and the copy of the consent stands.
+    keycloak.importUser(untouched.id(), consent);
+    assertHeld(untouched, login.accessToken());
+    assertThat(login(untouched, LABS).askedForConsent).isFalse();
+    for (Boot boot : Boot.values()) {
+      keycloak.child.await(
+          "the lift", () -> read(boot, untouched, login.accessToken()).statusCode() == 200);
+    }
+
+    // A copy of the consent undoes no revoke.
+    keycloak.admin("DELETE", "/users/" + untouched.id(), "");
     keycloak.importUser(untouched.id(), consent);
     assertEnded(untouched, login.accessToken());
     assertThat(state(untouched, LABS)).isEqualTo(List.of(1, false));
@@ -467,6 +477,21 @@ class OAuthIT {
         assertThat(response.body()).isEmpty();
       }
     }
+  }
+
+  private static void assertHeld(Patient patient, String token) throws Exception {
+    for (Boot boot : Boot.values()) {
+      var response = read(boot, patient, token);
+      assertThat(response.statusCode()).isEqualTo(503);
+      assertThat(response.body()).contains("held");
+    }
+  }
+
+  private static void awaitHeld(Patient patient, String token) throws Exception {
+    for (Boot boot : Boot.values()) {
+      keycloak.child.await("the hold", () -> read(boot, patient, token).statusCode() == 503);
+    }
+    assertHeld(patient, token);
   }
 
   private static void awaitEnded(Patient patient, String token) throws Exception {

@@ -22,10 +22,11 @@ import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.JpaUserProvider;
 import org.keycloak.models.jpa.UserAdapter;
+import org.keycloak.models.jpa.entities.ClientEntity;
+import org.keycloak.models.jpa.entities.ClientScopeEntity;
 import org.keycloak.representations.AccessToken;
 import org.keycloak.services.ErrorResponseException;
 import org.keycloak.services.resources.account.AccountRestService;
-import org.keycloak.services.resources.admin.RealmAdminResource;
 import org.keycloak.services.resources.admin.UserResource;
 
 /**
@@ -148,8 +149,16 @@ final class ConsentProvider extends JpaUserProvider {
     }
     var login = context.getAuthenticationSession();
     return deleted.getFederationLink() == null
-        ? !isCallTo(RealmAdminResource.class)
+        ? !isImporting()
         : login != null && "delete_account".equals(login.getClientNote(Constants.KC_ACTION));
+  }
+
+  /** An import runs in a session of its own, which shows nothing of its request. */
+  private static boolean isImporting() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.anyMatch(
+                frame -> frame.getClassName().startsWith("org.keycloak.partialimport.")));
   }
 
   @Override
@@ -170,6 +179,7 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public void preRemove(RealmModel realm, ClientModel client) {
+    new NameLocks(grants.entities).awaitGrantsOf(ClientEntity.class, client.getId());
     grants.bulk.withdrawUnusedWhere(realm, "c.clientId = :key", client.getId());
     grants.bulk.withdrawWhere("g.clientId = :key", client.getId());
     super.preRemove(realm, client);
@@ -177,6 +187,7 @@ final class ConsentProvider extends JpaUserProvider {
 
   @Override
   public void preRemove(ClientScopeModel scope) {
+    new NameLocks(grants.entities).awaitGrantsOf(ClientScopeEntity.class, scope.getId());
     grants.bulk.withdrawUnusedWhere(scope.getRealm(), "s.scopeId = :key", scope.getId());
     grants.bulk.withdrawWhere("g.scopeId = :key", scope.getId());
     super.preRemove(scope);

@@ -40,6 +40,9 @@ public class GrantEntity {
    */
   static final String LOST = "h";
 
+  /** In place of a ticket, comes before the time of a user's own withdrawal. */
+  private static final String DECIDED = "!";
+
   @Id
   @Column(name = "ID")
   String id = UUID.randomUUID().toString();
@@ -166,7 +169,17 @@ public class GrantEntity {
             && (state.epoch() == 0 || !ticket.startsWith(UNUSED_BESIDE)));
   }
 
+  /** For a user's own No, which ends whatever was granted by now. */
+  GrantEntity decidedNow() {
+    ticket = DECIDED + System.currentTimeMillis();
+    return this;
+  }
+
   private Revocation<Receipt> end(FencelineClient fenceline) {
+    if (ticket != null && ticket.startsWith(DECIDED)) {
+      Instant decided = Instant.ofEpochMilli(Long.parseLong(ticket.substring(DECIDED.length())));
+      return new LateWithdrawal(fenceline, target(), decided, id).revoke();
+    }
     if (ticket != null && ticket.startsWith(UNUSED_BESIDE)) {
       String liveThen = ticket.substring(UNUSED_BESIDE.length());
       return new UnusedConsent(fenceline, target()).revokeBeside(liveThen, id);

@@ -36,6 +36,7 @@ import org.keycloak.models.UserConsentModel;
 import org.keycloak.models.UserModel;
 import org.keycloak.models.jpa.JpaUserProvider;
 import org.keycloak.models.jpa.entities.UserConsentEntity;
+import org.keycloak.models.jpa.entities.UserEntity;
 import org.keycloak.models.utils.KeycloakModelUtils;
 import org.keycloak.services.ErrorResponseException;
 
@@ -123,6 +124,12 @@ final class Grants {
     }
   }
 
+  private void lockNames(GrantEntity row, UserModel user, ClientScopeModel scope) {
+    if (!new NameLocks(entities).keep(row, user, scope)) {
+      throw unavailable();
+    }
+  }
+
   /** The present epochs of these scopes' grants, which are unknown if the log is silent. */
   Map<Target, Integer> epochs(UserModel user, ClientModel client, List<ClientScopeModel> scopes) {
     Map<Target, CompletableFuture<GrantState>> asked = new HashMap<>();
@@ -161,6 +168,7 @@ final class Grants {
     if (!agreed.test(new Grant(row.target(), state.epoch()))) {
       return false;
     }
+    lockNames(row, user, scope);
     GrantState next = await(onceRevoked(row.target(), state));
     return next.epoch() <= state.epoch() + 1 && give(row, next);
   }
@@ -324,7 +332,7 @@ final class Grants {
           && !now.isClientScopeGranted(scope)
           && !row.isOutdated()
           && row.isOf(user, client, scope)) {
-        withdraw(row);
+        withdraw(row.decidedNow());
       } else {
         entities.remove(row);
       }
@@ -414,11 +422,11 @@ final class Grants {
     List<GrantEntity> stored = live(user, client, scope);
     stored.stream().filter(GrantEntity::isOutdated).forEach(entities::remove);
     List<GrantEntity> current = stored.stream().filter(row -> !row.isOutdated()).toList();
-    current.forEach(this::withdraw);
+    current.forEach(row -> withdraw(row.decidedNow()));
     if (stored.isEmpty() && TicketMapper.isOn(scope)) {
       String patient = TicketMapper.provenPatientOf(session, requireKnown(user), scope);
       if (patient != null) {
-        withdraw(new GrantEntity(user.getId(), patient, client, scope));
+        withdraw(new GrantEntity(user.getId(), patient, client, scope).decidedNow());
       }
     }
   }
@@ -448,7 +456,7 @@ final class Grants {
         revokes.put(whole.target(), whole);
       }
     }
-    revokes.values().forEach(this::withdraw);
+    revokes.values().forEach(row -> withdraw(row.decidedNow()));
   }
 
   /**
@@ -482,6 +490,9 @@ final class Grants {
 
   /** Ends the grants of the patients that the attribute had, and no longer has. */
   void relinked(RealmModel realm, UserModel user, String attribute, List<String> before) {
+    // In the order in which a Yes locks them. A first consent shows only once that has committed.
+    lockConsents(realm, user.getId());
+    new NameLocks(entities).awaitGrantsOf(UserEntity.class, user.getId());
     for (UserConsentModel consent : lockConsents(realm, user.getId())) {
       for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
         if (!TicketMapper.reads(scope, attribute)) {
@@ -526,6 +537,7 @@ final class Grants {
     if (!stored.isEmpty() || !consented || isRevoked(state)) {
       return stored;
     }
+    lockNames(grant, user, scope);
     if (hidesItsTicket(state) || !give(grant, state)) {
       throw unavailable();
     }

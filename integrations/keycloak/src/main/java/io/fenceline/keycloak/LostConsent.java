@@ -27,21 +27,21 @@ record LostConsent(FencelineClient fenceline, GrantEntity row) {
         fenceline
             .lookUp(row.target())
             .thenCompose(this::hold)
-            .thenApply(held -> {
-              if (held) {
-                throw Problem.Kind.NOT_DONE.because("the grant is held");
+            .thenApply(settled -> {
+              if (settled) {
+                throw Problem.Kind.NOT_DONE.because("the grant is held, or has ended");
               }
               return revoke.get();
             });
-    return new Revocation<>(
-        row.id, sent.thenCompose(Revocation::accepted), sent.thenCompose(Revocation::complete));
+    return Outbox.once(row.id, sent);
   }
 
+  /** Yields whether nothing more is owed, as it is not if the grant has ended already. */
   private CompletableFuture<Boolean> hold(GrantState state) {
     return Grants.hidesItsTicket(state) || row.mayHave(state)
         ? Holds.isTaken(
             fenceline.beginHoldIn(
                 row.target(), state.epoch(), Hold.UNCONFIRMED, WHY, "lost-" + row.id))
-        : completedFuture(false);
+        : completedFuture(true);
   }
 }

@@ -5,6 +5,8 @@ import static io.fenceline.keycloak.Database.entities;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
+import io.fenceline.client.Revocation;
+import io.fenceline.receipt.Receipt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -38,6 +40,12 @@ final class Outbox {
   /** A step of a row's revoke. It is empty if that spared a newer grant, and so is owed no more. */
   static <T> CompletableFuture<Optional<T>> settled(CompletableFuture<T> step) {
     return unless(Problem.Kind.NOT_DONE, step);
+  }
+
+  /** A revoke that is sent once the log has answered some questions. */
+  static Revocation<Receipt> once(String key, CompletableFuture<Revocation<Receipt>> sent) {
+    return new Revocation<>(
+        key, sent.thenCompose(Revocation::accepted), sent.thenCompose(Revocation::complete));
   }
 
   /** Empty if the log refuses the call in that way. */

@@ -2,8 +2,12 @@ package io.fenceline.keycloak;
 
 import jakarta.persistence.EntityManager;
 import java.util.List;
+import org.keycloak.OAuth2Constants;
 import org.keycloak.models.AuthenticatedClientSessionModel;
 import org.keycloak.models.ClientModel;
+import org.keycloak.models.ClientScopeModel;
+import org.keycloak.models.ClientSessionContext;
+import org.keycloak.models.Constants;
 import org.keycloak.models.KeycloakContext;
 import org.keycloak.models.KeycloakSession;
 import org.keycloak.models.UserModel;
@@ -18,6 +22,26 @@ import org.keycloak.services.managers.UserSessionManager;
  */
 final class Sessions {
   private Sessions() {}
+
+  /**
+   * A refresh gets only the ticket that its login got. A node that is cut off from its peers still
+   * has a session that they have ended.
+   */
+  static boolean mayHave(ClientSessionContext context, ClientScopeModel scope, String ticket) {
+    AuthenticatedClientSessionModel login = context.getClientSession();
+    String note = "fenceline.ticket." + scope.getName();
+    String earlier = login.getNote(note);
+    if (ticket.equals(earlier)) {
+      return true;
+    }
+    if (earlier != null
+        && OAuth2Constants.REFRESH_TOKEN.equals(
+            context.getAttribute(Constants.GRANT_TYPE, String.class))) {
+      return false;
+    }
+    login.setNote(note, ticket);
+    return true;
+  }
 
   /** Within a request, which also tells the app. */
   static void end(KeycloakSession session, UserModel user, ClientModel client) {

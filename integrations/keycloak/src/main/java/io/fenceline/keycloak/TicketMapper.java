@@ -114,7 +114,7 @@ public final class TicketMapper extends AbstractOIDCProtocolMapper
       throw unsafe("the user must stand for one patient, in the attribute " + attribute(mapper));
     }
     Optional<String> ticket = grants(session).ticket(user, patient, client, scope);
-    if (ticket.isEmpty()) {
+    if (ticket.isEmpty() || !Sessions.mayHave(context, scope, ticket.get())) {
       throw new ErrorResponseException(
           "invalid_grant",
           "The consent to " + scope.getName() + " has been revoked",

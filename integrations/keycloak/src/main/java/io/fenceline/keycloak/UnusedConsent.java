@@ -53,8 +53,7 @@ record UnusedConsent(FencelineClient fenceline, Target grant) {
                     ? completedFuture(fenceline.revoke(grant, key))
                     : ownTicket(state, isLater)
                         .thenApply(own -> fenceline.revokeOnly(grant, own, key, null)));
-    return new Revocation<>(
-        key, sent.thenCompose(Revocation::accepted), sent.thenCompose(Revocation::complete));
+    return Outbox.once(key, sent);
   }
 
   private CompletableFuture<String> ownTicket(

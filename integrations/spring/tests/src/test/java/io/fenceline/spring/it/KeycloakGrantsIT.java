@@ -906,6 +906,30 @@ class KeycloakGrantsIT {
     }
 
     @Test
+    void aNodeThatMissedAWithdrawalGivesItsRefreshTokenNoNewTicket() throws Exception {
+      Login old = login(LABS);
+      assertThat(old.refreshAt(second, LABS).statusCode()).isEqualTo(200);
+      withdraw();
+      assertThat(login(LABS).accessToken()).isNotEmpty();
+      assertThat(old.refreshAt(second, LABS).statusCode()).isEqualTo(400);
+    }
+
+    @Test
+    void aNodeThatMissedAScopesDeletionMakesNoGrantOfIt() throws Exception {
+      String scope = "scope-" + patient;
+      keycloak.addScope(scope, APP);
+      String body = only(scope);
+      second.admin("POST", "/clear-realm-cache", "");
+      String other = UUID.randomUUID().toString();
+      keycloak.importUser(other, "");
+      assertThat(second.account(other, "PUT", CONSENT, body).statusCode()).isEqualTo(200);
+      keycloak.admin("DELETE", "/client-scopes/" + keycloak.scopeId(scope), "");
+      second.account(patient, "PUT", CONSENT, body);
+      second.admin("POST", "/clear-realm-cache", "");
+      assertThat(live()).isEmpty();
+    }
+
+    @Test
     void aYesTakesOutNoScopeThatWasAgreedOnAnotherNode() throws Exception {
       login("profile");
       Login waiting = Login.begin(keycloak, patient, APP, LABS);

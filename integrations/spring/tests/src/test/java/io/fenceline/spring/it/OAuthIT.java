@@ -192,6 +192,24 @@ class OAuthIT {
   }
 
   @Test
+  void aWithdrawalThatIsSentLateEndsOnlyWhatWasGrantedBeforeIt() throws Exception {
+    Patient leaving = user("");
+    String token = login(leaving, LABS).accessToken();
+    proxy.hold();
+    try {
+      assertThat(keycloak.account(leaving.id(), "DELETE", CONSENT, "").statusCode()).isEqualTo(503);
+      FencelineClient.await(site.cluster.client().grant(Grant.of(leaving.id(), APP, DRUGS)));
+    } finally {
+      proxy.heal();
+    }
+    awaitEnded(leaving, token);
+    assertThat(state(leaving, DRUGS)).isEqualTo(List.of(0, true));
+    keycloak.child.await(
+        "the later grant's hold",
+        () -> !FencelineClient.await(site.cluster.client().holdsOf(leaving.id())).isEmpty());
+  }
+
+  @Test
   void withTheLogAwayAWithdrawalWaitsOnceAndSaysThatAccessGoesOn() throws Exception {
     Patient narrowing = user("");
     Patient deleted = user("");

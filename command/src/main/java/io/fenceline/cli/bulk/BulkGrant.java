@@ -16,11 +16,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Grants a file's rows. It needs no record of its progress: a grant names the epoch that it
- * expects, so a repeat changes nothing, and cannot undo a revoke that came in between.
+ * expects, so a repeat changes nothing, and cannot undo a revoke that came in between. Only its
+ * ends need {@link GrantedBatches}.
  */
 public final class BulkGrant {
   /** The hold is one that covers the row's live grant. */
@@ -53,9 +55,63 @@ public final class BulkGrant {
     repeated = new RepeatedGrants(file);
   }
 
-  public BulkSummary send() throws IOException {
-    BatchPipeline.run(file, BatchPipeline.USUAL_WINDOW, (_, rows) -> start(rows), this::count);
+  /** With {@code again}, it sets the ends that an earlier run of these rows has set, too. */
+  public BulkSummary send(boolean again) throws IOException {
+    BatchPipeline.run(
+        file, BatchPipeline.USUAL_WINDOW, (batch, rows) -> start(batch, rows, again), this::count);
     return rowReport.outcome(false, null, null);
+  }
+
+  private CompletableFuture<List<Result>> start(long batch, List<Row> rows, boolean again) {
+    if (!mayExtend && rows.stream().allMatch(row -> row.ends() == null)) {
+      return start(rows);
+    }
+    GrantedBatches batches = new GrantedBatches(client, file.digest(), mayExtend);
+    return batches
+        .read(batch)
+        .thenCompose(known ->
+            !again && batches.isDone(known)
+                ? repeat(rows)
+                : start(rows).thenCompose(results -> batches.note(known).thenApply(_ -> results)));
+  }
+
+  /** Sends only the rows that are not live, as when a hold had refused them. */
+  private CompletableFuture<List<Result>> repeat(List<Row> rows) {
+    return BatchSplitter.call(Lists.transform(rows, Row::target), client::lookUpBatch)
+        .thenCompose(states -> {
+          List<Row> open =
+              IntStream.range(0, rows.size())
+                  .filter(i -> states.get(i).ticket() == null)
+                  .mapToObj(rows::get)
+                  .toList();
+          return start(open)
+              .thenApply(sent -> {
+                Iterator<Result> next = sent.iterator();
+                return Streams.zip(
+                        rows.stream(),
+                        states.stream(),
+                        (row, state) ->
+                            state.ticket() == null
+                                ? next.next()
+                                : asItStands(row, state).under(state.hold()))
+                    .toList();
+              });
+        });
+  }
+
+  private Result asItStands(Row row, GrantState live) {
+    Result anew = preview(row, live);
+    Instant asked = repeated.grant(row).ends();
+    if (anew.status() == RowStatus.OTHER_EPOCH || anew.status() == RowStatus.END_PASSED) {
+      return anew;
+    }
+    if ((asked != null && EndDate.isBefore(asked, live.ends()))
+        || (mayExtend && live.ends() != null && EndDate.isBefore(live.ends(), asked))) {
+      return new Result(RowStatus.END_MOVED, Objects.toString(live.ends(), "never"));
+    }
+    return anew.status() == RowStatus.WOULD_GRANT
+        ? new Result(RowStatus.GRANTED, Objects.toString(live.ticket()))
+        : anew;
   }
 
   /** A row whose end has passed is not sent, since the log would end the live grant with it. */

@@ -13,6 +13,7 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.LiveAgain;
+import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Summary;
 import io.fenceline.receipt.Target;
@@ -98,6 +99,12 @@ public final class BulkRevoke {
       }
     } catch (FencelineException | IllegalStateException nothingSent) {
       progress.discardIfUnused();
+      // Either of two roles may write records, so the log's own words would suggest the wrong one.
+      if (nothingSent instanceof FencelineException refusal
+          && refusal.problem().is(Problem.Kind.FORBIDDEN)) {
+        throw Problem.Kind.FORBIDDEN.because(
+            "a file of revokes needs the role revoke; " + refusal.getMessage());
+      }
       throw nothingSent;
     }
   }

@@ -43,7 +43,7 @@ public final class ProgressFile implements AutoCloseable {
       Pattern.compile(MAGIC + "[12] cluster=(\\S+) rows=(\\S+) run=(\\S+)");
   private static final Pattern BATCH =
       Pattern.compile("batch=(\\d{1,9}[ab]*) (?:first=(\\d{1,18})|split)");
-  private static final String USUAL_RUN = "on-";
+  static final String USUAL_RUN = "on-";
   private static final int MAX_BYTES = 64 << 20;
 
   private final Path path;

@@ -10,6 +10,7 @@ public enum RowStatus {
   WOULD_GRANT("would be granted", false),
   WOULD_SHORTEN("live, and would end EARLIER than they do now", true),
   ENDS_EARLIER("live, but keeping an EARLIER END than the row gives", true),
+  END_MOVED("granted by an earlier run, with an END that has MOVED since", true),
   OTHER_EPOCH("in another epoch, so not granted", true),
   HELD("under a hold or a bar, so not granted", true),
   END_PASSED("past their end, so not granted", true),
@@ -49,6 +50,10 @@ public enum RowStatus {
           "its ticket does not work while " + Printable.of("" + detail) + " is open";
       case END_PASSED -> "not granted, as its end has passed; it does not end a live grant";
       case WOULD_SHORTEN -> "the live grant would end earlier than it does now, at " + detail;
+      case END_MOVED ->
+          "its end has moved since an earlier run of these rows, to "
+              + detail
+              + "; to set the row's again, give --again";
       case ENDS_EARLIER ->
           "the live grant keeps its earlier end, "
               + detail

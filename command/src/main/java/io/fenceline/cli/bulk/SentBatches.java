@@ -78,6 +78,7 @@ public final class SentBatches {
   private final Status atStart;
   private final String sender;
   private final @Nullable String caseReference;
+  private boolean isFirstWithItsRows;
 
   /** The sender is the name of this run's token. */
   public SentBatches(
@@ -109,12 +110,24 @@ public final class SentBatches {
     while (true) {
       ConsentRecord noted = await(client.readConsentRecords(List.of(key))).getFirst();
       if (!noted.value().isEmpty() && hasSent(FirstName.in(noted))) {
+        isFirstWithItsRows = FirstName.in(noted).equals(own);
         return !progress.revokesAnew() && !hasSent(own);
       }
       if (FirstName.write(client, key, noted.revision(), own)) {
+        isFirstWithItsRows = true;
         return false;
       }
     }
+  }
+
+  /**
+   * Release 0.4.0 kept no records, and named a run by its cluster alone. So the first file with
+   * these rows takes that name, and its keys show what that release has sent.
+   */
+  private String run() {
+    return isFirstWithItsRows && !progress.revokesAnew()
+        ? ProgressFile.USUAL_RUN + atStart.cluster()
+        : progress.run();
   }
 
   private boolean hasSent(String name) {
@@ -135,7 +148,7 @@ public final class SentBatches {
       long revision = known.revision + 1;
       Entry next =
           first == null
-              ? new Entry(revision, Fate.SENDING, progress.run(), sender, atStart.position())
+              ? new Entry(revision, Fate.SENDING, run(), sender, atStart.position())
               : new Entry(revision, Fate.ACCEPTED, known.run, known.sender, first);
       if (write(batch, known.revision, next)) {
         return new Turn(batch, next, known);

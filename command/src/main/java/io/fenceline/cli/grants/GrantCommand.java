@@ -55,10 +55,20 @@ public final class GrantCommand extends TargetCommand {
       description = "Let a file move live grants' ends later. It must be newer than those ends.")
   boolean extend;
 
+  /**
+   * Sets a file's ends anew. It is off because a repeat would undo the ends that were moved since.
+   */
+  @Option(
+      names = "--again",
+      order = 28,
+      description = "Set every row's end, even if an earlier run of these rows has set it.")
+  boolean again;
+
   @Override
   Exit runOne() throws IOException {
-    if (file.dryRun || extend) {
-      throw new IllegalArgumentException((extend ? "--extend" : "--dry-run") + " needs --file");
+    if (file.dryRun || extend || again) {
+      throw new IllegalArgumentException(
+          (extend ? "--extend" : again ? "--again" : "--dry-run") + " needs --file");
     }
     Grant grant = new Grant(targetOptions.target(), epoch, ends, extended);
     GrantState state = FencelineClient.await(client().grantState(grant));
@@ -83,7 +93,7 @@ public final class GrantCommand extends TargetCommand {
     BulkSummary outcome;
     try (RowReport rowReport = rowReport(path, rows)) {
       BulkGrant grants = new BulkGrant(client, rows, rowReport, extend);
-      outcome = file.dryRun ? grants.dryRun() : grants.send();
+      outcome = file.dryRun ? grants.dryRun() : grants.send(again);
     }
     return finish(outcome);
   }

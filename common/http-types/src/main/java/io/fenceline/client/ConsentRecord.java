@@ -14,4 +14,7 @@ public record ConsentRecord(String key, long revision, String value, boolean res
 
   /** Begins the keys that say what bulk revokes have sent. They need only the role revoke. */
   public static final String OF_BULK_REVOKES = "Revoke/";
+
+  /** The same for files of grants, and the role grant. */
+  public static final String OF_BULK_GRANTS = "Grant/";
 }

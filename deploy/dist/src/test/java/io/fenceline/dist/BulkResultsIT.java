@@ -13,6 +13,7 @@ import io.fenceline.receipt.Target;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -219,11 +220,11 @@ class BulkResultsIT extends OnLocalCluster {
     assertThat(run.find()).isTrue();
     Files.delete(progress);
     String key = ConsentRecord.OF_BULK_REVOKES + run.group(3) + "/" + run.group(2) + "/0";
-    long revision =
-        FencelineClient.await(client.readConsentRecords(List.of(key))).get(0).revision();
+    ConsentRecord stored = FencelineClient.await(client.readConsentRecords(List.of(key))).get(0);
+    long revision = stored.revision();
     assertThat(revision).isPositive();
     String sender = FencelineClient.await(client.receipt(before + 1)).requester();
-    String itsRun = accepted ? run.group(3) : "on-its-way";
+    String itsRun = accepted ? stored.value().split(" ", -1)[2] : "on-its-way";
     String doubt = "1 SENDING %s %s %d".formatted(itsRun, sender, accepted ? before : position());
     FencelineClient.await(
         client.writeConsentRecords(List.of(new ConsentRecord(key, revision, doubt, false))));
@@ -245,6 +246,37 @@ class BulkResultsIT extends OnLocalCluster {
     assertThat(FencelineClient.await(client.lookUp(rows.get(0))).ticket())
         .as("a consent from before the first run's batch arrived")
         .isEqualTo(since);
+  }
+
+  @Test
+  void aFileThatRelease040HasSentEndsNoLaterConsent() throws Exception {
+    Target row = Targets.grant("left", "early", "labs");
+    write("early.csv", "patient,app,scope\nleft,early,labs\n");
+    FencelineClient.await(client.grant(new Grant(row, 0)));
+    String key =
+        "file-%s-on-%s-0"
+            .formatted(
+                "b19d0acd0622162ed3fe3bc16b18b1f939c22195253392a983072766f62bbd81",
+                FencelineClient.await(client.status()).cluster());
+    client.revokeBatch(List.of(row), key).await();
+    String ticket = FencelineClient.await(client.grant(new Grant(row, 1)));
+    shell.fenceline("revoke --file early.csv").expect(4);
+    assertThat(FencelineClient.await(client.lookUp(row)).ticket()).isEqualTo(ticket);
+  }
+
+  @Test
+  void aRepeatedFileOfGrantsMovesNoEndBackUnlessItIsMeantAnew() throws Exception {
+    Target row = Targets.grant("renews", "twice", "labs");
+    Instant end = Instant.parse("2040-01-01T00:00:00Z");
+    Instant later = end.plusSeconds(60);
+    write("twice.csv", "patient,app,scope,ends\nrenews,twice,labs," + end + "\n");
+    shell.ok("token issue granter --role grant --out granter");
+    shell.ok("grant --file twice.csv --dir granter");
+    FencelineClient.await(client.grant(new Grant(row, 0).until(later).extending(end)));
+    assertThat(shell.fenceline("grant --file twice.csv").expect(4).err()).contains("--again");
+    assertThat(FencelineClient.await(client.lookUp(row)).ends()).isEqualTo(later);
+    shell.ok("grant --file twice.csv --again");
+    assertThat(FencelineClient.await(client.lookUp(row)).ends()).isEqualTo(end);
   }
 
   /** A file with a corrected row begins and ends as the one that had the slip. */

@@ -278,8 +278,8 @@ paths:
     post:
       operationId: writeConsentRecords
       summary: Replaces each of those records that is still at the revision given
-      description: A key that does not begin with `Revoke/` needs the role grant as well.
-      security: [token: [revoke]]
+      description: A key that does not begin with `Revoke/` or `Grant/` needs both roles.
+      security: [token: [grant], token: [revoke]]
       requestBody:
         required: true
         content:

@@ -27,12 +27,11 @@ import java.util.concurrent.Executor;
  */
 public record ConsentRecordEndpoints(LogClient log, Executor workers) {
   public List<Endpoint> all() {
-    Set<Role> readers = Set.of(Role.GRANT, Role.REVOKE);
-    // A record decides what its next reader grants and revokes.
-    Set<Role> writers = Set.of(Role.REVOKE);
+    Set<Role> roles = Set.of(Role.GRANT, Role.REVOKE);
+
     return List.of(
-        Endpoint.of("POST /v1/consent-records/read", readers, RequestKind.RECORDS, this::read),
-        Endpoint.of("POST /v1/consent-records/write", writers, RequestKind.RECORDS, this::write));
+        Endpoint.of("POST /v1/consent-records/read", roles, RequestKind.RECORDS, this::read),
+        Endpoint.of("POST /v1/consent-records/write", roles, RequestKind.RECORDS, this::write));
   }
 
   private Future<Reply> read(ApiCall call) {
@@ -62,6 +61,11 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
     for (RequestFields fields :
         RequestReader.objects(body, "records", List.of("key", "revision", "value"))) {
       checkReach(call, fields.requiredText("key"));
+      // Any other record decides what its next reader revokes.
+      if (!fields.requiredText("key").startsWith(ConsentRecord.OF_BULK_GRANTS)
+          && !call.token().roles().contains(Role.REVOKE)) {
+        throw FORBIDDEN.because("writing this record needs the role revoke");
+      }
       if (fields.requiredText("key").equals(ConsentRecord.ACCEPTED_GAP)
           && !call.token().roles().contains(Role.ADMIN)) {
         throw FORBIDDEN.because("accepting a restore's gap needs the role admin as well");

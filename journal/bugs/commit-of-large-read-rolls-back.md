@@ -31,6 +31,8 @@ function's name to 63 bytes, so no text had it as a word. A notifying function w
 called. Any other miss would leak in the same way. Rolling back and setting everything again would be safe against all of
 them, but nothing tells a `SET LOCAL` from a `SET`, or lists custom settings.
 
+The plain connection's new commit also closed the cursors of earlier transactions. It now closes only its own.
+
 ## Test
 
 `TenantsIT.aCommitThatReturnsKeepsTheSchemaWhateverItHasRead` and

@@ -92,6 +92,18 @@ class NotificationsIT extends Patients {
   }
 
   @Test
+  void onAPlainOneItClosesOnlyItsOwnCursors() throws Exception {
+    try (Connection plain = direct("").getConnection()) {
+      run(plain, "DECLARE earlier CURSOR WITH HOLD FOR SELECT 1");
+      plain.setAutoCommit(false);
+      assertThat(stateOfRevokedCommit(plain, "DECLARE own CURSOR WITH HOLD FOR SELECT 2"))
+          .isEmpty();
+      assertThat(run(plain, "SELECT name FROM pg_cursors WHERE is_holdable"))
+          .containsExactly("earlier");
+    }
+  }
+
+  @Test
   void onAPlainConnectionThatNotifiedBeforeItsFirstEffect() throws Exception {
     try (Connection plain = direct("").getConnection()) {
       plain.setAutoCommit(false);

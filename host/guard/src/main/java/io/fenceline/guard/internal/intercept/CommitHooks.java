@@ -47,6 +47,13 @@ public final class CommitHooks {
   /** The server shows no notification before the commit sends it. */
   private static final Pattern MAY_NOTIFY = Pattern.compile("(?i)notify\\b");
 
+  /** A cursor of a revoked transaction's own must not outlast it. */
+  private static final String COMMIT_WITHOUT_CURSORS =
+      """
+      DO $$BEGIN EXECUTE (SELECT coalesce(string_agg(format('CLOSE %I', name), ';'), '')
+        FROM pg_cursors WHERE is_holdable AND creation_time >= now()); END$$; COMMIT
+      """;
+
   /** What a commit in SQL runs under, until its statement returns. */
   private static final ThreadLocal<Permit> COMMITTING = new ThreadLocal<>();
 
@@ -289,7 +296,7 @@ public final class CommitHooks {
       }
       try (Permit.Scope checked = PlainCommit.sending();
           Statement statement = connection.createStatement()) {
-        statement.execute("CLOSE ALL; COMMIT");
+        statement.execute(COMMIT_WITHOUT_CURSORS);
       }
     }
   }

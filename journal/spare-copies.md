@@ -12,16 +12,12 @@ the topic had been compacted. So error handlers' seeks, pauses and restarts need
 
 | Question | Choice | Why not the other |
 | --- | --- | --- |
-| How is a copy found? | Its timestamp is its job's offset, so the broker's time index finds it. | An index in memory takes about 60 bytes a job, and a held app has millions. |
+| How is a copy found? | An index in memory has a block for each 64 offsets. | The broker's time index served at first, but [the deadline](bugs/spare-copy-lands-after-receipt.md) needs the timestamp. |
 | When is it made? | Within about 2 s, and when the consumer closes | Waiting for half of the retention misses a limit on size, and `deleteRecords`. |
 | When is it deleted? | When the broker shows the group's offset past it | The consumer's own commit may have failed. |
 | In what order? | Any. The reader takes the first 8 MB in each scan. | A job whose task is refused is kept after later ones. |
 
 ## What it costs
-No permit covers a held ticket, so no receipt waits for a copy. The copier writes only ciphertext, within the brokers that
-hold it already, and only while a lease shows that the job is not revoked. A copy that is under way can land after a
-receipt, as a replica's can. A permit that ignores holds would close that, but needs a new rule in the guard and the agent.
-
-Reading back takes time in the square of the copies' size, so it suits thousands of jobs better than millions. That was not
-measured. Each group and partition that has kept an encrypted job leaves one empty topic. A consumer that dies just after
+A copy has the deadline of any send. Reading many copies back was not measured.
+Each group and partition that has kept an encrypted job leaves one empty topic. A consumer that dies just after
 its last kept job leaves those copies until the partition next keeps one. `TopicCensus` counts them.

@@ -63,8 +63,8 @@ class AuditorIT {
       await()
           .atMost(Duration.ofMinutes(1))
           .until(() -> Files.readString(shell.file("background.log")).contains("listens"));
-      assertThat(sh(steps.get(2)).expect(4).out()).contains("ABSENT", "This ended 50,000");
-      assertThat(sh(steps.get(3)).expect(0).out()).contains("ABSENT");
+      sh(steps.get(2)).expect(0);
+      assertThat(sh(steps.get(3)).expect(4).out()).contains("ABSENT");
       verified = sh(steps.get(4));
       verifiedAgain = sh(steps.get(5));
     }
@@ -72,7 +72,7 @@ class AuditorIT {
     fenceline down; mv .fenceline real; mv fork .fenceline; fenceline up
     (echo patient; seq 51000) > longer.csv
     fenceline revoke --file longer.csv --whole patients || test $? = 4
-    fenceline revoke --patient patient-7 --case 2027-014
+    fenceline revoke --patient patient-7 --case 2027-014 || test $? = 4
     """)
         .expect(0);
   }

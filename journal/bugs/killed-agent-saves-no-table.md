@@ -1,4 +1,4 @@
-# Open: a killed agent saves no table
+# Partly fixed: a killed agent saves no table
 
 ## How it shows
 
@@ -31,9 +31,17 @@ Reading the old code for this showed that it built the whole file in memory, whi
 It is now a stream. An agent that follows a recovery still saves on its own loop, and so returns that much later.
 
 What is left is an agent that is given no disk, and the last 0.2 s, or the length of a rewrite. Closing that needs a sync before
-each report, which would put every host's disk into every receipt. The host directory is no place for a default, since the file
-would be memory there, and would break the target of 1.25 bytes a grant.
+each report, which would put every host's disk into every receipt.
+
+## The default
+
+The host directory was first rejected as a default, since the file is memory there. An agent now keeps it there all the
+same unless it is given another directory, so that a kill loses nothing by default. A reboot still empties a tmpfs. The
+credential's directory was weighed and rejected, since it may be read-only and a recovery replaces it.
+
+Every agent, also an embedded one, now has that thread and that file. The file grows to twice the packed table and 1
+MiB, where the allowance was 64 MiB. Neither the memory nor the time was measured.
 
 ## Test
 
-`SavedTableIT.soDoesOneThatIsKilled` is the expected failure. The tests beside it show that an orderly stop saves the revoke, and so does a disk.
+`SavedTableIT.soDoesOneThatIsKilled` fails on the jars of 0.5.0. No test covers a reboot without a disk.

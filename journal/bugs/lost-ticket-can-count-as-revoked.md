@@ -1,4 +1,4 @@
-# Partly fixed: a ticket from a recovery's gap can count as revoked
+# A ticket from a recovery's gap could count as revoked
 
 ## How it showed
 
@@ -20,13 +20,32 @@ table revokes the app and then its grants, which counted one revoke twice. Now a
 cell freed, and keeps its count. The random gaps had missed this, since their judge excuses any ticket whose app is revoked
 after the recovery.
 
-## What is left
+## The app's cell
 
-An app's own cell is not pinned. If a gap's revoke of an app is repeated twice, the tickets that the gap issued after it are
-overtaken. That happens if its receipt is applied after a table, or after a revoke by hand. A likely fix is to count such a
-revoke in the app's row while the app has no live grants, and only feed its cell. The judge's excuse could then be narrowed.
+An app's own cell was not pinned, so a gap's revoke of an app that was repeated twice overtook the tickets that the gap
+had issued after it. From entries of version 6 on, a revoke of a recovered app that has no live grant is counted in the
+app's row.
+
+That alone would have caused a leak: a bar in a second gap would have changed no cell, so no table would have shown it.
+Such a revoke therefore advances the cell's turns, and `recover apply` holds an app that shows this.
+
+Even one repeat adds to the count of a grant that has ended since the recovery, as at its end date. So the command now
+revokes an app's recovered grants one by one, and the app only after them.
+
+## The judge
+
+It now counts each history's revokes of an app. It excuses neither the repeat of one that came before the ticket, nor
+one that ends nothing. It still excuses a repeat that ends live grants on top of a further revoke of the same number.
+Two planted bugs show that it can fail: `recovery-raises-spent-app` failed 12 of 100 seeds, and
+`recovery-counts-app-revoke-twice`, the loss that it once missed, failed 1. The sound code passed 3,000.
 
 ## Test
 
-`LostTicketsTest` runs the real ledger and a real table, and its case with two replays is the expected failure. `pinned.pml`
-checks the rule, and the simulator catches two planted bugs that break it.
+`LostTicketsTest` runs the real ledger and a real table, and its case with two replays fails on the jars of 0.5.0.
+`GapEvidenceIT` runs the commands. `pinned.pml` checks the rule for grants' cells, and was not extended to apps.
+
+## Cost, and what is left
+
+Repeating an app's revoke takes a receipt for each of its grants, which is
+[slow](apply-revokes-an-app-grant-by-grant.md). A revoke of the whole app by hand that ends a live grant still raises
+its cell, as does about the 200th that ends none.

@@ -92,12 +92,15 @@ final class DataConfiguration {
 
     @Bean
     @Lazy(false)
-    SmartInitializingSingleton fencelineEntityChecks(Reads reads, ListableBeanFactory beans) {
+    SmartInitializingSingleton fencelineEntityChecks(
+        Reads reads, DataSources sources, ListableBeanFactory beans) {
       return () ->
           beans
               .getBeansOfType(EntityManagerFactory.class)
               .values()
-              .forEach(factory -> EntityChecks.install(reads, factory));
+              .forEach(factory ->
+                  EntityChecks.install(
+                      reads, new ProtectedTables(sources.guardedPools()), factory));
     }
   }
 

@@ -136,6 +136,10 @@ final class DataSources
             });
   }
 
+  List<DataSource> guardedPools() {
+    return List.copyOf(names.keySet());
+  }
+
   /** Call it once migrations have run. */
   void verify() {
     names.forEach((source, name) -> {

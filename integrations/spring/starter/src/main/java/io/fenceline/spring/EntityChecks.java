@@ -32,9 +32,8 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
     this.factory = factory;
   }
 
-  static void install(Reads reads, EntityManagerFactory entityManagers) {
+  static void install(Reads reads, ProtectedTables tables, EntityManagerFactory entityManagers) {
     var factory = entityManagers.unwrap(SessionFactoryImplementor.class);
-    var tables = new ProtectedTables(factory);
     Mappings.requireFollowable(factory, tables);
     var checks = new EntityChecks(reads, factory);
     var registry = factory.getServiceRegistry().requireService(EventListenerRegistry.class);

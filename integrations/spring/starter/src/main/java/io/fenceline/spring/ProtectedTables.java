@@ -1,6 +1,5 @@
 package io.fenceline.spring;
 
-import io.fenceline.jdbc.GuardedConnection;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -15,10 +14,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.sql.DataSource;
 import org.hibernate.annotations.HQLSelect;
 import org.hibernate.annotations.SQLSelect;
 import org.hibernate.annotations.Subselect;
-import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.metamodel.mapping.internal.EntityCollectionPart;
 import org.hibernate.persister.collection.CollectionPersister;
 import org.hibernate.persister.entity.EntityPersister;
@@ -56,20 +55,14 @@ final class ProtectedTables {
 
   private final Map<EntityPersister, Boolean> readers = new ConcurrentHashMap<>();
 
-  /** Call it once migrations have run. */
-  ProtectedTables(SessionFactoryImplementor factory) {
-    var connections = factory.getJdbcServices().getBootstrapJdbcConnectionAccess();
-    try {
-      Connection connection = connections.obtainConnection();
-      try {
-        if (connection.isWrapperFor(GuardedConnection.class)) {
-          load(connection);
-        }
-      } finally {
-        connections.releaseConnection(connection);
+  /** Call it once migrations have run. It asks each pool, since a router has no tenant yet. */
+  ProtectedTables(List<DataSource> pools) {
+    for (DataSource pool : pools) {
+      try (Connection connection = pool.getConnection()) {
+        load(connection);
+      } catch (SQLException e) {
+        throw new IllegalStateException("cannot list the protected tables: " + e.getMessage(), e);
       }
-    } catch (SQLException e) {
-      throw new IllegalStateException("cannot list the protected tables: " + e.getMessage(), e);
     }
   }
 

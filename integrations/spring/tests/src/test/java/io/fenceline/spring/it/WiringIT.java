@@ -40,6 +40,7 @@ class WiringIT {
           assertThat(child.output())
               .contains("sound: started")
               .contains("flyway: started")
+              .contains("routed: started")
               .contains("liquibase: started")
               .contains("the job is recorded under 0")
               .contains(

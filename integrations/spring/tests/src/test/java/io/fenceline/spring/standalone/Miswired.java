@@ -49,6 +49,7 @@ import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.core.NestedExceptionUtils;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
+import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 import org.springframework.kafka.annotation.KafkaListener;
 import org.springframework.kafka.config.ConcurrentKafkaListenerContainerFactory;
 import org.springframework.kafka.config.ContainerCustomizer;
@@ -186,6 +187,22 @@ public final class Miswired {
 
     @EncryptedAs("body")
     EncryptedText body;
+  }
+
+  /** It has no target outside a tenant's request. */
+  static class Routed {
+    @Bean
+    DataSource dataSource(@Value("${spring.datasource.url}") String url) {
+      var router =
+          new AbstractRoutingDataSource() {
+            @Override
+            protected Object determineCurrentLookupKey() {
+              return "nobody";
+            }
+          };
+      router.setTargetDataSources(Map.of("tenant", new DriverManagerDataSource(url)));
+      return router;
+    }
   }
 
   static class GuardedByHand {
@@ -328,6 +345,13 @@ public final class Miswired {
         "--spring.liquibase.change-log=db/liquibase.sql",
         "--spring.liquibase.url=${anonymous-url}",
         "--spring.liquibase.user=postgres");
+    start(
+        "routed",
+        Routed.class,
+        arguments,
+        "--spring.jpa.database-platform=org.hibernate.dialect.PostgreSQLDialect",
+        "--spring.jpa.hibernate.ddl-auto=none",
+        "--spring.sql.init.mode=never");
     start("by-hand", GuardedByHand.class, arguments);
     start(
         "superuser",

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** The manual's known issues and the tests that are expected to fail are the same list. */
+/** The README's known issues and the tests that are expected to fail are the same list. */
 class KnownIssuesTest {
   private static final Path HOME = Path.of(System.getProperty("fenceline.home"));
   private static final Pattern MODULE = Pattern.compile("<module>(.*)</module>");
@@ -23,7 +23,7 @@ class KnownIssuesTest {
 
   @Test
   void eachExpectedFailureIsAKnownIssueAndTheReverse() throws IOException {
-    String page = Files.readString(HOME.resolve("docs/known-issues.md"));
+    String page = Files.readString(HOME.resolve("README.md"));
     Set<String> marked = new TreeSet<>();
     for (String module : found(MODULE, Files.readString(HOME.resolve("pom.xml")))) {
       Path tests = HOME.resolve(module).resolve("src/test/java");

@@ -164,7 +164,7 @@ final class Pauses {
                       .permit(named)
                       .filter(one -> !one.isInForce(plan.change.now()))
                       .isPresent()
-              : consent.withdrawn().contains(named) && !plan.wanted.containsKey(named);
+              : consent.withdrawn().contains(named) && !plan.isWantedByAnyName(grant);
       if (takesAway) {
         Pause pause = pause(Kind.DISPUTED, grant, consent.id(), consent.version().dated().first());
         boolean onlyCloses =

@@ -394,10 +394,14 @@ final class Plan {
           .underEachName(target)
           .filter(other ->
               !other.equals(target)
-                  && !wanted.containsKey(other)
+                  && !isWantedByAnyName(other)
                   && held.liveGrants().contains(other))
           .forEach(other -> contestOtherName(consent, target, other, isNew));
     }
+  }
+
+  boolean isWantedByAnyName(Target grant) {
+    return decisions.underEachName(grant).anyMatch(wanted::containsKey);
   }
 
   /**

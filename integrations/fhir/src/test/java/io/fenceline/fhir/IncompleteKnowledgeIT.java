@@ -166,6 +166,16 @@ class IncompleteKnowledgeIT extends OnePatient {
   }
 
   @Test
+  void aNewIdentifierEndsNoGrantUnderTheReferenceThatIsStillPermitted() {
+    Target other = new Target(patient, "Organization/7", diary.scope());
+    GrantState made = grant(other);
+    load(consent("a", written(1), now(), Samples.BOTH_NAMES));
+    load(consent("a", written(2), now(), Samples.BOTH_NAMES, "/provision/actor/0/reference/identifier/value='diary2'"));
+    assertThat(live()).hasSize(2).doesNotContain(diary);
+    assertThat(await(client.lookUp(other))).isEqualTo(made);
+  }
+
+  @Test
   void aRefusedDenialHoldsItsAppUnderBothNames() {
     load(consent("yes", V1, Samples.BOTH_NAMES));
     load(consent("no", now(), "/provision/type='deny'", OPEN, Samples.BY_REFERENCE, PURPOSE));

@@ -44,6 +44,12 @@ def revoke_that_is_only_a_lift(record: Record) -> None:
     pick(record, "receipt", lambda each: "hold" not in each).update(format=4, hold={"action": "lift"})
 
 
+@breaks("durable")
+def accepted_revoke_that_is_stored_as_a_lift(record: Record) -> None:
+    call = pick(record, "revoke", lambda each: each["status"] == 200)
+    record.receipts[call["first"]].update(format=4, epoch=0, hold={"action": "lift"})
+
+
 @breaks("linearizable")
 def stale_lookup(record: Record) -> None:
     call = hot_lookup(record)

@@ -21,7 +21,8 @@ def stored_once(record: Record) -> Iterator[Violation]:
         if len({(answer["first"], answer["last"]) for answer in answers}) > 1 or fresh > 1:
             yield Violation("once", f"request {key} took effect twice: {answers}")
         for i, target in enumerate(answers[0]["targets"], answers[0]["first"]):
-            if record.receipts.get(i, {}).get("target") != target or i in owners:
+            is_anothers = i in owners or i in record.holds or i in record.lifts
+            if record.receipts.get(i, {}).get("target") != target or is_anothers:
                 yield Violation("durable", f"request {key} was accepted as {i}, and is not there")
             owners[i] = key
     if all(any(a["status"] == 200 for a in each) for each in record.attempts.values()):

@@ -72,7 +72,7 @@ class AuditorIT {
     fenceline down; mv .fenceline real; mv fork .fenceline; fenceline up
     (echo patient; seq 51000) > longer.csv
     fenceline revoke --file longer.csv --whole patients || test $? = 4
-    fenceline revoke --patient patient-7 --case 2027-014 || test $? = 4
+    s=0; fenceline revoke --patient patient-7 --case 2027-014 || s=$?; test $s = 4
     """)
         .expect(0);
   }

@@ -1,4 +1,4 @@
-# A lifted hold's receipt said that work had stopped
+# Open: a lifted hold's receipt said that work had stopped
 
 ## Who found it
 
@@ -12,16 +12,18 @@ An effect rightly went on after a quick lift. The hold's signed receipt gave it 
 
 The agent reported every wait that had ended as work that had stopped.
 
-## Fix
+## The fix that failed
 
-It leaves out the waits that a lift has ended. Waiting for that work was rejected, since the effect is valid again and
-can go on for long.
+The agent left out the waits that a lift had ended, as the tester had proposed, and the tester's script then held. The
+simulator failed it on dozens of seeds in the full CI: a receipt must name all work that was open under its hold. In seed
+1600000058 it even dropped a component from a revoke's receipt. Nobody had run the simulator on it. It was undone.
+
+Waiting for that work was rejected, since the effect is valid again and can go on for long.
+
+## The fix that is left to try
+
+Name the work, and give it no time of stopping. That needs a new field in `OpenWork`, and words for it in the receipt.
 
 ## Test
 
-`HeldGrantsTest.anEffectThatSleptThroughAHoldGoesOnAndDelaysOnlyItsOwnLaterRevoke`. It fails on the jars of 0.5.0. The
-tester's script holds.
-
-## Cost, and what is left
-
-If the agent restarts between its report and the lift, the log may still name the work. That was read and not run.
+`HeldGrantsTest.anEffectThatGoesOnAfterALiftIsNotReportedAsOneThatEnded` is the expected failure.

@@ -12,10 +12,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -117,9 +115,6 @@ final class Holds {
   /** The entries whose tickets were marked only because their grants were on hold. */
   private final BitSet liftable = new BitSet();
 
-  /** The holds that a lift has ended. Their work goes on, so it is not reported as stopped. */
-  private final Set<Hold> lifted = new HashSet<>();
-
   /** What {@link #takeStopped} has yet to see, and the lapse that it last allowed for. */
   private final List<Hold> ended = new ArrayList<>();
 
@@ -198,31 +193,15 @@ final class Holds {
 
   /** A guard that slept from a hold until its lift rightly goes on, and nothing waits for that. */
   private void unmarkLifted(AgentSlot slot, Table table) throws DamagedFileException {
-    List<Hold> open = null;
     for (int i = liftable.nextSetBit(0); i >= 0; i = liftable.nextSetBit(i + 1)) {
       AgentSlot.Entry entry =
           i < marks.length && slot.usedBefore(i + 1) == i ? slot.entry(i) : null;
       if (entry == null || marks[i] != markOf(entry)) {
         liftable.clear(i);
       } else if (verdict(entry, table) == Table.Verdict.CURRENT) {
-        open = open == null ? openAmong(holds, slot) : open;
         marks[i] = 0;
       }
     }
-    if (open != null) {
-      lifted.addAll(open);
-      openAmong(open, slot).forEach(lifted::remove);
-    }
-  }
-
-  private List<Hold> openAmong(List<Hold> some, AgentSlot slot) throws DamagedFileException {
-    List<Hold> open = new ArrayList<>();
-    for (Hold hold : some) {
-      if (hold.tickets.isOpen(slot, marks)) {
-        open.add(hold);
-      }
-    }
-    return open;
   }
 
   /** Never 0. Two tickets with one mark can only prolong a hold. */
@@ -265,7 +244,6 @@ final class Holds {
     }
     // Throws if the entries are free only because the slot has been put back.
     slot.shown();
-    closed.removeIf(lifted::remove);
     ended.addAll(closed);
     holds.clear();
     holds.addAll(open);

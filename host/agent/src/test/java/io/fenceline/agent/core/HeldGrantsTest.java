@@ -9,6 +9,7 @@ import io.fenceline.base.CellValues;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.TableLayout;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
@@ -46,13 +47,30 @@ class HeldGrantsTest extends OnMemoryHost {
     component.paused = false;
     assertThat(component.receipt(hold)).isEqualTo(BLOCKED_AT_HOST);
     assertThat(component.receipt(lift)).isEqualTo(BLOCKED_AT_HOST);
-    assertThat(log.report().getOpenWorkList()).as("work that is said to have stopped").isEmpty();
     run(6_000);
     permit.check();
 
     long revoke = log.revoke(1);
     run(10);
     assertThat(component.receipt(revoke)).isEqualTo(PENDING);
+  }
+
+  @Test
+  @KnownBug(name = "lifted-hold-says-work-stopped", failsWith = "work that is said to have stopped")
+  void anEffectThatGoesOnAfterALiftIsNotReportedAsOneThatEnded() throws Exception {
+    Component component = enrolled();
+    Permit permit = component.begin(1);
+    component.paused = true;
+    log.hold(1);
+    run(10);
+    log.lift(1);
+    run(10);
+    component.paused = false;
+    permit.check();
+    // An entry that has only a component and its revokes says that the work has ended.
+    assertThat(log.report().getOpenWorkList())
+        .as("work that is said to have stopped")
+        .noneMatch(work -> work.getAllFields().size() <= 3);
   }
 
   @Test

@@ -18,8 +18,7 @@ The client opened a session for each concurrent call, never closed one, and took
 A `Sidecar` has at most 16 sessions, and keeps one when it is idle. Silence ends the call, and the calls that were
 waiting behind it.
 
-The sidecar itself is unchanged, so a client of your own can still take all sessions, or stall the API with a burst of
-new connections.
+A client of your own can still take all sessions. The sidecar's half of the stall has [its own entry](burst-stalls-local-api.md).
 
 ## Test
 

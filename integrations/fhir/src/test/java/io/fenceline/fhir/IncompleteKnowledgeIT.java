@@ -170,7 +170,13 @@ class IncompleteKnowledgeIT extends OnePatient {
     Target other = new Target(patient, "Organization/7", diary.scope());
     GrantState made = grant(other);
     load(consent("a", written(1), now(), Samples.BOTH_NAMES));
-    load(consent("a", written(2), now(), Samples.BOTH_NAMES, "/provision/actor/0/reference/identifier/value='diary2'"));
+    load(
+        consent(
+            "a",
+            written(2),
+            now(),
+            Samples.BOTH_NAMES,
+            "/provision/actor/0/reference/identifier/value='diary2'"));
     assertThat(live()).hasSize(2).doesNotContain(diary);
     assertThat(await(client.lookUp(other))).isEqualTo(made);
   }

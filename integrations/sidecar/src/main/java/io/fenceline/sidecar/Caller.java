@@ -1,6 +1,7 @@
 package io.fenceline.sidecar;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.fenceline.export.Request;
 import java.io.IOException;
@@ -14,6 +15,10 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +49,23 @@ record Caller(long user, String socket) {
   private static final Map<InetSocketAddress, Caller> KNOWN =
       Collections.synchronizedMap(new IdentityHashMap<>());
 
+  private static final Set<Question> WAITING = ConcurrentHashMap.newKeySet();
+
+  /** It is fair, so that a caller who has been answered waits for no further reading. */
+  private static final Lock READING = new ReentrantLock(true);
+
+  /** Whose connection is this? */
+  private static final class Question {
+    final InetSocketAddress from;
+    final InetSocketAddress to;
+    @Nullable Caller answer;
+
+    Question(InetSocketAddress from, InetSocketAddress to) {
+      this.from = from;
+      this.to = to;
+    }
+  }
+
   /** Null if no process of this machine has the connection open. */
   static @Nullable Caller of(Request request) throws IOException {
     Caller caller = KNOWN.get(request.remoteAddress());
@@ -69,24 +91,48 @@ record Caller(long user, String socket) {
     throw new IOException("/proc/self/status names no user");
   }
 
+  /** One reading answers all who were waiting when it began, however many connect at once. */
   private static @Nullable Caller lookUp(InetSocketAddress from, InetSocketAddress to)
       throws IOException {
-    String port = ":%04X ".formatted(from.getPort());
+    var own = new Question(from, to);
+    WAITING.add(own);
+    READING.lock();
+    try {
+      if (WAITING.contains(own)) {
+        List<Question> all = List.copyOf(WAITING);
+        try {
+          answer(all.stream().collect(groupingBy(each -> each.from.getPort())));
+          WAITING.removeAll(Set.copyOf(all));
+        } finally {
+          WAITING.remove(own);
+        }
+      }
+      return own.answer;
+    } finally {
+      READING.unlock();
+    }
+  }
+
+  private static void answer(Map<Integer, List<Question>> byPort) throws IOException {
     for (Path table : TABLES) {
       for (String row :
           Files.exists(table) ? Files.readAllLines(table, ISO_8859_1) : List.<String>of()) {
-        if (row.contains(port)) {
+        // The second colon comes before the first port, and the heading has none.
+        int port = row.indexOf(':', row.indexOf(':') + 1) + 1;
+        for (Question asked :
+            byPort.getOrDefault(
+                port == 0 ? 0 : Integer.parseInt(row, port, port + 4, 16), List.of())) {
           String[] columns = row.strip().split(" +", -1);
           // A socket that has been closed has no inode, and may be listed as root's.
-          if (parse(columns[FROM]).equals(from)
-              && parse(columns[TO]).equals(to)
+          if (parse(columns[FROM]).equals(asked.from)
+              && parse(columns[TO]).equals(asked.to)
               && !columns[INODE].equals("0")) {
-            return new Caller(Long.parseLong(columns[USER]), "socket:[" + columns[INODE] + "]");
+            asked.answer =
+                new Caller(Long.parseLong(columns[USER]), "socket:[" + columns[INODE] + "]");
           }
         }
       }
     }
-    return null;
   }
 
   /** The address is in 32-bit words of this machine's byte order, and all is in hex. */

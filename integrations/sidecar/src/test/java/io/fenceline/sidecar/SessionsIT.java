@@ -1,5 +1,6 @@
 package io.fenceline.sidecar;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +11,8 @@ import io.fenceline.harness.FreePorts;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +110,21 @@ class SessionsIT {
       awaitAnswer(worker, ticket, "<nil>");
     }
     assertThat(files.resolve("out")).hasSize(3_002_000);
+  }
+
+  @Test
+  void callersThatHaveGivenUpKeepNoOtherWaiting() throws Exception {
+    byte[] request = "GET /v1/ready HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(US_ASCII);
+    for (int i = 0; i < 900; i++) {
+      try (var impatient = new Socket(InetAddress.getLoopbackAddress(), port)) {
+        impatient.getOutputStream().write(request);
+      }
+    }
+    try (var patient = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      patient.setSoTimeout(5_000);
+      patient.getOutputStream().write(request);
+      assertThat(patient.getInputStream().readNBytes(12)).asString(US_ASCII).endsWith("200");
+    }
   }
 
   @ParameterizedTest

@@ -186,6 +186,7 @@ A benchmark that was written for one decision is removed afterwards. Those that 
 - [missing-data](missing-data.md): The check learns to look for valid data and work that go missing, and its run on this release.
 - [users-stacks](users-stacks.md): Spring, Java and Python components, timed at their destinations.
 - [one-harness](one-harness.md): Tests, the drill and the demo share one proxy and one child process.
+- [fixing-0.5.0](fixing-0.5.0.md): What testers found in 0.5.0 and in its fixes, and each full run.
 - [pinned-tests](pinned-tests.md): Each test is pinned to a few cores, which it shares by its measured use.
 - [known-bugs-counted](known-bugs-counted.md): Which known bugs were fixed, moved to the limits, or remain.
 - [test-runner](test-runner.md): Test classes run side by side, each in its own JVM.

@@ -26,7 +26,6 @@ final class Envelope {
   private Envelope() {}
 
   static byte[] encrypt(KeyRing.Key key, List<Ticket> tickets, byte[] plain, byte[] context) {
-
     byte[] text = Tickets.format(tickets).getBytes(US_ASCII);
     ByteBuffer header = ByteBuffer.allocate(TICKETS_AT + text.length);
     header.put(MAGIC).put(VERSION).putLong(key.id()).putInt(text.length).put(text);
@@ -39,24 +38,37 @@ final class Envelope {
 
   static Ticketed<byte[]> decrypt(KeyRing ring, byte[] stored, byte[] context) throws Unopened {
     byte[] header = headerOf(stored);
-    long id = ByteBuffer.wrap(header).getLong(KEY_ID_AT);
-    KeyRing.Key key = ring.find(id);
-    if (key == null) {
-      throw new Unopened(UNKNOWN_KEY, "its key %016x is not in %s".formatted(id, ring));
-    }
-    byte[] plain;
-    try {
-      byte[] rest = Arrays.copyOfRange(stored, header.length, stored.length);
-      plain = key.cipher().decrypt(rest, join(header, context));
-    } catch (GeneralSecurityException altered) {
-      throw new Unopened(DAMAGED, "its encrypted value is damaged, or belongs elsewhere");
-    }
+    byte[] plain = decrypt(ring, header, stored, context);
     try {
       return Ticketed.of(
           Tickets.parse(Arrays.copyOfRange(header, TICKETS_AT, header.length)), plain);
     } catch (IllegalArgumentException authenticYetUnknown) {
       throw new Unopened(UNKNOWN_FORMAT, "its tickets need a later release of Fenceline");
     }
+  }
+
+  private static byte[] decrypt(KeyRing ring, byte[] header, byte[] stored, byte[] context)
+      throws Unopened {
+    long id = ByteBuffer.wrap(header).getLong(KEY_ID_AT);
+    KeyRing.Key key = ring.find(id);
+    if (key == null) {
+      throw new Unopened(UNKNOWN_KEY, "its key %016x is not in %s".formatted(id, ring));
+    }
+    try {
+      byte[] rest = Arrays.copyOfRange(stored, header.length, stored.length);
+      return key.cipher().decrypt(rest, join(header, context));
+    } catch (GeneralSecurityException altered) {
+      throw new Unopened(DAMAGED, "its encrypted value is damaged, or belongs elsewhere");
+    }
+  }
+
+  /** Opens only a value that was encrypted under no ticket. */
+  static byte[] unseal(KeyRing ring, byte[] stored, byte[] context) throws Unopened {
+    byte[] header = headerOf(stored);
+    if (header.length > TICKETS_AT) {
+      throw new Unopened(DAMAGED, "its value opens only under its tickets");
+    }
+    return decrypt(ring, header, stored, context);
   }
 
   /** The id of the key that the value names, which nothing has proved. */

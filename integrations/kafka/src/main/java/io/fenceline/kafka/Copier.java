@@ -5,12 +5,14 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Daemons;
+import io.fenceline.kafka.CopyShelf.Kind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -21,8 +23,11 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,35 +48,74 @@ final class Copier implements AutoCloseable {
 
   private final Guard guard;
   private final Map<String, Object> settings;
+  private final CopyCipher cipher;
 
   /**
    * The offsets that have yet to be copied, in each partition whose group may have yet to pass a
    * copy, even if it has moved. A set is touched only inside the map's methods, or once it has
    * left.
    */
-  private final Map<TopicPartition, OffsetSet> wanted = new ConcurrentHashMap<>();
+  private final Map<TopicPartition, Wanted> wanted = new ConcurrentHashMap<>();
+
+  /** New partitions, in which an earlier owner may have left copies. */
+  private final Set<TopicPartition> inherited = ConcurrentHashMap.newKeySet();
 
   private final Map<TopicPartition, String> troubles = new HashMap<>();
 
   private final CountDownLatch closed = new CountDownLatch(1);
   private @Nullable Thread thread;
 
-  Copier(Guard guard, Map<String, Object> consumerSettings) {
+  private record Wanted(OffsetSet kept, OffsetSet aside) {
+    Wanted() {
+      this(new OffsetSet(), new OffsetSet());
+    }
+
+    OffsetSet of(Kind kind) {
+      return kind == Kind.KEPT ? kept : aside;
+    }
+
+    boolean isEmpty() {
+      return kept.isEmpty() && aside.isEmpty();
+    }
+
+    Wanted and(Wanted more) {
+      kept.addAll(more.kept);
+      aside.addAll(more.aside);
+      return this;
+    }
+  }
+
+  Copier(Guard guard, Map<String, Object> consumerSettings, CopyCipher cipher) {
+    this.cipher = cipher;
     this.guard = guard;
     settings = consumerSettings;
   }
 
-  /** Has the job copied soon. With a negative offset, earlier copies are only deleted in time. */
-  void add(TopicPartition partition, long offset) {
+  /** Has the record copied soon. */
+  void add(TopicPartition partition, Kind kind, long offset) {
     wanted.compute(
         partition,
         (same, earlier) -> {
-          OffsetSet offsets = earlier == null ? new OffsetSet() : earlier;
-          if (offset >= 0) {
-            offsets.add(offset);
-          }
+          Wanted offsets = earlier == null ? new Wanted() : earlier;
+          offsets.of(kind).add(offset);
           return offsets;
         });
+    start();
+  }
+
+  /** Has the copies that the partition is known to have deleted in time. */
+  void follow(TopicPartition partition) {
+    wanted.putIfAbsent(partition, new Wanted());
+    start();
+  }
+
+  /** The same for any that it turns out to have, as after an owner's crash. */
+  void takeOver(TopicPartition partition) {
+    inherited.add(partition);
+    start();
+  }
+
+  private void start() {
     if (thread == null) {
       try (Permit.Scope outside = Permit.outside();
           Permit.Scope own = Gate.ownConnections("org.apache.kafka.")) {
@@ -98,6 +142,14 @@ final class Copier implements AutoCloseable {
     for (boolean isLast = false; !isLast; ) {
       try {
         isLast = awaitClose();
+        if (!isLast && !inherited.isEmpty()) {
+          Admin admin = Admins.beside(settings);
+          try {
+            followInherited(admin);
+          } finally {
+            admin.close(Duration.ZERO);
+          }
+        }
         if (!wanted.isEmpty()) {
           isLast = serve(isLast);
         }
@@ -105,6 +157,31 @@ final class Copier implements AutoCloseable {
         wanted.keySet().forEach(partition -> warn(partition, failure));
       } catch (InterruptedException stopped) {
         return;
+      }
+    }
+  }
+
+  /** Most partitions have never had a copy, so a failure here is no cause for a warning. */
+  private void followInherited(Admin admin) throws InterruptedException {
+    for (TopicPartition partition : List.copyOf(inherited)) {
+      if (closed.getCount() == 0) {
+        return;
+      }
+      inherited.remove(partition);
+      try {
+        var topic = Admins.describe(admin, partition.topic()).topicId();
+        for (var copies : SpareCopies.allOf(partition, Places.nameOf(topic, partition, settings))) {
+          if (Admins.exists(admin, copies.partition().topic())) {
+            wanted.putIfAbsent(partition, new Wanted());
+          }
+        }
+      } catch (ExecutionException failure) {
+        LOG.log(System.Logger.Level.DEBUG, "no copies were found for " + partition, failure);
+        if (failure.getCause() instanceof RetriableException
+            && !(failure.getCause() instanceof UnknownTopicOrPartitionException)) {
+          inherited.add(partition);
+          return;
+        }
       }
     }
   }
@@ -135,6 +212,7 @@ final class Copier implements AutoCloseable {
           return isLast;
         }
         isLast = awaitClose();
+        followInherited(clients.admin);
       }
     }
   }
@@ -153,7 +231,7 @@ final class Copier implements AutoCloseable {
       if (sinceNanos != null && System.nanoTime() - sinceNanos < WITHOUT_RIGHTS.toNanos()) {
         return;
       }
-      OffsetSet offsets = Objects.requireNonNull(wanted.put(partition, new OffsetSet()));
+      Wanted offsets = Objects.requireNonNull(wanted.put(partition, new Wanted()));
       try {
         if (deletes || !offsets.isEmpty()) {
           update(partition, offsets, deletes);
@@ -168,17 +246,11 @@ final class Copier implements AutoCloseable {
       }
     }
 
-    private void putBack(TopicPartition partition, OffsetSet offsets) {
-      wanted.merge(
-          partition,
-          offsets,
-          (newer, older) -> {
-            older.addAll(newer);
-            return older;
-          });
+    private void putBack(TopicPartition partition, Wanted offsets) {
+      wanted.merge(partition, offsets, (newer, older) -> older.and(newer));
     }
 
-    private void update(TopicPartition partition, OffsetSet offsets, boolean deletes)
+    private void update(TopicPartition partition, Wanted offsets, boolean deletes)
         throws ExecutionException, InterruptedException {
       TopicDescription source = Admins.describe(admin, partition.topic());
       UUID place = Places.nameOf(source.topicId(), partition, settings);
@@ -187,71 +259,91 @@ final class Copier implements AutoCloseable {
               partition,
               (same, old) ->
                   old != null && old.place().equals(place) ? old : new CopyShelf(same, place));
-      long finishedBefore = finishedBefore(partition);
-      if (offsets.end() > finishedBefore) {
-        shelf
-            .newest()
-            .open(admin, source.partitions().get(partition.partition()).replicas().size());
-        if (!copy(shelf, offsets, finishedBefore)) {
-          putBack(partition, offsets);
+      OffsetAndMetadata committed = committed(partition);
+      for (Kind kind : Kind.values()) {
+        long from = offsets.of(kind).next(kind.unneededBefore(committed));
+        if (from != OffsetSet.NONE) {
+          cipher.requireKey();
+          int replicas = source.partitions().get(partition.partition()).replicas().size();
+          shelf.of(kind).copies.open(admin, replicas);
+          if (!copy(shelf, shelf.of(kind), offsets.of(kind), from)) {
+            putBack(partition, offsets);
+            return;
+          }
         }
       }
-      if (deletes && delete(shelf, finishedBefore)) {
+      if (deletes && !hasSetMoreAside(partition) && delete(shelf, committed)) {
         wanted.computeIfPresent(partition, (same, left) -> left.isEmpty() ? null : left);
         shelves.remove(partition);
       }
     }
 
+    /** The commit may count a kept job as set aside, while its first copy is its only one. */
+    private boolean hasSetMoreAside(TopicPartition partition) {
+      boolean[] has = {false};
+      wanted.computeIfPresent(
+          partition,
+          (same, newer) -> {
+            has[0] = !newer.aside().isEmpty();
+            return newer;
+          });
+      return has[0];
+    }
+
     /** Returns whether nothing is left for this consumer to delete. */
-    private boolean delete(CopyShelf shelf, long finishedBefore)
+    private boolean delete(CopyShelf shelf, @Nullable OffsetAndMetadata committed)
         throws ExecutionException, InterruptedException {
       try {
         var unused = shelf.catchUp(reader, SpareCopies.NO_LIMIT);
       } catch (AuthorizationException madeNone) {
         return true;
       }
-      return shelf.deleteBefore(reader, admin, finishedBefore);
+      return shelf.deleteBefore(reader, admin, committed);
     }
 
     /** Only the broker knows which of the consumer's commits have counted. */
-    private long finishedBefore(TopicPartition partition)
+    private @Nullable OffsetAndMetadata committed(TopicPartition partition)
         throws ExecutionException, InterruptedException {
       String group = String.valueOf(settings.get(ConsumerConfig.GROUP_ID_CONFIG));
-      var offset =
-          admin
-              .listConsumerGroupOffsets(group)
-              .partitionsToOffsetAndMetadata()
-              .get()
-              .get(partition);
-      return offset == null ? 0 : SetAside.finishedBefore(offset);
+      return admin
+          .listConsumerGroupOffsets(group)
+          .partitionsToOffsetAndMetadata()
+          .get()
+          .get(partition);
     }
 
     /** False if it must be done again, since the guard had no lease. */
-    private boolean copy(CopyShelf shelf, OffsetSet offsets, long finishedBefore)
+    private boolean copy(CopyShelf shelf, CopyIndex index, OffsetSet offsets, long first)
         throws ExecutionException, InterruptedException {
       if (!guard.hasLease()) {
         return false;
       }
       var unused = shelf.catchUp(reader, SpareCopies.NO_LIMIT);
-      SpareCopies copies = shelf.newest();
-      long from = offsets.next(finishedBefore);
-      while (shelf.surelyHas(from)) {
+      SpareCopies copies = index.copies;
+      long from = first;
+      while (index.surelyHas(from)) {
         from = offsets.next(from + 1);
       }
       try {
+        // A record that retention has removed may have a copy of another kind.
+        long start = Math.min(SpareCopies.startOf(reader, copies.source()), offsets.end());
         while (from != OffsetSet.NONE) {
           List<ConsumerRecord<byte[], byte[]>> some = new ArrayList<>();
-          from =
-              offsets.next(
-                  SpareCopies.scan(reader, copies.source(), from, offsets.end(), STEP, some::add));
+          if (from < start) {
+            shelf.read(reader, from, start).forEach(copy -> some.add(cipher.reveal(copy)));
+            from = some.isEmpty() ? start : some.get(some.size() - 1).offset() + 1;
+          } else {
+            from = SpareCopies.scan(reader, copies.source(), from, offsets.end(), STEP, some::add);
+          }
+          from = offsets.next(from);
           for (var job : some) {
-            if (offsets.contains(job.offset()) && !shelf.surelyHas(job.offset())) {
+            if (offsets.contains(job.offset()) && !index.surelyHas(job.offset())) {
               writer().add(copies, job);
             }
           }
         }
         if (writer != null) {
-          writer.flush(copies);
+          writer.finish(copies);
         }
         return true;
       } catch (Refused notNow) {

@@ -14,6 +14,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,13 +65,19 @@ final class CopyFinder implements AutoCloseable {
   private final Map<String, Object> settings;
   private final Places places;
   private final Copier copier;
+  private final CopyCipher cipher;
   private final Predicate<String> opensTopic;
   private final Map<TopicPartition, Trail> trails = new HashMap<>();
   private @Nullable Consumer<byte[], byte[]> reader;
   private long poll;
 
   CopyFinder(
-      Map<String, Object> settings, Places places, Copier copier, Predicate<String> opensTopic) {
+      Map<String, Object> settings,
+      Places places,
+      Copier copier,
+      CopyCipher cipher,
+      Predicate<String> opensTopic) {
+    this.cipher = cipher;
     this.settings = settings;
     this.places = places;
     this.copier = copier;
@@ -87,6 +94,24 @@ final class CopyFinder implements AutoCloseable {
 
   void hasNoOffset(TopicPartition partition) {
     trailOf(partition).hadNoOffset = true;
+  }
+
+  /**
+   * The first offset that has a copy, or {@link OffsetSet#NONE}.
+   *
+   * @throws KafkaException if the brokers do not tell
+   */
+  long firstCopy(TopicPartition partition) {
+    Trail trail = trailOf(partition);
+    try (Permit.Scope own = Gate.exempt()) {
+      long startNanos = System.nanoTime();
+      while (!catchUp(partition, false)) {
+        if (System.nanoTime() - startNanos > KeptJobs.PATIENCE.toNanos()) {
+          throw new TimeoutException("its spare copies are still being read");
+        }
+      }
+      return trail.index == null ? OffsetSet.NONE : trail.index.next(0);
+    }
   }
 
   void rewound(TopicPartition partition) {
@@ -156,9 +181,9 @@ final class CopyFinder implements AutoCloseable {
         trail.emptyFrom = from == trail.emptyEnd ? trail.emptyFrom : from;
         trail.emptyEnd = end;
       } else {
-        copier.add(partition, -1);
+        copier.follow(partition);
       }
-      return new Found(jobs, end);
+      return new Found(jobs.stream().map(cipher::reveal).toList(), end);
     }
   }
 

@@ -8,26 +8,43 @@ import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** One partition's {@link SpareCopies} in every format, with the methods of a {@link CopyIndex}. */
 record CopyShelf(UUID place, List<CopyIndex> indexes) {
+  /** Why a record has a copy, in the order of {@link SpareCopies#allOf}. */
+  enum Kind {
+    KEPT(0),
+    ASIDE(1);
+
+    private final int topic;
+
+    Kind(int topic) {
+      this.topic = topic;
+    }
+
+    /** The offset before which the group needs no such copy. */
+    long unneededBefore(@Nullable OffsetAndMetadata committed) {
+      if (committed == null) {
+        return 0;
+      }
+      return this == KEPT ? SetAside.finishedBefore(committed) : committed.offset();
+    }
+  }
+
   CopyShelf(TopicPartition source, UUID place) {
     this(place, SpareCopies.allOf(source, place).stream().map(CopyIndex::new).toList());
   }
 
-  /** Where new copies go. */
-  SpareCopies newest() {
-    return indexes.get(0).copies;
+  /** Where new copies go. One in format 1 is made again, as it may have too few replicas. */
+  CopyIndex of(Kind kind) {
+    return indexes.get(kind.topic);
   }
 
   boolean catchUp(Consumer<byte[], byte[]> reader, Duration time) {
     return indexes.stream().allMatch(index -> index.catchUp(reader, time));
-  }
-
-  boolean surelyHas(long job) {
-    // A copy in format 1 may have fewer replicas than its job.
-    return indexes.get(0).surelyHas(job);
   }
 
   long next(long from) {
@@ -48,11 +65,13 @@ record CopyShelf(UUID place, List<CopyIndex> indexes) {
     return List.copyOf(jobs.headMap(end).values());
   }
 
-  boolean deleteBefore(Consumer<byte[], byte[]> reader, Admin admin, long offset)
+  boolean deleteBefore(
+      Consumer<byte[], byte[]> reader, Admin admin, @Nullable OffsetAndMetadata committed)
       throws ExecutionException, InterruptedException {
     boolean isEmpty = true;
     for (CopyIndex index : indexes) {
-      isEmpty &= index.deleteBefore(reader, admin, offset);
+      Kind kind = index.equals(of(Kind.ASIDE)) ? Kind.ASIDE : Kind.KEPT;
+      isEmpty &= index.deleteBefore(reader, admin, kind.unneededBefore(committed));
     }
     return isEmpty;
   }

@@ -25,14 +25,19 @@ final class CopyWriter implements Cover, AutoCloseable {
   private static final int BATCH_BYTES = 256 << 10;
 
   private final Guard guard;
-  private final EncryptedRecords encryption;
+  private final CopyCipher cipher;
   private final Delivery delivery;
-  private final List<ConsumerRecord<byte[], byte[]>> batch = new ArrayList<>();
+  private final List<Copy> batch = new ArrayList<>();
   private long bytes;
+
+  /** Whether a job has been left out since {@link #clear}, and must be added again later. */
+  private boolean lacksKey;
+
+  private record Copy(ConsumerRecord<byte[], byte[]> job, ConsumerRecord<byte[], byte[]> hidden) {}
 
   CopyWriter(Guard guard, Map<String, Object> consumerSettings) {
     this.guard = guard;
-    encryption = new EncryptedRecords(guard, consumerSettings);
+    cipher = new CopyCipher(guard, consumerSettings);
     Map<String, Object> own = new HashMap<>(consumerSettings);
     own.keySet().removeAll(Encoder.SETTINGS);
     own.remove(ProducerConfig.CLIENT_ID_CONFIG);
@@ -44,26 +49,39 @@ final class CopyWriter implements Cover, AutoCloseable {
     delivery = Delivery.ofCopies(guard, own, new Encoder<>(own, raw, raw));
   }
 
-  /** Has the job copied by the next {@link #flush} at the latest, unless it may have no copy. */
+  /** Has the job copied by {@link #finish} at the latest, unless it is revoked. */
   void add(SpareCopies copies, ConsumerRecord<byte[], byte[]> job)
       throws Refused, ExecutionException, InterruptedException {
-    batch.add(job);
+    batch.add(new Copy(job, cipher.hide(job)));
     bytes += CopyIndex.sizeOf(job);
     if (bytes >= BATCH_BYTES) {
       flush(copies);
     }
   }
 
-  void flush(SpareCopies copies) throws Refused, ExecutionException, InterruptedException {
+  /** Returns once each job that was added is stored or revoked. */
+  void finish(SpareCopies copies) throws Refused, ExecutionException, InterruptedException {
+    flush(copies);
+    if (lacksKey) {
+      guard.requireLease();
+      throw new IllegalStateException(
+          "the newest key is retired, on hold or another cluster's. Give the consumer a newer ring.");
+    }
+  }
+
+  private void flush(SpareCopies copies) throws Refused, ExecutionException, InterruptedException {
     while (true) {
-      batch.removeIf(job -> !encryption.mayBeCopied(job));
+      batch.removeIf(copy -> cipher.isRevoked(copy.job()));
+      lacksKey |= batch.removeIf(copy -> !cipher.mayBeStored(copy.hidden()));
       try {
         if (!batch.isEmpty()) {
           var unused =
               delivery.store(
-                  batch.stream().map(job -> Encoded.asItIs(copies.copyOf(job))).toList(), this);
+                  batch.stream().map(copy -> Encoded.asItIs(copies.copyOf(copy.hidden()))).toList(),
+                  this);
         }
-        clear();
+        batch.clear();
+        bytes = 0;
         return;
       } catch (Refused refused) {
         // Anyone's revoke refuses such a permit if it comes at that very moment.
@@ -77,6 +95,7 @@ final class CopyWriter implements Cover, AutoCloseable {
 
   /** Forgets the jobs that have not been stored. */
   void clear() {
+    lacksKey = false;
     batch.clear();
     bytes = 0;
   }
@@ -89,11 +108,15 @@ final class CopyWriter implements Cover, AutoCloseable {
   @Override
   public Permit begin(EffectOptions options) throws Refused {
     Permit permit = guard.beginForAll(options);
-    if (!batch.stream().allMatch(encryption::mayBeCopied) || !guard.hasLease()) {
+    if (!batch.stream().allMatch(this::mayBeStored) || !guard.hasLease()) {
       permit.close();
       throw Refused.leaseExpired("a job may have been revoked before it was copied");
     }
     return permit;
+  }
+
+  private boolean mayBeStored(Copy copy) {
+    return !cipher.isRevoked(copy.job()) && cipher.mayBeStored(copy.hidden());
   }
 
   @Override

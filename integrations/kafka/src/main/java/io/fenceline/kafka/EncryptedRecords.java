@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -58,16 +57,12 @@ public final class EncryptedRecords {
   private final EncryptedValues values;
 
   EncryptedRecords(Guard guard, Map<String, ?> settings) {
-    values = new EncryptedValues(guard, ringOf(guard, settings.get(KEY_RING_CONFIG)));
+    values = new EncryptedValues(guard, ringOf(guard, settings));
   }
 
   /** Whether these are the headers of a consumed record that is encrypted in its topic. */
   public static boolean wasEncrypted(Headers headers) {
     return headers.lastHeader(Tickets.HEADER) instanceof Authentic;
-  }
-
-  static boolean isAuthentic(@Nullable Header tickets) {
-    return tickets instanceof Authentic;
   }
 
   /** Whether they are those of one that was not opened, so that its null value is no deletion. */
@@ -84,7 +79,8 @@ public final class EncryptedRecords {
     return why.getCause() instanceof Refused refused ? refused.heldTicket() : null;
   }
 
-  private static KeyRing ringOf(Guard guard, @Nullable Object setting) {
+  static KeyRing ringOf(Guard guard, Map<String, ?> settings) {
+    Object setting = settings.get(KEY_RING_CONFIG);
     if (setting instanceof KeyRing ring) {
       return ring;
     }
@@ -105,9 +101,14 @@ public final class EncryptedRecords {
         fields.add(header.value());
       }
     }
+    return values.encrypt(Ticketed.of(tickets, join(fields)), contextOf(key)).uncheckedValue();
+  }
+
+  /** Gives each field its length, for {@link #next}. */
+  static byte[] join(List<byte @Nullable []> fields) {
     var plain = ByteBuffer.allocate(fields.stream().mapToInt(EncryptedRecords::sizeOf).sum());
     fields.forEach(field -> put(plain, field));
-    return values.encrypt(Ticketed.of(tickets, plain.array()), contextOf(key)).uncheckedValue();
+    return plain.array();
   }
 
   /**
@@ -152,14 +153,6 @@ public final class EncryptedRecords {
     return values.needingKeysOf(stored);
   }
 
-  /** Whether a record, as a topic holds it, is a deletion marker, or encrypted and not revoked. */
-  boolean mayBeCopied(ConsumerRecord<byte[], byte[]> record) {
-    byte[] stored = storedIn(record.value(), record.headers());
-    return stored == null
-        ? Jobs.isDeletion(record)
-        : !values.isRevoked(stored, contextOf(record.key()));
-  }
-
   /** The encrypted value in a record as a topic holds it, or null if it has none. */
   static byte @Nullable [] storedIn(byte @Nullable [] value, Iterable<Header> headers) {
     byte[] stored = null;
@@ -171,7 +164,7 @@ public final class EncryptedRecords {
     return stored;
   }
 
-  private static byte[] contextOf(byte @Nullable [] key) {
+  static byte[] contextOf(byte @Nullable [] key) {
     var context = ByteBuffer.allocate(CONTEXT.length + sizeOf(key)).put(CONTEXT);
     put(context, key);
     return context.array();
@@ -189,7 +182,7 @@ public final class EncryptedRecords {
     }
   }
 
-  private static byte @Nullable [] next(ByteBuffer from) {
+  static byte @Nullable [] next(ByteBuffer from) {
     int length = from.getInt();
     if (length == NULL) {
       return null;

@@ -4,6 +4,7 @@ import static io.fenceline.kafka.Refetches.partitionOf;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.Guard;
+import io.fenceline.kafka.CopyShelf.Kind;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,13 +79,22 @@ public final class KeptJobs<K, V> {
   private final RemovedJobs<K, V> removed;
   final Takeovers takeovers;
 
-  /** The partitions in which an encrypted job has been kept. No other has copies. */
-  private final Set<TopicPartition> copied = new HashSet<>();
+  /** Whether the consumer could run a topic's copies. No other has any. */
+  private final Predicate<String> opensTopic;
+
+  /** The partitions in which the group had no offset, until a job is kept there. */
+  private final Set<TopicPartition> withoutOffset = new HashSet<>();
+
+  /** The deletion markers of each partition's last poll. */
+  private final Map<TopicPartition, OffsetSet> markers = new HashMap<>();
 
   private final Predicate<ConsumerRecord<?, ?>> needsNoTicket;
   private final Map<TopicPartition, SetAside> asides = new HashMap<>();
   private final Map<TopicPartition, Backlog> backlogs = new HashMap<>();
   private final boolean startsAtEarliest;
+
+  /** Whether the owner decides by itself where a group with no offset starts. */
+  private final boolean neverResets;
 
   /** Whether the owner needs each partition's {@linkplain #placesOf name} for its jobs. */
   private boolean needsPlaces;
@@ -122,13 +132,15 @@ public final class KeptJobs<K, V> {
     this.guard = guard;
     this.needsNoTicket = needsNoTicket;
     startsAtEarliest = "earliest".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
-    copier = new Copier(guard, settings);
+    neverResets = "none".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
+    var cipher = new CopyCipher(guard, settings);
+    copier = new Copier(guard, settings, cipher);
     places = new Places(settings);
-    Predicate<String> opensTopic =
+    opensTopic =
         topic ->
             deserializers != null
                 && !(deserializers.values() instanceof Decrypting<?> own && !own.opensTopic(topic));
-    finder = new CopyFinder(settings, places, copier, opensTopic);
+    finder = new CopyFinder(settings, places, copier, cipher, opensTopic);
     removed = new RemovedJobs<>(consumer, settings, deserializers, finder);
     this.consumer = ConsumerView.of(removed);
     takeovers = new Takeovers(this.consumer, this::takeOver);
@@ -201,7 +213,19 @@ public final class KeptJobs<K, V> {
   public boolean setAside(ConsumerRecord<?, ?> record) {
     boolean isFirst = !asides.containsKey(partitionOf(record));
     asides.computeIfAbsent(partitionOf(record), first -> new SetAside()).add(record);
+    copy(partitionOf(record), Kind.ASIDE, record.offset());
+    copyMarkersFrom(partitionOf(record), record.offset());
     return isFirst;
+  }
+
+  /** An owner that can run a record which was set aside must not undo its key's deletion. */
+  private void copyMarkersFrom(TopicPartition partition, long offset) {
+    OffsetSet all = markers.remove(partition);
+    if (all != null) {
+      for (long next = all.next(offset); next != OffsetSet.NONE; next = all.next(next + 1)) {
+        copy(partition, Kind.ASIDE, next);
+      }
+    }
   }
 
   /**
@@ -364,7 +388,20 @@ public final class KeptJobs<K, V> {
     if (backlogOf(partition).isInUse()) {
       admitted.stream().forEach(index -> finder.gaveOut(partition, jobs.get(index).offset()));
     }
+    noteMarkers(partition, records);
     return admitted;
+  }
+
+  private void noteMarkers(TopicPartition partition, List<? extends ConsumerRecord<?, ?>> records) {
+    markers.remove(partition);
+    for (ConsumerRecord<?, ?> record : records) {
+      if (Jobs.isDeletion(record)) {
+        markers.computeIfAbsent(partition, first -> new OffsetSet()).add(record.offset());
+      }
+    }
+    if (asides.containsKey(partition)) {
+      copyMarkersFrom(partition, 0);
+    }
   }
 
   /** Null once the consumer has read all that an earlier owner may have set aside. */
@@ -419,16 +456,31 @@ public final class KeptJobs<K, V> {
     if (needsPlaces) {
       var unused = places.of(partition);
     }
+    if (opensTopic.test(partition.topic())) {
+      copier.takeOver(partition);
+    }
     if (committed == null) {
       finder.hasNoOffset(partition);
       if (startsAtEarliest) {
         // An owner that has kept every job has committed nothing.
         backlogOf(partition).startAt(0);
+      } else if (!neverResets) {
+        withoutOffset.add(partition);
+        startAtFirstCopy(partition);
       }
     } else if (KeptSummary.isIn(committed) || SetAside.isNotedIn(committed)) {
       inherit(partition, committed);
     } else {
       backlogOf(partition).startAt(committed.offset());
+    }
+  }
+
+  /** A group that has copies is not new, although its offsets may have expired. */
+  private void startAtFirstCopy(TopicPartition partition) {
+    long first = finder.firstCopy(partition);
+    if (first != OffsetSet.NONE && !backlogOf(partition).isSought()) {
+      consumer.seek(partition, first);
+      backlogOf(partition).startAt(first);
     }
   }
 
@@ -448,7 +500,7 @@ public final class KeptJobs<K, V> {
     backlog.startAt(committed.offset());
     if (summary != null) {
       backlog.inherit(summary);
-      copier.add(partition, -1);
+      copier.follow(partition);
     }
   }
 
@@ -463,7 +515,8 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogs.remove(partition);
       places.forget(partition);
       finder.forget(partition);
-      copied.remove(partition);
+      withoutOffset.remove(partition);
+      markers.remove(partition);
       if (asides.remove(partition) != null || (backlog != null && backlog.isInUse())) {
         leftUnfinished.add(partition);
       }
@@ -494,7 +547,7 @@ public final class KeptJobs<K, V> {
       try {
         if (backlog.isInUse()) {
           steer(partition, backlog);
-          if (backlog.hasNews()) {
+          if (withoutOffset.remove(partition) || backlog.hasNews()) {
             news.put(partition, commitOf(partition, backlog));
           }
         }
@@ -560,18 +613,17 @@ public final class KeptJobs<K, V> {
         partition,
         first -> {
           var backlog = new Backlog(System.nanoTime(), leftUnfinished.remove(first));
-          backlog.whenKept(job -> copy(first, job));
+          backlog.whenKept(job -> {
+            finder.kept(first, job.offset());
+            copy(first, Kind.KEPT, job.offset());
+          });
           return backlog;
         });
   }
 
-  private void copy(TopicPartition partition, QueuedJob job) {
-    finder.kept(partition, job.offset());
-    if (EncryptedRecords.isAuthentic(job.tickets())) {
-      copied.add(partition);
-    }
-    if (copied.contains(partition)) {
-      copier.add(partition, job.offset());
+  private void copy(TopicPartition partition, Kind kind, long offset) {
+    if (opensTopic.test(partition.topic())) {
+      copier.add(partition, kind, offset);
     }
   }
 }

@@ -26,9 +26,8 @@ import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
- * The topic that holds copies of the kept jobs of one group and partition, and has no retention.
- * Each copy is the record as its own topic stores it, and only encrypted jobs and deletion markers
- * have one. See journal/spare-copies.md.
+ * The topic that holds copies of the kept jobs of one group and partition, and has no retention. No
+ * copy is {@linkplain CopyCipher readable}. See journal/spare-copies.md.
  *
  * <p>Copies may come in any order, and more than once.
  */
@@ -55,10 +54,14 @@ record SpareCopies(TopicPartition source, TopicPartition partition) {
               Long.toString(TopicRules.WINDOW.toMillis()),
           TopicConfig.MAX_MESSAGE_BYTES_CONFIG, Integer.toString(MAX_RECORD_BYTES));
 
-  /** A topic for each format. The first takes new copies, and the other may hold earlier ones. */
+  /**
+   * The topic for kept jobs, the one for records that are set aside, and one that may hold copies
+   * in format 1. A topic is deleted only from its start, and the second's records may stay for
+   * long.
+   */
   static List<SpareCopies> allOf(TopicPartition source, UUID place) {
     String name = prefixFor(source.topic()) + place;
-    return Stream.of(name + "-2", name)
+    return Stream.of(name + "-2", name + "-aside", name)
         .map(topic -> new SpareCopies(source, new TopicPartition(topic, 0)))
         .toList();
   }

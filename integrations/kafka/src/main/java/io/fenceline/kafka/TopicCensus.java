@@ -112,7 +112,7 @@ public final class TopicCensus {
   }
 
   private static void count(KeyCensus census, ConsumerRecord<byte[], byte[]> record) {
-    byte[] stored = EncryptedRecords.storedIn(record.value(), record.headers());
+    byte[] stored = CopyCipher.storedIn(record);
     if (stored != null) {
       census.count(stored);
     }

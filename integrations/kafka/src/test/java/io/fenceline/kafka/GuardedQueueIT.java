@@ -24,7 +24,6 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.PausableClock;
@@ -679,7 +678,12 @@ class GuardedQueueIT {
       pollUntil(consumer, guard, false, () -> events.contains("b"));
     }
     assertThat(events).containsExactly("a", "b");
-    assertThat(committed()).isEqualTo(3);
+    assertThat(committed()).isZero();
+    passOver = true;
+    try (var willing = consumer(guard, Map.of("auto.offset.reset", "latest"))) {
+      pollUntil(willing, guard, false, () -> committed() == 3);
+    }
+    assertThat(events).containsExactly("a", "b", "0 it has no fenceline-tickets header");
   }
 
   @Test
@@ -1031,7 +1035,6 @@ class GuardedQueueIT {
   }
 
   @Test
-  @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
   void soDoesOneThatIsNotEncrypted() throws Exception {
     outlastRetention(false);
     assertThat(events).as("the jobs after the lift").contains("first");

@@ -3,10 +3,16 @@ package io.fenceline.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.Targets;
 import io.fenceline.data.Ticketed;
+import io.fenceline.data.Tickets;
+import io.fenceline.encryption.KeyRing;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Refused;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.TestCluster;
@@ -15,6 +21,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +42,7 @@ import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -316,6 +324,150 @@ class SpareCopiesIT {
     assertThat(copies("ann")).as("the copies that are left").isZero();
   }
 
+  @Test
+  void plainJobsRunFromCopiesThatNobodyCanRead() throws Exception {
+    sendPlain("ann", "bob", "ann", "cy");
+    long hold = hold("ann");
+    hold("bob");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.contains("cy3") && allCopies().size() >= 3);
+    }
+    assertThat(allCopies()).allSatisfy(copy -> assertThat(copy.key()).isNull());
+    assertThat(allCopies().toString()).doesNotContain("ann0", "bob1", "ann2");
+    expireBefore(-1);
+    assertThat(TopicCensus.of(guard, config, topic).text())
+        .endsWith(" " + allCopies().size() + "\nend\n");
+    cluster.revoke("bob", topic);
+    lift(hold);
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.contains("ann2"));
+    }
+    assertThat(ran).containsExactly("cy3", "ann0", "ann2");
+  }
+
+  @Test
+  void noPlainJobIsCopiedUnderARetiredKey(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("ring");
+    KeyRing ring;
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(file, cluster::grantKey);
+      ring = KeyRing.of(KeyRingFile.read(file));
+      KeyRingFile.addKey(file, cluster::grantKey);
+    }
+    String retired = cluster.retireOldestKey(file);
+    sendPlain("ann");
+    producer.delete(topic, "ann");
+    hold("ann");
+    try (var consumer = consumer(Map.of(EncryptedRecords.KEY_RING_CONFIG, ring))) {
+      pollUntil(consumer, () -> copies("ann") > 0);
+      assertThat(allCopies()).as("the copies under " + retired).allMatch(Jobs::isDeletion);
+      ring.update(KeyRingFile.read(file));
+      pollUntil(consumer, () -> !allCopies().stream().allMatch(Jobs::isDeletion));
+    }
+  }
+
+  @Test
+  @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
+  void aPlainJobOutlastsRetentionWithoutAKeyRing(@TempDir Path directory) throws Exception {
+    var noRing = Map.of(EncryptedRecords.KEY_RING_CONFIG, directory.resolve("none").toString());
+    sendPlain("ann", "ann", "bob");
+    long hold = hold("ann");
+    try (var consumer = consumer(noRing)) {
+      pollUntil(consumer, () -> ran.contains("bob2"));
+    }
+    expireBefore(1);
+    lift(hold);
+    try (var consumer = consumer(noRing)) {
+      pollUntil(consumer, () -> ran.contains("ann1"));
+    }
+    assertThat(ran).as("the jobs after the lift").contains("ann0");
+  }
+
+  /** If an earlier owner has kept them, they are set aside when only their copies are left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobsThatTheWrongClusterSetAsideOutlastRetention(boolean wereKept) throws Exception {
+    var unused = send("ann", 0, 1);
+    producer.delete(topic, "ann");
+    if (wereKept) {
+      long hold = hold("ann");
+      try (var consumer = consumer(Map.of())) {
+        pollUntil(consumer, () -> allCopies().stream().anyMatch(Jobs::isDeletion));
+      }
+      expireBefore(-1);
+      lift(hold);
+      Wait.until("the lift", MINUTE, () -> guard.findHeld(List.copyOf(tickets.values())).isEmpty());
+    }
+    InvocationHandler foreign =
+        (proxy, method, arguments) ->
+            method.getName().equals("isForeign") ? true : method.invoke(guard, arguments);
+    var misled =
+        (Guard)
+            Proxy.newProxyInstance(
+                Guard.class.getClassLoader(), new Class<?>[] {Guard.class}, foreign);
+    try (var consumer = consumer(misled, Map.of())) {
+      assertThatThrownBy(() -> pollUntil(consumer, () -> false))
+          .hasMessageEndingWith("its ticket is from another cluster");
+      pollUntil(consumer, () -> ran.contains("deleted ann"));
+    }
+    expireBefore(-1);
+    ran.clear();
+    List<String> later = send("bob", 0, 1);
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(later));
+    }
+    assertThat(ran).containsExactly("ann0", "deleted ann", "bob0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupWhoseOffsetsHaveExpiredFindsItsKeptJobs(boolean areRemoved) throws Exception {
+    List<String> held = send("ann", 0, 3);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> copies("ann") >= held.size());
+    }
+    admin.deleteConsumerGroups(List.of(topic)).all().get();
+    expireBefore(areRemoved ? -1 : 0);
+    lift(hold);
+    List<String> later = send("ann", 3, 4);
+    try (var consumer = consumer(Map.of("auto.offset.reset", "latest"))) {
+      pollUntil(consumer, () -> ran.containsAll(later));
+    }
+    assertThat(ran).containsExactly("ann0", "ann1", "ann2", "ann3");
+  }
+
+  @Test
+  void theNextOwnerDeletesTheCopiesOfOneThatDiedAfterItsCommit() throws Exception {
+    List<String> held = send("ann", 0, 3);
+    hold("ann");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> copies("ann") >= held.size());
+    }
+    var end = new OffsetAndMetadata(Topics.raw(kafka, topic).size());
+    admin.alterConsumerGroupOffsets(topic, Map.of(new TopicPartition(topic, 0), end)).all().get();
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> copies("ann") == 0);
+    }
+    assertThat(ran).isEmpty();
+  }
+
+  /** Each job's value is its patient and its offset. */
+  private void sendPlain(String... patients) throws Exception {
+    try (var plain = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      for (int i = 0; i < patients.length; i++) {
+        Ticket ticket = tickets.computeIfAbsent(patients[i], first -> cluster.grant(first, topic));
+        var job = new ProducerRecord<>(topic, patients[i], patients[i] + i);
+        job.headers().add(Tickets.HEADER, ticket.toString().getBytes(StandardCharsets.US_ASCII));
+        plain.send(job).get();
+      }
+    }
+  }
+
+  private List<ConsumerRecord<String, String>> allCopies() throws Exception {
+    return topicsOfCopies().stream().flatMap(name -> Topics.raw(kafka, name).stream()).toList();
+  }
+
   private void compact() throws Exception {
     var changes =
         Stream.of("cleanup.policy=compact", "segment.ms=100", "min.cleanable.dirty.ratio=0")
@@ -395,8 +547,17 @@ class SpareCopiesIT {
     settings.putAll(Map.of("group.id", topic, "fetch.max.wait.ms", 50));
     settings.putAll(more);
     var text = new StringDeserializer();
-    return new GuardedConsumer<>(
-        owner, settings, text, text, List.of(topic), (partition, offset, why) -> {});
+    var skipped =
+        new Skipped<String, String>() {
+          @Override
+          public void revoked(TopicPartition partition, long offset, Refused reason) {}
+
+          @Override
+          public void deleted(ConsumerRecord<String, String> marker) {
+            ran.add("deleted " + marker.key());
+          }
+        };
+    return new GuardedConsumer<>(owner, settings, text, text, List.of(topic), skipped);
   }
 
   private void pollFor(GuardedConsumer<String, String> consumer, Duration time) throws Exception {

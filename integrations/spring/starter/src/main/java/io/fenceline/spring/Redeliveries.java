@@ -47,6 +47,12 @@ final class Redeliveries {
   /** Their tasks. */
   private final List<OpenTasks> held = new ArrayList<>();
 
+  /** The call that the listener may still be in. */
+  private @Nullable Call current;
+
+  /** Whether any call has had several partitions. */
+  private boolean hasBatches;
+
   /** One way forward through a partition. It ends when the partition has been taken back. */
   private static final class Pass {
     /** The last offset that the listener has been given. */
@@ -98,7 +104,7 @@ final class Redeliveries {
     }
   }
 
-  private record Hold(long offset, OpenTasks tasks) {}
+  private record Hold(long offset, OpenTasks tasks, Call call) {}
 
   /** A partition, for as long as the consumer has it. */
   private static final class Progress {
@@ -170,7 +176,32 @@ final class Redeliveries {
       long first = earlier == null ? record.offset() : earlier.first();
       call.places.put(partition, new Place(progress, progress.pass, first, record.offset()));
     }
+    current = call;
+    hasBatches |= call.places.size() > 1;
+    call.goBackIfBehindRefused();
     return call;
+  }
+
+  /**
+   * A batch's task can be refused only as a whole, so all its partitions go back. They do so at
+   * once: if each went when such a task came to start, they could take each other back without end.
+   */
+  private void takeBackBatches() {
+    List<Call> batches =
+        Stream.concat(
+                partitions.values().stream()
+                    .flatMap(progress -> progress.holds.stream())
+                    .filter(hold -> hold.call().places.size() > 1 && !hold.tasks().isEmpty())
+                    .map(Hold::call),
+                Stream.ofNullable(current))
+            .distinct()
+            .toList();
+    for (boolean spreads = true; spreads; ) {
+      spreads = false;
+      for (Call batch : batches) {
+        spreads |= batch.goBackIfBehindRefused();
+      }
+    }
   }
 
   private Progress takeUp(TopicPartition partition) {
@@ -306,8 +337,9 @@ final class Redeliveries {
     });
   }
 
-  /** Where each partition must go back to. */
+  /** Where each partition must go back to. Call it before each poll. */
   synchronized Map<TopicPartition, Long> waysBack() {
+    current = null;
     Map<TopicPartition, Long> ways = new HashMap<>();
     partitions.forEach((partition, progress) -> {
       if (progress.pass.backTo != NEVER) {
@@ -338,6 +370,12 @@ final class Redeliveries {
 
   /** Where a call is in one partition, in which those offsets are its first and last. */
   private record Place(Progress progress, Pass pass, long first, long last) {
+    void goBackTo(long offset) {
+      for (Pass each : List.of(pass, progress.pass)) {
+        each.backTo = Math.min(each.backTo, offset);
+      }
+    }
+
     boolean isBehindRefused(long lane) {
       return lane == KeptJobs.ANY_LANE
           ? pass.refused.values().stream().anyMatch(offset -> offset < first)
@@ -351,6 +389,7 @@ final class Redeliveries {
     private final Map<TopicPartition, Place> places = new HashMap<>();
     private final Thread consumer = Thread.currentThread();
     private volatile long lane = KeptJobs.ANY_LANE;
+    private boolean isTakenBack;
 
     /** Takes the answer of {@link KeptJobs#laneOf}. */
     void setLane(long ofJobs) {
@@ -409,12 +448,29 @@ final class Redeliveries {
           && places.values().stream().anyMatch(place -> place.isBehindRefused(lane));
     }
 
+    /** Returns whether that is news. */
+    private boolean goBackIfBehindRefused() {
+      if (isTakenBack
+          || places.size() < 2
+          || places.values().stream().noneMatch(place -> place.isBehindRefused(lane))) {
+        return false;
+      }
+      isTakenBack = true;
+      for (Place place : places.values()) {
+        place.pass().refused.merge(lane, place.first(), Math::min);
+        if (place.pass().backTo > place.first()) {
+          place.goBackTo(place.first());
+        }
+      }
+      return true;
+    }
+
     /** Keeps the offsets before these of its jobs, until their tasks have ended. */
     void holdFor(OpenTasks tasks, List<ConsumerRecord<?, ?>> jobs) {
       synchronized (Redeliveries.this) {
         firstOffsets(jobs)
-            .forEach(
-                (partition, offset) -> placeIn(partition).progress().add(new Hold(offset, tasks)));
+            .forEach((partition, offset) ->
+                placeIn(partition).progress().add(new Hold(offset, tasks, this)));
       }
     }
 
@@ -433,13 +489,13 @@ final class Redeliveries {
           first.run();
         }
         firsts.forEach((partition, offset) -> {
-          Place place = placeIn(partition);
-          for (Pass pass : List.of(place.pass(), place.progress().pass)) {
-            pass.backTo = Math.min(pass.backTo, offset);
-          }
+          placeIn(partition).goBackTo(offset);
           LOG.warn(
               "going back to %s@%d, whose task was refused: %s".formatted(partition, offset, why));
         });
+        if (hasBatches && !isTakenBack && !jobs.isEmpty()) {
+          takeBackBatches();
+        }
       }
     }
 

@@ -13,9 +13,13 @@ import io.fenceline.spring.StoredColumn.Found;
 import jakarta.persistence.EntityManagerFactory;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import javax.sql.DataSource;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.ListableBeanFactory;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -55,15 +59,48 @@ public final class EncryptedColumns implements SmartInitializingSingleton, AutoC
     }
     columns = all;
     if (!all.isEmpty()) {
-      purger = Purger.start(guard, this::purge);
+      DataSources sources = beans.getBeanProvider(DataSources.class).getIfAvailable();
+      purger = Purger.start(guard, () -> purgeEverywhere(sources));
     }
   }
 
-  /** Sets the revoked values to null, and returns how many. */
+  /** One database's or table's failure does not keep another from its purge. */
+  private void purgeEverywhere(@Nullable DataSources sources) {
+    List<DataSource> pools = sources == null ? List.of() : sources.guardedPools();
+    List<RuntimeException> failures = new ArrayList<>();
+    for (StoredColumn column : columns()) {
+      Set<String> met = new HashSet<>();
+      List<StoredColumn> tables = new ArrayList<>();
+      tryEach(
+          column.knownDatabases(pools),
+          each -> tables.addAll(column.writableIn(each, met)),
+          failures);
+      tryEach(tables, each -> purge(List.of(each)), failures);
+    }
+    if (!failures.isEmpty()) {
+      throw failures.get(0);
+    }
+  }
+
+  private static <T> void tryEach(List<T> all, Consumer<T> step, List<RuntimeException> failures) {
+    for (int i = 0; i < all.size() && !Thread.currentThread().isInterrupted(); i++) {
+      try {
+        step.accept(all.get(i));
+      } catch (RuntimeException failure) {
+        failures.add(failure);
+      }
+    }
+  }
+
+  /** Sets the revoked values of this thread's target or tenant to null, and returns how many. */
   public long purge() {
+    return purge(columns());
+  }
+
+  private long purge(List<StoredColumn> some) {
     // One at a time, so that it cannot deadlock with the application's transactions.
     return sweep(
-        columns(),
+        some,
         page -> page.stream().filter(this::isRevoked).mapToLong(old -> old.replace(null)).sum());
   }
 
@@ -109,16 +146,19 @@ public final class EncryptedColumns implements SmartInitializingSingleton, AutoC
 
   /**
    * Counts the values that need each of the ring's keys. It may first wait, as {@link
-   * EncryptedValues#census} does. It reads every target of a routing data source.
+   * EncryptedValues#census} does. It reads every schema in every target of a routing data source.
    *
-   * @throws IllegalStateException before the application's beans have all been made, or if
-   *     Hibernate chooses connections by tenant
+   * @throws IllegalStateException before the application's beans have all been made, or if it
+   *     cannot list the databases or may not read a schema
    */
   public KeyCensus census() throws InterruptedException {
     return census(List.of());
   }
 
-  /** As {@link #census()}, where Hibernate chooses connections by tenant. Name every tenant. */
+  /**
+   * As {@link #census()}, where the databases cannot be listed. Name each by its tenant in
+   * Hibernate, or by a {@link DataSource}.
+   */
   public KeyCensus census(Collection<?> tenants) throws InterruptedException {
     List<StoredColumn> everywhere =
         columns().stream().flatMap(column -> column.everywhere(tenants).stream()).toList();

@@ -3,9 +3,9 @@ package io.fenceline.spring;
 import jakarta.persistence.EntityManagerFactory;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.hibernate.JDBCException;
 import org.hibernate.SessionFactory;
@@ -13,8 +13,6 @@ import org.hibernate.StatelessSession;
 import org.hibernate.engine.jdbc.connections.spi.ConnectionProvider;
 import org.hibernate.engine.spi.SessionFactoryImplementor;
 import org.hibernate.jdbc.ReturningWork;
-import org.springframework.jdbc.datasource.DelegatingDataSource;
-import org.springframework.jdbc.datasource.lookup.AbstractRoutingDataSource;
 
 /** One of the databases or schemas in which a factory's entities are stored. */
 interface EntityDatabase {
@@ -44,53 +42,85 @@ interface EntityDatabase {
     }
   }
 
-  /** One target of a routing data source. It is only read. */
+  /** One pool, such as a target of a routing data source. */
   record Target(DataSource source) implements EntityDatabase {
     @Override
     public <T> T inTransaction(ReturningWork<T> step) {
       try (Connection connection = source.getConnection()) {
         connection.setAutoCommit(false);
         try {
-          return step.execute(connection);
-        } finally {
+          T result = step.execute(connection);
+          connection.commit();
+          return result;
+        } catch (SQLException | RuntimeException failure) {
           connection.rollback();
+          throw failure;
         }
       } catch (SQLException failure) {
-        throw new JDBCException("a target of the routing data source cannot be read", failure);
+        throw new JDBCException(
+            "the encrypted columns of a data source cannot be reached", failure);
       }
     }
   }
 
-  /** Throws unless it can name them all. */
-  static List<EntityDatabase> allOf(EntityManagerFactory entities, Collection<?> tenants) {
+  /**
+   * Throws unless it can name them all.
+   *
+   * @param named tenants or data sources, which are taken to be all that it cannot find
+   */
+  static List<EntityDatabase> allOf(EntityManagerFactory entities, Collection<?> named) {
     var factory = entities.unwrap(SessionFactoryImplementor.class);
-    if (factory.getSessionFactoryOptions().isMultiTenancyEnabled()) {
-      if (tenants.isEmpty()) {
-        throw new IllegalStateException(
-            "Hibernate cannot list its tenants, so name them all in census(tenants)");
-      }
-      return tenants.stream().<EntityDatabase>map(each -> new OfTenant(factory, each)).toList();
+    boolean hasTenants = factory.getSessionFactoryOptions().isMultiTenancyEnabled();
+    Routes routes = routesOf(factory);
+    if (hasTenants && named.isEmpty()) {
+      throw new IllegalStateException(
+          "Hibernate cannot list its tenants, so name them all in census(tenants)");
+    } else if (!routes.unlisted.isEmpty()
+        && named.stream().noneMatch(DataSource.class::isInstance)) {
+      throw new IllegalStateException(
+          "the databases behind %s cannot be listed, so give census(...) a DataSource for each"
+              .formatted(routes.unlisted));
     }
-    var connections = factory.getServiceRegistry().requireService(ConnectionProvider.class);
-    List<EntityDatabase> targets =
-        connections.isUnwrappableAs(DataSource.class)
-            ? targetsOf(connections.unwrap(DataSource.class))
-                .distinct()
-                .<EntityDatabase>map(Target::new)
-                .toList()
-            : List.of();
-    return targets.size() > 1 ? targets : List.of(new Current(factory));
+    List<EntityDatabase> all = new ArrayList<>();
+    // What stands before a single pool may give its connections their role.
+    if (routes.targets.size() > 1 || !routes.unlisted.isEmpty()) {
+      routes.targets.forEach(target -> all.add(new Target(target)));
+    } else if (!hasTenants) {
+      all.add(new Current(factory));
+    }
+    for (Object each : named) {
+      if (each instanceof DataSource source) {
+        all.add(new Target(source));
+      } else if (hasTenants) {
+        all.add(new OfTenant(factory, each));
+      }
+    }
+    return all;
   }
 
-  private static Stream<DataSource> targetsOf(DataSource source) {
-    if (source instanceof DelegatingDataSource proxy && proxy.getTargetDataSource() != null) {
-      return targetsOf(proxy.getTargetDataSource());
-    } else if (source instanceof AbstractRoutingDataSource router) {
-      return Stream.concat(
-              router.getResolvedDataSources().values().stream(),
-              Stream.ofNullable(router.getResolvedDefaultDataSource()))
-          .flatMap(EntityDatabase::targetsOf);
+  /** Those that can be found. Any of the application's pools may be one that is not listed. */
+  static List<EntityDatabase> knownOf(EntityManagerFactory entities, List<DataSource> pools) {
+    var factory = entities.unwrap(SessionFactoryImplementor.class);
+    Routes routes = routesOf(factory);
+    List<EntityDatabase> known = new ArrayList<>();
+    routes.targets.forEach(target -> known.add(new Target(target)));
+    if (known.isEmpty() || !routes.unlisted.isEmpty()) {
+      pools.forEach(pool -> known.add(new Target(pool)));
     }
-    return Stream.of(source);
+    if (routes.targets.size() <= 1) {
+      known.add(new Current(factory));
+    }
+    return known;
+  }
+
+  private static Routes routesOf(SessionFactoryImplementor factory) {
+    var routes = new Routes();
+    if (!factory.getSessionFactoryOptions().isMultiTenancyEnabled()) {
+      var connections = factory.getServiceRegistry().requireService(ConnectionProvider.class);
+      if (connections.isUnwrappableAs(DataSource.class)) {
+        routes.follow(connections.unwrap(DataSource.class));
+      }
+    }
+    return routes;
   }
 }

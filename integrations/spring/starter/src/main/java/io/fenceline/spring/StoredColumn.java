@@ -12,7 +12,11 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import javax.sql.DataSource;
 import org.hibernate.Session;
 import org.hibernate.SessionFactory;
 import org.hibernate.jdbc.ReturningWork;
@@ -32,6 +36,7 @@ final class StoredColumn {
   private final EntityManagerFactory entities;
   private final EncryptedColumn column;
   private final EntityDatabase database;
+  private final String table;
 
   /** The length to which the database pads an id with spaces, or 0 if it pads none. */
   private volatile int idWidth = UNKNOWN;
@@ -54,14 +59,17 @@ final class StoredColumn {
         values,
         entities,
         column,
-        new EntityDatabase.Current(entities.unwrap(SessionFactory.class)));
+        new EntityDatabase.Current(entities.unwrap(SessionFactory.class)),
+        column.table());
   }
 
   private StoredColumn(
       EncryptedValues values,
       EntityManagerFactory entities,
       EncryptedColumn column,
-      EntityDatabase database) {
+      EntityDatabase database,
+      String table) {
+    this.table = table;
     this.values = values;
     this.entities = entities;
     this.column = column;
@@ -72,11 +80,50 @@ final class StoredColumn {
     return column.name();
   }
 
-  /** The same column in each database that has it. */
-  List<StoredColumn> everywhere(Collection<?> tenants) {
-    return EntityDatabase.allOf(entities, tenants).stream()
-        .map(each -> new StoredColumn(values, entities, column, each))
-        .toList();
+  /** The same column in each database and schema. It throws if one is out of reach. */
+  Collection<StoredColumn> everywhere(Collection<?> named) {
+    Map<String, StoredColumn> found = new LinkedHashMap<>();
+    Map<String, String> forbidden = new LinkedHashMap<>();
+    for (EntityDatabase each : EntityDatabase.allOf(entities, named)) {
+      List<ColumnTable> tables = ColumnTable.allIn(each, column);
+      if (tables.isEmpty()) {
+        throw new IllegalStateException("a database has no table " + table + " for " + name());
+      }
+      for (ColumnTable other : tables) {
+        if (other.isReadable()) {
+          found.putIfAbsent(other.identity(), in(each, other));
+        } else {
+          forbidden.put(other.identity(), other.name());
+        }
+      }
+    }
+    forbidden.keySet().removeAll(found.keySet());
+    if (!forbidden.isEmpty()) {
+      throw new IllegalStateException(
+          "%s may hold values of %s, so a census needs USAGE on the schema and SELECT on the table"
+              .formatted(String.join(", ", forbidden.values()), name()));
+    }
+    return found.values();
+  }
+
+  /** As {@link EntityDatabase#knownOf}. */
+  List<EntityDatabase> knownDatabases(List<DataSource> pools) {
+    return EntityDatabase.knownOf(entities, pools);
+  }
+
+  /** The same column in each schema where it can be changed, but for tables that have been met. */
+  List<StoredColumn> writableIn(EntityDatabase other, Set<String> met) {
+    List<StoredColumn> found = new ArrayList<>();
+    for (ColumnTable each : ColumnTable.allIn(other, column)) {
+      if (each.isReadable() && each.isWritable() && met.add(each.identity())) {
+        found.add(in(other, each));
+      }
+    }
+    return found;
+  }
+
+  private StoredColumn in(EntityDatabase other, ColumnTable found) {
+    return new StoredColumn(values, entities, column, other, found.name());
   }
 
   /** That of a new value. */
@@ -188,6 +235,6 @@ final class StoredColumn {
 
   /** Fills in the table, its id and the column. */
   private String sql(String template) {
-    return template.formatted(column.table(), column.idColumn(), column.column());
+    return template.formatted(table, column.idColumn(), column.column());
   }
 }

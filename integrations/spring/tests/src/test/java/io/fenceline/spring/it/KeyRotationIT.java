@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.KeyStores;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.Wait;
 import io.fenceline.spring.archive.Archive;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +37,9 @@ class KeyRotationIT {
         CREATE TABLE scan (id numeric(19, 2) PRIMARY KEY, body bytea);
         CREATE SCHEMA annex; GRANT USAGE ON SCHEMA annex TO notes;
         CREATE TABLE annex.memo (LIKE memo); CREATE TABLE annex.scan (LIKE scan);
-        GRANT ALL ON memo, scan, annex.memo, annex.scan TO notes
+        CREATE SCHEMA branch; GRANT USAGE ON SCHEMA branch TO notes;
+        CREATE TABLE branch.memo (LIKE memo);
+        GRANT ALL ON memo, scan, annex.memo, annex.scan, branch.memo TO notes
         """);
     site.postgres.declareNoPatientData("memo");
     site.postgres.declareNoPatientData("scan");
@@ -107,6 +111,39 @@ class KeyRotationIT {
     assertThat(app.get("/find?id=" + read(boot), ticket).body()).isEqualTo("text");
     assertThat(app.post("/view?id=" + changed(boot), ticket).statusCode()).isEqualTo(200);
     assertThat(app.get("/query?id=" + changed(boot), ticket).body()).isEqualTo("text");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCensusCountsASchemaThatOnlyASearchPathChooses(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String before = app.post("/rewrite").body();
+    site.postgres.execute("INSERT INTO branch.memo SELECT * FROM memo WHERE id = 'm30'");
+    try {
+      assertThat(app.post("/rewrite").body()).endsWith("\nend\n").isNotEqualTo(before);
+      site.postgres.execute("REVOKE USAGE ON SCHEMA branch FROM notes");
+      assertThat(app.post("/rewrite").statusCode()).isEqualTo(500);
+      assertThat(app.child.output()).contains("branch.memo may hold values of memo.body");
+    } finally {
+      site.postgres.execute("GRANT USAGE ON SCHEMA branch TO notes; DELETE FROM branch.memo");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void revokedValuesArePurgedFromEveryTargetAndSchema(Boot boot) throws Exception {
+    var patient = site.patient();
+    int id = 200 + read(boot);
+    assertThat(site.app(boot).post("/add?id=" + id, patient.ticket()).statusCode()).isEqualTo(200);
+    site.postgres.execute(
+        "INSERT INTO annex.memo SELECT * FROM memo WHERE id = 'm%1$d';".formatted(id)
+            + "INSERT INTO branch.memo SELECT * FROM memo WHERE id = 'm%1$d'".formatted(id));
+    site.revoke(patient);
+    String left = "(TABLE annex.memo UNION ALL TABLE branch.memo) memos";
+    Wait.until(
+        "the purge",
+        Duration.ofMinutes(1),
+        () -> site.postgres.number("SELECT count(body) FROM " + left) == 0);
   }
 
   private static int read(Boot boot) {

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * passed those jobs. It has a thread and clients of its own from the first kept job on, and no job
  * waits for it.
  */
-final class Copier implements AutoCloseable {
+class Copier implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
   private static final Duration PAUSE = Duration.ofSeconds(2);
   private static final Duration PATIENCE = Duration.ofSeconds(15);
@@ -115,7 +115,7 @@ final class Copier implements AutoCloseable {
     start();
   }
 
-  private void start() {
+  void start() {
     if (thread == null) {
       try (Permit.Scope outside = Permit.outside();
           Permit.Scope own = Gate.ownConnections("org.apache.kafka.")) {
@@ -263,7 +263,7 @@ final class Copier implements AutoCloseable {
       for (Kind kind : Kind.values()) {
         long from = offsets.of(kind).next(kind.unneededBefore(committed));
         if (from != OffsetSet.NONE) {
-          cipher.requireKey();
+          cipher.requireKeyFor(partition.topic());
           int replicas = source.partitions().get(partition.partition()).replicas().size();
           shelf.of(kind).copies.open(admin, replicas);
           if (!copy(shelf, shelf.of(kind), offsets.of(kind), from)) {
@@ -357,7 +357,7 @@ final class Copier implements AutoCloseable {
 
     private CopyWriter writer() {
       if (writer == null) {
-        writer = new CopyWriter(guard, settings);
+        writer = new CopyWriter(guard, settings, cipher);
       }
       return writer;
     }

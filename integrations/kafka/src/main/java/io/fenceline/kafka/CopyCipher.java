@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.fenceline.data.Tickets;
 import io.fenceline.encryption.EncryptedValues;
 import io.fenceline.encryption.KeyRing;
 import io.fenceline.encryption.Seals;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.header.Header;
@@ -22,8 +24,8 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps {@link SpareCopies} unreadable. An encrypted job or a deletion marker is copied as it is.
- * Any other record is sealed whole, with its key and headers.
+ * Keeps {@link SpareCopies} unreadable. An encrypted job, a deletion marker or an unguarded topic's
+ * job is copied as it is. Any other record is sealed whole, with its key and headers.
  */
 final class CopyCipher {
   /** The only header of a sealed record. */
@@ -34,8 +36,10 @@ final class CopyCipher {
   private final Guard guard;
   private final EncryptedValues values;
   private final Seals seals;
+  private final Predicate<String> isGuarded;
 
-  CopyCipher(Guard guard, Map<String, ?> settings) {
+  CopyCipher(Guard guard, Map<String, ?> settings, Predicate<String> isGuarded) {
+    this.isGuarded = isGuarded;
     KeyRing ring = EncryptedRecords.ringOf(guard, settings);
     this.guard = guard;
     values = new EncryptedValues(guard, ring);
@@ -60,9 +64,22 @@ final class CopyCipher {
     return isReadable(copy) && copy.headers().lastHeader(SEALED) != null;
   }
 
-  /** Throws an {@link IllegalStateException} if the consumer has no key. */
-  void requireKey() {
-    seals.requireKey();
+  /**
+   * Throws an {@link IllegalStateException} if the topic's copies need a key, and there is none.
+   */
+  void requireKeyFor(String topic) {
+    if (isGuarded(topic)) {
+      seals.requireKey();
+    }
+  }
+
+  /** False if the application says that the topic holds no patient's data. */
+  boolean isGuarded(String topic) {
+    return isGuarded.test(topic);
+  }
+
+  private boolean holdsNoPatientData(ConsumerRecord<byte[], byte[]> record) {
+    return !isGuarded(record.topic()) && record.headers().lastHeader(Tickets.HEADER) == null;
   }
 
   /** Whether a record, as its topic holds it, is known to be revoked. */
@@ -79,7 +96,7 @@ final class CopyCipher {
   }
 
   ConsumerRecord<byte[], byte[]> hide(ConsumerRecord<byte[], byte[]> record) {
-    if (!isReadable(record)) {
+    if (!isReadable(record) || (holdsNoPatientData(record) && !isSealed(record))) {
       return record;
     }
     List<byte @Nullable []> fields = new ArrayList<>();
@@ -121,7 +138,9 @@ final class CopyCipher {
       headers.add(name, EncryptedRecords.next(fields));
     }
     var record = inPlaceOf(hidden, key, value, headers);
-    return isRevoked(record) ? inPlaceOf(hidden, key, null, headers) : record;
+    return isGuarded(record.topic()) && isRevoked(record)
+        ? inPlaceOf(hidden, key, null, headers)
+        : record;
   }
 
   private static ConsumerRecord<byte[], byte[]> inPlaceOf(

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.KafkaException;
@@ -47,7 +46,7 @@ final class CopyFinder implements AutoCloseable {
 
     boolean hadNoOffset;
     @Nullable CopyShelf index;
-    long indexedUntilNanos = System.nanoTime();
+    long indexedUntilNanos;
 
     /** Where the partition began in the poll with that number. */
     long earliest;
@@ -60,13 +59,18 @@ final class CopyFinder implements AutoCloseable {
     long emptyEnd;
 
     long reportedBefore;
+
+    Trail(long nowNanos) {
+      indexedUntilNanos = nowNanos;
+    }
   }
 
   private final Map<String, Object> settings;
+  private final Surroundings around;
   private final Places places;
   private final Copier copier;
   private final CopyCipher cipher;
-  private final Predicate<String> opensTopic;
+  private final boolean hasCopies;
   private final Map<TopicPartition, Trail> trails = new HashMap<>();
   private @Nullable Consumer<byte[], byte[]> reader;
   private long poll;
@@ -76,12 +80,14 @@ final class CopyFinder implements AutoCloseable {
       Places places,
       Copier copier,
       CopyCipher cipher,
-      Predicate<String> opensTopic) {
+      boolean hasCopies,
+      Surroundings around) {
+    this.around = around;
     this.cipher = cipher;
     this.settings = settings;
     this.places = places;
     this.copier = copier;
-    this.opensTopic = opensTopic;
+    this.hasCopies = hasCopies;
   }
 
   void kept(TopicPartition partition, long offset) {
@@ -104,9 +110,9 @@ final class CopyFinder implements AutoCloseable {
   long firstCopy(TopicPartition partition) {
     Trail trail = trailOf(partition);
     try (Permit.Scope own = Gate.exempt()) {
-      long startNanos = System.nanoTime();
+      long startNanos = around.nanoTime();
       while (!catchUp(partition, false)) {
-        if (System.nanoTime() - startNanos > KeptJobs.PATIENCE.toNanos()) {
+        if (around.nanoTime() - startNanos > KeptJobs.PATIENCE.toNanos()) {
           throw new TimeoutException("its spare copies are still being read");
         }
       }
@@ -166,7 +172,7 @@ final class CopyFinder implements AutoCloseable {
       boolean isExpired = start < earliest(partition);
       long end = isExpired ? Math.max(from, trail.earliest) : endOfHole;
       boolean wasDue = !(trail.hadNoOffset || trail.isRewound) || trail.kept.next(from) < end;
-      trail.indexedUntilNanos = System.nanoTime();
+      trail.indexedUntilNanos = around.nanoTime();
       if (!catchUp(partition, isExpired && wasDue)) {
         return null;
       }
@@ -226,7 +232,7 @@ final class CopyFinder implements AutoCloseable {
   /** Returns whether the index is whole. Without {@code needsRights}, it may stay empty instead. */
   private boolean catchUp(TopicPartition partition, boolean needsRights) {
     Trail trail = trailOf(partition);
-    if (!opensTopic.test(partition.topic()) || System.nanoTime() - trail.indexedUntilNanos < 0) {
+    if (!hasCopies || around.nanoTime() - trail.indexedUntilNanos < 0) {
       return true;
     }
     UUID place = places.of(partition);
@@ -238,24 +244,24 @@ final class CopyFinder implements AutoCloseable {
         return false;
       }
     } catch (AuthorizationException forbidden) {
-      if (needsRights) {
+      if (needsRights && cipher.isGuarded(partition.topic())) {
         throw new KafkaException(
             "give the consumer the right Read on the topics whose names start with "
                 + SpareCopies.prefixFor(partition.topic()),
             forbidden);
       }
     }
-    trail.indexedUntilNanos = System.nanoTime() + FRESH_NANOS;
+    trail.indexedUntilNanos = around.nanoTime() + FRESH_NANOS;
     return true;
   }
 
   private Trail trailOf(TopicPartition partition) {
-    return trails.computeIfAbsent(partition, first -> new Trail());
+    return trails.computeIfAbsent(partition, first -> new Trail(around.nanoTime()));
   }
 
   private Consumer<byte[], byte[]> reader() {
     if (reader == null) {
-      reader = SpareCopies.reader(settings);
+      reader = around.reader(settings);
     }
     return reader;
   }

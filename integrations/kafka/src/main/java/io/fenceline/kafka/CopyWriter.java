@@ -35,9 +35,9 @@ final class CopyWriter implements Cover, AutoCloseable {
 
   private record Copy(ConsumerRecord<byte[], byte[]> job, ConsumerRecord<byte[], byte[]> hidden) {}
 
-  CopyWriter(Guard guard, Map<String, Object> consumerSettings) {
+  CopyWriter(Guard guard, Map<String, Object> consumerSettings, CopyCipher cipher) {
     this.guard = guard;
-    cipher = new CopyCipher(guard, consumerSettings);
+    this.cipher = cipher;
     Map<String, Object> own = new HashMap<>(consumerSettings);
     own.keySet().removeAll(Encoder.SETTINGS);
     own.remove(ProducerConfig.CLIENT_ID_CONFIG);

@@ -29,7 +29,6 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -62,7 +61,6 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
   private final Consumer<K, V> consumer;
   private final KeptJobs<K, V> kept;
   private final Skipped<K, V> skipped;
-  private final boolean startsAtEarliest;
   private boolean paused;
 
   /** The records of the poll in progress, and how many of them are finished with. */
@@ -104,13 +102,23 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
       Deserializer<V> values,
       Collection<String> topics,
       Skipped<K, V> skipped) {
+    this(guard, config, keys, values, topics, skipped, Surroundings.REAL);
+  }
+
+  GuardedConsumer(
+      Guard guard,
+      Map<String, ?> config,
+      Deserializer<K> keys,
+      Deserializer<V> values,
+      Collection<String> topics,
+      Skipped<K, V> skipped,
+      Surroundings around) {
     Map<String, Object> settings = new HashMap<>(config);
     if (Boolean.parseBoolean(String.valueOf(settings.put(ENABLE_AUTO_COMMIT_CONFIG, false)))) {
       throw new IllegalArgumentException(
           ENABLE_AUTO_COMMIT_CONFIG + " must be off: offsets are committed once jobs have run");
     }
     settings.putIfAbsent(AUTO_OFFSET_RESET_CONFIG, "earliest");
-    startsAtEarliest = "earliest".equals(settings.get(AUTO_OFFSET_RESET_CONFIG));
     this.guard = guard;
     this.skipped = skipped;
 
@@ -119,8 +127,9 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
         new KeptJobs.Deserializers<K, V>(
             new Decrypting<>(guard, settings, keys, true, Set.of()).complete(settings),
             new Decrypting<>(guard, settings, values, false, Set.of()).complete(settings));
-    var plain = new KafkaConsumer<>(settings, opening.keys(), opening.values());
-    kept = new KeptJobs<>(guard, plain, settings, opening, record -> false);
+    var plain = around.consumer(settings, opening);
+    kept = new KeptJobs<>(guard, plain, settings, opening, record -> false, around);
+    kept.whenGroupStarts((partition, offset) -> commitStart(plain, partition, offset));
     consumer = kept.consumer();
     consumer.subscribe(topics, new Reassignment());
   }
@@ -182,19 +191,13 @@ public final class GuardedConsumer<K, V> implements AutoCloseable {
     }
 
     @Override
-    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-      if (partitions.isEmpty() || startsAtEarliest) {
-        return;
-      }
-      var committed = consumer.committed(Set.copyOf(partitions));
-      for (TopicPartition partition : partitions) {
-        if (committed.get(partition) == null) {
-          // Or the next owner would start at a later end, past the jobs that came during a pause.
-          resumeAt.put(partition, consumer.position(partition));
-          consumer.commitAsync(offsets(), null);
-        }
-      }
-    }
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {}
+  }
+
+  /** Or the next owner would start at a later end, past the jobs that came during a pause. */
+  private void commitStart(Consumer<K, V> plain, TopicPartition partition, long offset) {
+    resumeAt.put(partition, offset);
+    plain.commitAsync(Map.of(partition, new OffsetAndMetadata(offset)), null);
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {

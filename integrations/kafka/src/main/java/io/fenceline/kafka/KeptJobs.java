@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -72,6 +73,7 @@ public final class KeptJobs<K, V> {
   public record Deserializers<K, V>(Deserializer<K> keys, Deserializer<V> values) {}
 
   private final Guard guard;
+  private final Surroundings around;
   private final Consumer<K, V> consumer;
   private final Places places;
   private final Copier copier;
@@ -79,8 +81,8 @@ public final class KeptJobs<K, V> {
   private final RemovedJobs<K, V> removed;
   final Takeovers takeovers;
 
-  /** Whether the consumer could run a topic's copies. No other has any. */
-  private final Predicate<String> opensTopic;
+  /** False if the consumer could not run a copy. */
+  private final boolean hasCopies;
 
   /** The partitions in which the group had no offset, until a job is kept there. */
   private final Set<TopicPartition> withoutOffset = new HashSet<>();
@@ -102,13 +104,14 @@ public final class KeptJobs<K, V> {
   /** The broker takes a member's late commit even for a partition that it has lost. */
   private final Set<TopicPartition> leftUnfinished = new HashSet<>();
 
-  private long nextPlanNanos = System.nanoTime();
-  private long nextLookNanos = System.nanoTime();
+  private long nextPlanNanos;
+  private long nextLookNanos;
 
   /** This consumer's share of {@link #LANES}. */
   private long lanes;
 
   private boolean isFull;
+  private @Nullable ObjLongConsumer<TopicPartition> whenGroupStarts;
 
   /** Those of the last poll that had jobs, or null if the owner needs none. */
   private @Nullable Originals originals;
@@ -120,7 +123,7 @@ public final class KeptJobs<K, V> {
    * Stands before a consumer that has no partition yet, and commits nothing by itself.
    *
    * @param settings the consumer's
-   * @param deserializers null if it opens no encrypted job, and so has none that could be copied
+   * @param deserializers null if they are not known, so that no job gets a spare copy
    * @param needsNoTicket whether the owner runs a record even if it has none
    */
   public KeptJobs(
@@ -129,21 +132,35 @@ public final class KeptJobs<K, V> {
       Map<String, Object> settings,
       @Nullable Deserializers<K, V> deserializers,
       Predicate<ConsumerRecord<?, ?>> needsNoTicket) {
+    this(guard, consumer, settings, deserializers, needsNoTicket, Surroundings.REAL);
+  }
+
+  KeptJobs(
+      Guard guard,
+      Consumer<K, V> consumer,
+      Map<String, Object> settings,
+      @Nullable Deserializers<K, V> deserializers,
+      Predicate<ConsumerRecord<?, ?>> needsNoTicket,
+      Surroundings around) {
+    this.around = around;
+    nextPlanNanos = around.nanoTime();
+    nextLookNanos = nextPlanNanos;
     this.guard = guard;
     this.needsNoTicket = needsNoTicket;
     startsAtEarliest = "earliest".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
     neverResets = "none".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
-    var cipher = new CopyCipher(guard, settings);
-    copier = new Copier(guard, settings, cipher);
-    places = new Places(settings);
-    opensTopic =
+    places = around.places(settings);
+    hasCopies = deserializers != null;
+    Predicate<String> opensTopic =
         topic ->
             deserializers != null
                 && !(deserializers.values() instanceof Decrypting<?> own && !own.opensTopic(topic));
-    finder = new CopyFinder(settings, places, copier, cipher, opensTopic);
-    removed = new RemovedJobs<>(consumer, settings, deserializers, finder);
+    var cipher = new CopyCipher(guard, settings, opensTopic);
+    copier = around.copier(guard, settings, cipher);
+    finder = new CopyFinder(settings, places, copier, cipher, hasCopies, around);
+    removed = new RemovedJobs<>(consumer, settings, deserializers, finder, around);
     this.consumer = ConsumerView.of(removed);
-    takeovers = new Takeovers(this.consumer, this::takeOver);
+    takeovers = new Takeovers(this.consumer, this::takeOver, around);
   }
 
   /** How many keys have a kept job, in all consumers of this process. */
@@ -261,6 +278,11 @@ public final class KeptJobs<K, V> {
     }
   }
 
+  /** Tells where a group that has no offset starts, unless that is the earliest. */
+  void whenGroupStarts(ObjLongConsumer<TopicPartition> step) {
+    whenGroupStarts = step;
+  }
+
   boolean areWaiting() {
     return lanes > 0;
   }
@@ -286,11 +308,11 @@ public final class KeptJobs<K, V> {
   ConsumerRecords<K, V> poll(Duration timeout) {
     takeovers.beforePoll();
     finder.fetches();
-    if (System.nanoTime() - nextLookNanos >= 0) {
+    if (around.nanoTime() - nextLookNanos >= 0) {
       lookForResets();
     }
     boolean isInUse = backlogs.values().stream().anyMatch(Backlog::isInUse);
-    if (isInUse && System.nanoTime() - nextPlanNanos >= 0) {
+    if (isInUse && around.nanoTime() - nextPlanNanos >= 0) {
       plan();
     }
     finder.fetches();
@@ -333,7 +355,7 @@ public final class KeptJobs<K, V> {
     } catch (ApiException unanswered) {
       LOG.log(Level.DEBUG, "a later poll asks for the positions again", unanswered);
     }
-    nextLookNanos = System.nanoTime() + LOOK_NANOS;
+    nextLookNanos = around.nanoTime() + LOOK_NANOS;
   }
 
   private void locate(TopicPartition partition, Duration patience) {
@@ -456,7 +478,7 @@ public final class KeptJobs<K, V> {
     if (needsPlaces) {
       var unused = places.of(partition);
     }
-    if (opensTopic.test(partition.topic())) {
+    if (hasCopies) {
       copier.takeOver(partition);
     }
     if (committed == null) {
@@ -467,6 +489,9 @@ public final class KeptJobs<K, V> {
       } else if (!neverResets) {
         withoutOffset.add(partition);
         startAtFirstCopy(partition);
+        if (whenGroupStarts != null) {
+          whenGroupStarts.accept(partition, consumer.position(partition));
+        }
       }
     } else if (KeptSummary.isIn(committed) || SetAside.isNotedIn(committed)) {
       inherit(partition, committed);
@@ -541,7 +566,7 @@ public final class KeptJobs<K, V> {
 
   private void plan() {
     Map<TopicPartition, OffsetAndMetadata> news = new HashMap<>();
-    nextPlanNanos = System.nanoTime();
+    nextPlanNanos = around.nanoTime();
     for (TopicPartition partition : running()) {
       Backlog backlog = backlogOf(partition);
       try {
@@ -569,12 +594,12 @@ public final class KeptJobs<K, V> {
     // A guard with no table knows of no hold.
     boolean hasLease = guard.hasLease();
     backlog.setBlind(inheritedAside(partition) != null && !hasLease);
-    long startNanos = System.nanoTime();
+    long startNanos = around.nanoTime();
     long target =
         backlog.plan(
             startNanos, hold -> !hasLease || !guard.findHeld(List.of(hold)).isEmpty(), isFull);
     nextPlanNanos +=
-        Math.min(PAUSE_PER_WORK * (System.nanoTime() - startNanos), PATIENCE.toNanos());
+        Math.min(PAUSE_PER_WORK * (around.nanoTime() - startNanos), PATIENCE.toNanos());
     boolean isThere = target == position;
     try {
       if (!isThere) {
@@ -612,7 +637,7 @@ public final class KeptJobs<K, V> {
     return backlogs.computeIfAbsent(
         partition,
         first -> {
-          var backlog = new Backlog(System.nanoTime(), leftUnfinished.remove(first));
+          var backlog = new Backlog(around.nanoTime(), leftUnfinished.remove(first));
           backlog.whenKept(job -> {
             finder.kept(first, job.offset());
             copy(first, Kind.KEPT, job.offset());
@@ -622,7 +647,7 @@ public final class KeptJobs<K, V> {
   }
 
   private void copy(TopicPartition partition, Kind kind, long offset) {
-    if (opensTopic.test(partition.topic())) {
+    if (hasCopies) {
       copier.add(partition, kind, offset);
     }
   }

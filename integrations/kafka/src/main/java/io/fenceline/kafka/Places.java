@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Names the group and the partition in which offsets count. The name comes from the topic's id, so
  * a mirror, or a topic that is made again, has another.
  */
-final class Places implements AutoCloseable {
+class Places implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(GuardedConsumer.class.getName());
   private static final int ATTEMPTS = 3;
 
@@ -82,7 +82,7 @@ final class Places implements AutoCloseable {
     known.remove(partition);
   }
 
-  private UUID ask(TopicPartition partition) {
+  UUID ask(TopicPartition partition) {
     if (admin == null) {
       admin = Admins.beside(settings);
     }

@@ -46,20 +46,21 @@ final class RemovedJobs<K, V> implements InvocationHandler {
   private final Map<String, Object> settings;
   private final KeptJobs.@Nullable Deserializers<K, V> deserializers;
   private final CopyFinder finder;
+  private final Surroundings around;
   private final Map<TopicPartition, Gap> gaps = new HashMap<>();
   private @Nullable List<ConsumerInterceptor<K, V>> interceptors;
 
   /** Whether the last poll returned copies. The next is a real one, which the group needs. */
   private boolean gaveCopies;
 
-  private static final class Gap {
+  private final class Gap {
     final TopicPartition partition;
     final long start;
     long end;
     long position;
     final Deque<ConsumerRecord<byte[], byte[]>> ahead = new ArrayDeque<>();
     boolean isPausedByOwner;
-    long nextTryNanos = System.nanoTime();
+    long nextTryNanos = around.nanoTime();
     String trouble = "";
 
     Gap(TopicPartition partition, long start, long end) {
@@ -85,7 +86,9 @@ final class RemovedJobs<K, V> implements InvocationHandler {
       Consumer<K, V> real,
       Map<String, Object> settings,
       KeptJobs.@Nullable Deserializers<K, V> deserializers,
-      CopyFinder finder) {
+      CopyFinder finder,
+      Surroundings around) {
+    this.around = around;
     this.real = real;
     this.settings = settings;
     this.deserializers = deserializers;
@@ -205,7 +208,7 @@ final class RemovedJobs<K, V> implements InvocationHandler {
 
   /** As with Kafka, the position stays at a record that cannot be deserialized. */
   private List<ConsumerRecord<?, ?>> next(Gap gap) {
-    if (gap.ahead.isEmpty() && System.nanoTime() - gap.nextTryNanos >= 0) {
+    if (gap.ahead.isEmpty() && around.nanoTime() - gap.nextTryNanos >= 0) {
       readOn(gap);
     }
     List<ConsumerRecord<?, ?>> jobs = new ArrayList<>();
@@ -241,7 +244,7 @@ final class RemovedJobs<K, V> implements InvocationHandler {
       throw stopping;
     } catch (KafkaException unanswered) {
       gap.waitsFor(unanswered);
-      gap.nextTryNanos = System.nanoTime() + KeptJobs.PATIENCE.toNanos();
+      gap.nextTryNanos = around.nanoTime() + KeptJobs.PATIENCE.toNanos();
       return;
     }
     if (found != null) {

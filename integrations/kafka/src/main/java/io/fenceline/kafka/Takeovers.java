@@ -28,6 +28,7 @@ final class Takeovers {
 
   private final Consumer<?, ?> consumer;
   private final Step step;
+  private final Surroundings around;
 
   /** The next to be tried comes first. */
   private final Set<TopicPartition> waiting = new LinkedHashSet<>();
@@ -35,9 +36,11 @@ final class Takeovers {
   /** Those that this has paused, and the consumer's owner has not. */
   private final Set<TopicPartition> paused = new HashSet<>();
 
-  private long nextTryNanos = System.nanoTime();
+  private long nextTryNanos;
 
-  Takeovers(Consumer<?, ?> consumer, Step step) {
+  Takeovers(Consumer<?, ?> consumer, Step step, Surroundings around) {
+    this.around = around;
+    nextTryNanos = around.nanoTime();
     this.consumer = consumer;
     this.step = step;
   }
@@ -55,7 +58,7 @@ final class Takeovers {
     } catch (InvalidGroupIdException hasNoGroup) {
       partitions.forEach(waiting::remove);
     } catch (ApiException unanswered) {
-      nextTryNanos = System.nanoTime() + KeptJobs.PATIENCE.toNanos();
+      nextTryNanos = around.nanoTime() + KeptJobs.PATIENCE.toNanos();
       LOG.log(
           System.Logger.Level.WARNING,
           "paused at %s, until the brokers tell which jobs were kept: %s"
@@ -74,7 +77,7 @@ final class Takeovers {
       return;
     }
     waiting.retainAll(consumer.assignment());
-    while (!waiting.isEmpty() && System.nanoTime() - nextTryNanos >= 0) {
+    while (!waiting.isEmpty() && around.nanoTime() - nextTryNanos >= 0) {
       attempt(List.of(waiting.iterator().next()), KeptJobs.PATIENCE);
     }
     pauseOnlyWaiting();

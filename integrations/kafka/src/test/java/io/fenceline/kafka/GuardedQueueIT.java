@@ -24,6 +24,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
 import io.fenceline.testkit.PausableClock;
@@ -1038,6 +1039,29 @@ class GuardedQueueIT {
   void soDoesOneThatIsNotEncrypted() throws Exception {
     outlastRetention(false);
     assertThat(events).as("the jobs after the lift").contains("first");
+  }
+
+  @Test
+  @KnownBug(name = "receipt-omits-plain-topics", failsWith = "the receipt's components")
+  void aReceiptNamesATopicWhoseRevokedJobsStayReadable() throws Exception {
+    try (var listing = leavingPlain()) {
+      listing.send(job(cluster.grant("ann", topic), "a"));
+      String components = cluster.revoke("ann", topic).components().toString();
+      assertThat(components).contains("queue");
+      assertThat(components).as("the receipt's components").contains(topic);
+    }
+  }
+
+  /** MirrorMaker gives a mirror its topic's own settings, and each record its timestamp. */
+  @Test
+  @KnownBug(name = "mirror-maker-stops-on-guarded-topic", failsWith = "the mirror's answer")
+  void aMirrorTakesAJobThatIsAMinuteOld() throws Exception {
+    String mirror = "east." + topic;
+    var created = new NewTopic(mirror, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+    admin.createTopics(List.of(created)).all().get();
+    long sent = producer.send(job(cluster.grant("ann", topic), "a")).timestamp() - 60_000;
+    var copy = new ProducerRecord<String, String>(mirror, 0, sent, null, "a");
+    assertThat(catchThrowable(() -> plain.send(copy).get())).as("the mirror's answer").isNull();
   }
 
   private void outlastRetention(boolean encrypted) throws Exception {

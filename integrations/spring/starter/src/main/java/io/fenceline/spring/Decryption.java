@@ -35,8 +35,9 @@ import org.springframework.kafka.listener.MessageListenerContainer;
  *
  * @param waits whether a partition waits at a record that cannot be opened. An error handler would
  *     discard that job in the end.
+ * @param isNeeded false if all its topics are unguarded, so that it serves only their spare copies
  */
-record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
+record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits, boolean isNeeded)
     implements MethodInterceptor {
   private static final String CONSUMERS = "consumerFactory";
 
@@ -65,11 +66,22 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
 
   /** Applies to each consumer that the container or template makes from now on. */
   static void install(Guard guard, Set<String> unguardedTopics, Object owner) {
+    install(guard, unguardedTopics, owner, true);
+  }
+
+  /** The same for a container that can do without. */
+  static void offer(Guard guard, Set<String> unguardedTopics, Object owner) {
+    install(guard, unguardedTopics, owner, false);
+  }
+
+  private static void install(
+      Guard guard, Set<String> unguardedTopics, Object owner, boolean isNeeded) {
     var fields = new DirectFieldAccessor(behindProxies(owner));
     Object factory = fields.getPropertyValue(CONSUMERS);
     if (factory != null && !Proxies.has(factory, Decryption.class)) {
       var advice =
-          new Decryption(guard, unguardedTopics, owner instanceof MessageListenerContainer);
+          new Decryption(
+              guard, unguardedTopics, owner instanceof MessageListenerContainer, isNeeded);
       fields.setPropertyValue(CONSUMERS, Proxies.as(ConsumerFactory.class, factory, advice));
     }
   }
@@ -81,7 +93,10 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
     }
     if (!(behindProxies(requireNonNull(call.getThis()))
         instanceof DefaultKafkaConsumerFactory<?, ?> factory)) {
-      throw cannotDecrypt();
+      if (isNeeded) {
+        throw cannotDecrypt();
+      }
+      return call.proceed();
     }
     wrapSupplier(factory, "keyDeserializerSupplier", true);
     wrapSupplier(factory, "valueDeserializerSupplier", false);
@@ -97,6 +112,9 @@ record Decryption(Guard guard, Set<String> unguardedTopics, boolean waits)
       MAKING.remove();
     }
     if (making.made().size() < 2) {
+      if (!isNeeded) {
+        return consumer;
+      }
       consumer.close();
       throw cannotDecrypt();
     }

@@ -75,6 +75,8 @@ final class Listeners implements BeanPostProcessor {
         if (!isUnguarded(container, properties.get())) {
           requireGuardable(container);
           Decryption.install(guard.get(), unguarded, container);
+        } else if (canKeepJobs(container)) {
+          Decryption.offer(guard.get(), unguarded, container);
         }
         chain.add(0, new ListenerAdvice(guard.get(), unguarded, container));
         settings.setAdviceChain(chain.toArray(Advice[]::new));

@@ -319,6 +319,12 @@ class Jobs {
     }
   }
 
+  /** The job has no ticket, and its value is one that its work needs. */
+  @KafkaListener(id = "${topic}-triggers", topics = "${topic}-triggers", autoStartup = "false")
+  void trigger(ConsumerRecord<String, String> job) throws Refused {
+    guard.run(Ticket.parse(job.value()), permit -> Clinic.say("triggered " + job.key()));
+  }
+
   /** The job's value says what to do with the chart that its key names. */
   @KafkaListener(id = "${topic}-edits", topics = "${topic}-edits", autoStartup = "false")
   void edit(ConsumerRecord<String, String> job) {

@@ -27,7 +27,7 @@ abstract class ClinicWithBroker {
     site.startClinics(boot ->
         List.of(
             "--topic=" + boot.id(),
-            "--fenceline.kafka.unguarded=" + topic(boot, "open"),
+            "--fenceline.kafka.unguarded=" + topic(boot, "open") + "," + topic(boot, "triggers"),
             "--spring.kafka.consumer.properties.max.poll.interval.ms=300000",
             "--spring.kafka.consumer.heartbeat-interval=200ms",
             broker.setting()));

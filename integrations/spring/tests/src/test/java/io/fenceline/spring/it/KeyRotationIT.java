@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.KeyStores;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.spring.archive.Archive;
 import java.io.IOException;
@@ -16,12 +17,14 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A key is destroyed by the manual's steps, under open transactions and cached entities. */
 class KeyRotationIT {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
   private static final Map<Boot, String> COUNTS_WITH_ANNEX = new EnumMap<>(Boot.class);
 
   private static Site site;
@@ -39,6 +42,10 @@ class KeyRotationIT {
         CREATE TABLE annex.memo (LIKE memo); CREATE TABLE annex.scan (LIKE scan);
         CREATE SCHEMA branch; GRANT USAGE ON SCHEMA branch TO notes;
         CREATE TABLE branch.memo (LIKE memo);
+        CREATE SCHEMA leased; GRANT USAGE ON SCHEMA leased TO PUBLIC;
+        CREATE TABLE leased.memo (LIKE memo); GRANT SELECT ON leased.memo TO notes;
+        CREATE ROLE lessor NOINHERIT ROLE notes; CREATE ROLE lessee ROLE lessor;
+        GRANT ALL ON leased.memo TO lessee;
         GRANT ALL ON memo, scan, annex.memo, annex.scan, branch.memo TO notes
         """);
     site.postgres.declareNoPatientData("memo");
@@ -132,18 +139,36 @@ class KeyRotationIT {
   @ParameterizedTest
   @EnumSource
   void revokedValuesArePurgedFromEveryTargetAndSchema(Boot boot) throws Exception {
+    revokeAValueIn(boot, 200 + read(boot), "annex", "branch");
+    Wait.until("the purge", MINUTE, () -> valuesIn("annex") + valuesIn("branch") == 0);
+  }
+
+  @Test
+  @KnownBug(name = "column-purger-reaches-one-tenant", failsWith = "the other role's values")
+  void andFromOneThatNeedsAnotherRole() throws Exception {
+    // The sweep that purges the first value has ended once the third has been purged.
+    for (int id = 300; id < 303; id++) {
+      revokeAValueIn(Boot.BOOT4, id, "branch", id == 300 ? "leased" : "annex");
+      Wait.until("the purge", MINUTE, () -> valuesIn("annex") + valuesIn("branch") == 0);
+    }
+    assertThat(valuesIn("leased")).as("the other role's values").isZero();
+  }
+
+  private static void revokeAValueIn(Boot boot, int id, String... schemas) throws Exception {
     var patient = site.patient();
-    int id = 200 + read(boot);
     assertThat(site.app(boot).post("/add?id=" + id, patient.ticket()).statusCode()).isEqualTo(200);
+    for (String schema : schemas) {
+      site.postgres.execute(
+          "INSERT INTO %s.memo SELECT * FROM memo WHERE id = 'm%d'".formatted(schema, id));
+    }
+    // A late purge of these would change the counts of a census.
     site.postgres.execute(
-        "INSERT INTO annex.memo SELECT * FROM memo WHERE id = 'm%1$d';".formatted(id)
-            + "INSERT INTO branch.memo SELECT * FROM memo WHERE id = 'm%1$d'".formatted(id));
+        "DELETE FROM memo WHERE id = 'm%1$d'; DELETE FROM scan WHERE id = %1$d".formatted(id));
     site.revoke(patient);
-    String left = "(TABLE annex.memo UNION ALL TABLE branch.memo) memos";
-    Wait.until(
-        "the purge",
-        Duration.ofMinutes(1),
-        () -> site.postgres.number("SELECT count(body) FROM " + left) == 0);
+  }
+
+  private static long valuesIn(String schema) throws Exception {
+    return site.postgres.number("SELECT count(body) FROM " + schema + ".memo");
   }
 
   private static int read(Boot boot) {

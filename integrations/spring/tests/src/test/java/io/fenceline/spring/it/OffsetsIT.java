@@ -271,6 +271,23 @@ class OffsetsIT extends ClinicWithBroker {
     assertThat(app.said("passed " + topic + 1)).isOne();
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void soDoesAnUnguardedTopicsJobThatNeedsAHeldTicket(Boot boot) throws Exception {
+    App app = site.app(boot);
+    String topic = newTopic(boot, "triggers");
+    Patient held = site.patient();
+    broker.send(topic, held.id(), held.ticket().toString(), null);
+    long hold = site.hold(held);
+    listen(boot, topic);
+    app.child.await("the job's copy", () -> broker.hasSpareCopyFrom(topic));
+    broker.removeBefore(topic, 1);
+    site.lift(hold);
+    awaitCommitted(boot, topic, 1);
+
+    assertThat(app.said("triggered " + held.id())).isOne();
+  }
+
   @Test
   void aQueuedTaskDoesNotOvertakeAHeldOneOfItsKey() throws Exception {
     App app = site.app(Boot.BOOT4);

@@ -19,5 +19,5 @@ the topic had been compacted. So error handlers' seeks, pauses and restarts need
 
 ## What it costs
 A copy has the deadline of any send. Reading many copies back was not measured.
-Each group and partition that has kept an encrypted job leaves one empty topic. A consumer that dies just after
-its last kept job leaves those copies until the partition next keeps one. `TopicCensus` counts them.
+Each group and partition that has kept a job leaves one empty topic. `TopicCensus` counts the copies.
+[Plain jobs](bugs/retention-removes-kept-job.md) and [set-aside records](bugs/set-aside-record-has-no-copy.md) got copies later.

@@ -24,11 +24,31 @@ The last was built, and the others were weighed on paper.
 | Copy the record to the consumer's disk | The partition's next owner is on another host. |
 | Copy the record, encrypted, to a compacted topic of the group's | See below. |
 
-[Spare copies](../spare-copies.md) rescue encrypted jobs. They cannot rescue a plain one. Its copy would be readable held
-data, and encrypting it first would mean reading held data, which `encrypt` refuses. Nor is a copy made while no consumer
-runs, or by one that lacks the rights.
+## Plain jobs
+
+[Spare copies](../spare-copies.md) at first rescued only encrypted jobs. We held that a plain one could not be copied,
+since `encrypt` refuses a held ticket. That took a rule of the API for a rule of safety: the consumer already fetches
+those bytes, and only the application must not get them. The copier now seals the whole record under no ticket, and the
+reader unseals it into the record that the topic had, which meets the same checks. A sealed value cannot be opened as an
+ordinary one, nor the reverse. Its key's grant is checked inside the copy's permit, so a census still counts it.
+
+Turning the job into an ordinary encrypted record was the first idea. The copier cannot tell which headers the key's
+deserializer needs, and a plain topic's keys may hold a patient's data.
+
+A job of an unguarded topic is kept too if its work needs a held ticket. It holds no patient's data, so it is copied as
+it is. Such a listener's deserializers are now wrapped like any other's, if its factory allows that.
+
+Each kept plain job is read once more, and written once. That was not timed.
+
+## What is left
+
+A consumer without a ring could only store a readable copy of held data, and one without the rights can store none. Both
+warn. Refusing to start them would break the documented use of plain topics with no ring. A job that no consumer meets
+before retention ends is lost as any Kafka record is.
 
 ## Test
 
-`aHeldJobOutlastsItsTopicsRetention` passes in `GuardedQueueIT` and `OffsetsIT`.
-`GuardedQueueIT.soDoesOneThatIsNotEncrypted` is the expected failure.
+`aHeldJobOutlastsItsTopicsRetention` in `GuardedQueueIT` and `OffsetsIT`, `GuardedQueueIT.soDoesOneThatIsNotEncrypted`,
+`OffsetsIT.soDoesAnUnguardedTopicsJobThatNeedsAHeldTicket`, and `SpareCopiesIT.plainJobsRunFromCopiesThatNobodyCanRead`.
+`RetentionTest` runs the real consumer through seeded orders, with stand-ins for the broker, the guard and the copier.
+`SpareCopiesIT.aPlainJobOutlastsRetentionWithoutAKeyRing` is the expected failure.

@@ -42,7 +42,7 @@
  * NO_LEADER        witnesses are enough, without the leader of their term
  * NO_SECOND_ROUND  one answer from every node is enough, even if some restarted meanwhile
  * NO_CONFIRM       a candidate counts the vote of a node that has restarted since
- * ANY_CANDIDATE    a node votes for one that is not a member according to its own log
+ * ANY_CANDIDATE    a node votes for one that neither its own log nor a committed entry names
  * OWN_MEMBERS      it surveys the old members, whatever their answers say
  * TOO_MANY_LOST    the assumption does not hold
  */
@@ -122,7 +122,8 @@ c_code {
 #define QUORUM(sum, stage) ((stage == AFTER || MOST_OLD(sum)) && (stage == BEFORE || MOST_NEW(sum)))
 #define EITHER(sum, stage) ((stage != AFTER && MOST_OLD(sum)) || (stage != BEFORE && MOST_NEW(sum)))
 #define NOBODY(sum, stage) ((stage == AFTER || (sum) % 8 == 0) && (stage == BEFORE || (sum) / 8 == 0))
-#define KNOWS(i, sets) (sets & (stageOf[node[i].last] == JOINT -> 3 : stageOf[node[i].last] / 2 + 1))
+#define IN_STAGE(stage, sets) (sets & (stage == JOINT -> 3 : stage / 2 + 1))
+#define KNOWS(i, sets) IN_STAGE(stageOf[node[i].last], sets)
 
 #define IS_LOST(i, k) (node[i].lost * WEIGHT(i))
 #define ACKED(i, t) (HAS(node[i].acked, t) * WEIGHT(i))
@@ -184,7 +185,10 @@ inline checkLeaders() {
 #ifdef ANY_CANDIDATE
 #define MAY_BACK(i, k) true
 #else
-#define MAY_BACK(i, k) KNOWS(i, campaign[k].sets)
+/* The candidate's log has a committed entry that names it, which it may know and say. */
+#define NAMES(t, k) (HAS(committed & logOf[campaign[k].last], t) && IN_STAGE(stageOf[t], campaign[k].sets))
+#define ESTABLISHED(k) (IN_STAGE(BEFORE, campaign[k].sets) || NAMES(1, k) || NAMES(2, k) || NAMES(3, k))
+#define MAY_BACK(i, k) (KNOWS(i, campaign[k].sets) || ESTABLISHED(k))
 #endif
 #define VOTE(i, k) :: d_step { \
   MAY_BACK(i, k) && node[i].gate != SHUT && campaign[k].term > 0 && campaign[k].last >= node[i].floor \

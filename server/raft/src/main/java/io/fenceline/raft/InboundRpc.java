@@ -16,6 +16,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.fenceline.raft.election.Election;
 import io.fenceline.raft.group.LocalNode;
+import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.jraft.OutboundRpc;
@@ -26,6 +27,7 @@ import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.storage.RestartMark;
 import io.fenceline.raft.transport.PeerServer;
 import io.fenceline.raft.transport.PeerServer.Call;
+import io.fenceline.raft.transport.pb.Candidacy;
 import io.fenceline.raft.transport.pb.EntryId;
 import io.fenceline.raft.transport.pb.LoanRequest;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
@@ -33,6 +35,7 @@ import io.fenceline.raft.transport.pb.TrialRequest;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,6 +49,7 @@ record InboundRpc(
     LocalNode self,
     RaftServerService raft,
     Supplier<Membership> membership,
+    LongSupplier term,
     StartGate gate,
     RestartMark mark,
     StartupRecovery recovery,
@@ -99,7 +103,7 @@ record InboundRpc(
           offload(
               call,
               later -> recovery.answer(call.from(), PeerStateRequest.parseFrom(body)).toAnswer());
-      case KIND_VOTE -> vote(call, RequestVoteRequest.parseFrom(body));
+      case KIND_VOTE -> vote(call, RequestVoteRequest.parseFrom(body), Candidacy.parseFrom(body));
       case KIND_TIMEOUT_NOW -> {
         TimeoutNowRequest request = TimeoutNowRequest.parseFrom(body);
         if (admit(call, request.getServerId(), gate.isOpen())) {
@@ -168,24 +172,41 @@ record InboundRpc(
     return lender.read(request);
   }
 
-  private void vote(Call call, RequestVoteRequest request) {
-    if (request.getPreVote() && !election.grantsPreVotes()) {
-      call.refuse("this node has not given its leader up");
-    } else if (admit(call, request.getServerId(), gate.admits(request))) {
-      offload(
-          call,
-          later -> {
-            if (request.getPreVote()) {
-              return preVote(request);
-            }
-            // The start gate asks the members, so it could miss a leader that none of them knows.
-            if (!membership.get().all().contains(Member.parse(request.getServerId()))) {
-              call.refuse(call.from() + " is not a member here");
-              return null;
-            }
-            return raft.handleRequestVoteRequest(request);
-          });
+  private void vote(Call call, RequestVoteRequest request, Candidacy candidacy) {
+    if (admit(call, request.getServerId(), gate.admits(request))) {
+      offload(call, _ -> consider(call, request, candidacy));
     }
+  }
+
+  /**
+   * The start gate asks the members, so it could miss a leader that none of them knows. A candidate
+   * that this node's log does not name must therefore be known to a majority.
+   */
+  private @Nullable Message consider(Call call, RequestVoteRequest request, Candidacy candidacy) {
+    boolean known = membership.get().all().contains(Member.parse(request.getServerId()));
+    if (!known && !candidacy.getEstablished()) {
+      call.refuse(call.from() + " is not a member here");
+      return null;
+    }
+    if (!request.getPreVote()) {
+      return raft.handleRequestVoteRequest(request);
+    }
+    // A node that has missed a change may never again hear from most of the members that it knows.
+    if (known ? election.grantsPreVotes() : election.isLeaderless()) {
+      return known ? preVote(request) : preVoteForNewcomer(request);
+    }
+    call.refuse("this node has not given its leader up");
+    return null;
+  }
+
+  /** The library would refuse it. */
+  private Message preVoteForNewcomer(RequestVoteRequest request) {
+    long ownTerm = term.getAsLong();
+    LogEnd its = new LogEnd(request.getLastLogTerm(), request.getLastLogIndex());
+    return RequestVoteResponse.newBuilder()
+        .setTerm(ownTerm)
+        .setGranted(request.getTerm() >= ownTerm && its.reaches(probes.ownReport().last()))
+        .build();
   }
 
   /**

@@ -15,8 +15,10 @@ import io.fenceline.raft.jraft.SnapshotSender;
 import io.fenceline.raft.service.PauseShare;
 import io.fenceline.raft.service.ThreadPace;
 import io.fenceline.raft.service.TrialRunner;
+import io.fenceline.raft.startup.Farewell;
 import io.fenceline.raft.startup.HearsayInquiry;
 import io.fenceline.raft.startup.ImageCheck;
+import io.fenceline.raft.startup.ProofInquiry;
 import io.fenceline.raft.startup.StartGate;
 import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.startup.TrustRequest;
@@ -82,6 +84,7 @@ public final class RaftLog implements ReplicatedLog {
   private final AdaptiveTimeout timeout = new AdaptiveTimeout();
   private final MarkFiles marks;
   private final Peers peers;
+  private final Farewell farewell;
   private final JRaftNode jraft;
   private final PeerProbes probes;
   private final Election election;
@@ -147,6 +150,8 @@ public final class RaftLog implements ReplicatedLog {
     ImageCheck images = new ImageCheck(mark, generation, fatalErrors::fail);
     peers = new Peers(options, timeout, images, replica::mayBeWithdrawn);
     parts.push(peers);
+    ProofInquiry proofs = new ProofInquiry(self.member(), mark, peers);
+    farewell = new Farewell(self.member(), mark, proofs);
     Storage storage =
         Storage.open(
             directory,
@@ -233,6 +238,7 @@ public final class RaftLog implements ReplicatedLog {
             self,
             jraft.node(),
             jraft::membership,
+            jraft::term,
             gate,
             mark,
             recovery,
@@ -251,9 +257,7 @@ public final class RaftLog implements ReplicatedLog {
     fatalErrors.onFailure(this::failed);
     fatalErrors.spawn("raft-check", () -> storage.deferred().finish(replica::mends));
     fatalErrors.repeat(
-        "raft-hearsay",
-        HearsayInquiry.PERIOD_MILLIS,
-        new HearsayInquiry(self.member(), mark, peers)::run);
+        "raft-hearsay", HearsayInquiry.PERIOD_MILLIS, new HearsayInquiry(mark, proofs)::run);
     startJobs(recovery);
   }
 
@@ -401,6 +405,11 @@ public final class RaftLog implements ReplicatedLog {
   public void close() {
     try {
       if (!closing.getAndSet(true)) {
+        if (gate.isLearned()) {
+          // After a pause of this node's own, the last answers would make sound nodes look gone.
+          probes.askAll();
+          farewell.awaitRemembered(RestartMark.ANSWERING_MILLIS + timeout.extraMillis());
+        }
         silentAtStop = probes.silentMillis();
         leaderTransfer.transferBeforeStop();
       }

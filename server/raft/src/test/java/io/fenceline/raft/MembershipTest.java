@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import io.fenceline.raft.TestCluster.Node;
@@ -24,9 +23,6 @@ class MembershipTest {
   @TempDir Path root;
 
   @Test
-  @KnownBug(
-      name = "majority-cannot-elect-a-newer-member",
-      failsWith = "a leader among two of three")
   void aNodeThatMissedAReplacementElectsTheNewcomer() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
       cluster.commit(5);
@@ -47,7 +43,39 @@ class MembershipTest {
       assertThatCode(() -> await().atMost(5, SECONDS).until(() -> newcomer.leads() || away.leads()))
           .as("a leader among two of three")
           .doesNotThrowAnyException();
+      cluster.assertAgree(List.of(away, newcomer), cluster.commit(1));
     }
+  }
+
+  @Test
+  void aNodeThatMissedAnAdditionElectsTheNewcomerIfThatHasTheLongestLog() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
+      cluster.assertAgree(cluster.running(), cluster.commit(5));
+      Node away = cluster.nodes.get(2);
+      Node newcomer = cluster.nodes.get(3);
+      newcomer.start();
+      await().until(() -> newcomer.trouble().endsWith("waiting to be added"));
+      cluster.isolate(away);
+      List<Node> present = cluster.others(away);
+      cluster.commitAmong(present, 1);
+      cluster.leaderAmong(present).log.addNode(newcomer.name, newcomer.address()).get(20, SECONDS);
+      cluster.assertAgree(present, cluster.commitAmong(present, 1));
+      Node leader = cluster.leaderAmong(present);
+      cluster.isolate(cluster.others(leader, away, newcomer).getFirst());
+      sendOnlyTo(newcomer, leader);
+      cluster.isolate(leader);
+      leader.stop();
+      cluster.heal();
+
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  /** Returns once the node has stored one more entry, unless the leader has stepped down first. */
+  private static void sendOnlyTo(Node node, Node leader) {
+    long index = node.mark().getLastIndex();
+    CompletableFuture<Void> proposed = leader.propose(new byte[] {'x'});
+    await().until(() -> proposed.isDone() || node.mark().getLastIndex() > index);
   }
 
   @Test

@@ -23,7 +23,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -275,7 +274,7 @@ class RestartMarkTest {
       cluster.proxy(unaware, added).drop();
       unaware.start();
       cluster.awaitOpen();
-      await().until(() -> markOf(unaware).containsEarlierPeers(added.name));
+      await().until(() -> unaware.mark().containsEarlierPeers(added.name));
       unaware.replica.warnings = List.of("a later answer");
       await().until(() -> !added.viewOf(unaware).warnings().isEmpty());
       added.stop();
@@ -296,9 +295,32 @@ class RestartMarkTest {
     await().until(() -> stopped.log.leader().isPresent());
   }
 
-  private static Mark markOf(Node node) {
-    // A read that meets a write fails its checksum.
-    return await().until(() -> MarkFiles.read(node.memoryFile()), Objects::nonNull);
+  /** The hold stretches the moment after a start in which a peer has not yet probed the node. */
+  @Test
+  void aNodeThatIsStoppedJustAfterItsStartCanUseItsMark() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node lost = cluster.leader();
+      Node node = cluster.others(lost).getFirst();
+      Node late = cluster.others(lost).getLast();
+      node.stop();
+      node.loseMemory();
+      Files.delete(node.directory.resolve("stopped"));
+      cluster.proxy(late, node).hold();
+      node.start();
+      await()
+          .until(
+              () -> node.trouble().matches("null|.*catching up") && node.viewOf(late).reachable());
+
+      Thread stopping = Thread.ofPlatform().start(node::stop);
+      var _ = stopping.join(Duration.ofMillis(200));
+      cluster.heal();
+      stopping.join();
+      lost.stop();
+      node.start();
+
+      await().until(() -> node.log.leader().isPresent());
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
   }
 
   @Test
@@ -311,7 +333,7 @@ class RestartMarkTest {
 
       assertThat(added.trouble()).doesNotContain("start gate");
       for (Node node : cluster.nodes) {
-        Mark mark = markOf(node);
+        Mark mark = node.mark();
         assertThat(mark.getPeersCount() + mark.getEarlierPeersCount()).isEqualTo(3);
       }
     }
@@ -325,11 +347,10 @@ class RestartMarkTest {
       Node resumed = cluster.nodes.get(0);
       Node lagging = cluster.nodes.get(1);
       Node lost = cluster.nodes.get(2);
+      byte[] memory = resumed.stopAsInACrash();
       cluster.isolate(lagging);
-      resumed.stop();
       Path disk = root.resolve("image");
       FileUtils.copyDirectory(resumed.directory.toFile(), disk.toFile());
-      byte[] memory = Files.readAllBytes(resumed.memoryFile());
       resumed.start();
       List<String> accepted = cluster.commitAmong(List.of(resumed, lost), 1);
       lost.stop();
@@ -359,11 +380,10 @@ class RestartMarkTest {
     resumed.settings = options -> options.vmClock(device);
     try (TestCluster cluster = settled(virtual)) {
       Node lost = cluster.nodes.get(2);
+      byte[] memory = resumed.stopAsInACrash();
       cluster.isolate(cluster.nodes.get(1));
-      resumed.stop();
       Path disk = root.resolve("image");
       FileUtils.copyDirectory(resumed.directory.toFile(), disk.toFile());
-      byte[] memory = Files.readAllBytes(resumed.memoryFile());
       resumed.start();
       List<String> accepted = cluster.commitAmong(List.of(resumed, lost), 1);
       lost.stop();

@@ -11,7 +11,9 @@ import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Latency;
 import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.Credential;
+import io.fenceline.raft.storage.MarkFiles;
 import io.fenceline.raft.storage.StoredEntries;
+import io.fenceline.raft.storage.pb.Mark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -243,6 +245,11 @@ final class TestCluster implements AutoCloseable {
 
     /** Leaves no mark of an orderly stop, and returns the one that was in memory before it. */
     byte[] stopAsInACrash() throws IOException {
+      await()
+          .until(() ->
+              others(this).stream()
+                  .allMatch(
+                      other -> other.mark().getPeersOrDefault(name, 0) == mark().getLineage()));
       isolate(this);
       await().until(() -> others(this).stream().noneMatch(other -> viewOf(other).reachable()));
       byte[] memory = Files.readAllBytes(memoryFile());
@@ -289,6 +296,11 @@ final class TestCluster implements AutoCloseable {
 
     Path memoryFile() {
       return RaftLog.restartMark(credential);
+    }
+
+    Mark mark() {
+      // A read that meets a write fails its checksum.
+      return await().until(() -> MarkFiles.read(memoryFile()), Objects::nonNull);
     }
 
     /** What a reboot or a power cut does to a stopped node. */

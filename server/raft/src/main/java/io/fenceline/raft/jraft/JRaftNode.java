@@ -246,6 +246,15 @@ public final class JRaftNode {
     return recentMembership;
   }
 
+  /** Whether this node knows that the change which made it a member has been committed. */
+  boolean isEstablished() {
+    try {
+      return storage.log().isEstablished(self.member(), node.getLastCommittedIndex());
+    } catch (IllegalStateException stopped) {
+      return false;
+    }
+  }
+
   /** What {@link #membership} last returned. It never waits for a lock. */
   public Membership recentMembership() {
     return recentMembership;

@@ -26,6 +26,7 @@ import io.fenceline.raft.transport.PeerTimings;
 import io.fenceline.raft.transport.Peers;
 import io.fenceline.raft.transport.Peers.Lane;
 import io.fenceline.raft.transport.ReplyHandler;
+import io.fenceline.raft.transport.pb.Candidacy;
 import io.fenceline.raft.transport.pb.Kind;
 import java.io.IOException;
 import java.time.Duration;
@@ -164,9 +165,10 @@ public final class OutboundRpc implements Outbound {
           }
           ballots.granted(ballot, jraft.membership(), () -> done.complete(vote, null));
         };
+    Candidacy candidacy = Candidacy.newBuilder().setEstablished(jraft.isEstablished()).build();
     voter.call(
         Kind.KIND_VOTE,
-        request.toByteString(),
+        request.toByteString().concat(candidacy.toByteString()),
         timeoutMillis,
         new ReplyHandler(answered, done::fail));
   }

@@ -2,18 +2,17 @@ package io.fenceline.raft.storage;
 
 import static com.google.common.base.Verify.verify;
 
-import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.conf.ConfigurationEntry;
 import com.alipay.sofa.jraft.conf.ConfigurationManager;
 import com.alipay.sofa.jraft.entity.EnumOutter.EntryType;
 import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
-import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.error.LogEntryCorruptedException;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import io.fenceline.raft.Replica;
 import io.fenceline.raft.group.LogEnd;
+import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +33,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
   private final DiskMonitor disk;
   private final RestartMark mark;
   private final List<LogEntry> configurations = new ArrayList<>();
+  private final MemberHistory history = new MemberHistory();
 
   /** The library's disk thread writes these. It will ask for no entry before {@code first}. */
   private volatile long first = 1;
@@ -125,14 +124,17 @@ public final class LogStore implements LogStorage, AutoCloseable {
     return latest;
   }
 
+  /** See {@link MemberHistory#isEstablished}. */
+  public boolean isEstablished(Member member, long committedIndex) {
+    return history.isEstablished(member, members::getSnapshot, committedIndex);
+  }
+
   @Override
   public boolean init(LogStorageOptions options) {
     members = options.getConfigurationManager();
     for (LogEntry entry : configurations) {
-      List<PeerId> old = Objects.requireNonNullElse(entry.getOldPeers(), List.of());
-      members.add(
-          new ConfigurationEntry(
-              entry.getId(), new Configuration(entry.getPeers()), new Configuration(old)));
+      members.add(MemberHistory.read(entry));
+      history.add(MemberHistory.read(entry));
     }
     return true;
   }
@@ -187,6 +189,11 @@ public final class LogStore implements LogStorage, AutoCloseable {
   private void put(List<LogEntry> entries) throws IOException {
     verify(entries.getFirst().getId().getIndex() == last + 1, "the log has no gap");
     kept.append(entries);
+    for (LogEntry entry : entries) {
+      if (entry.getType() == EntryType.ENTRY_TYPE_CONFIGURATION) {
+        history.add(MemberHistory.read(entry));
+      }
+    }
     ConfigurationEntry latest = latestConfiguration();
     if (!latest.getId().equals(configured.id())) {
       configured = new Configured(latest.getId().copy(), Membership.of(latest));
@@ -200,6 +207,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
       return reset(firstKept);
     }
     first = Math.max(first, firstKept);
+    history.dropBefore(first);
     return true;
   }
 
@@ -220,6 +228,7 @@ public final class LogStore implements LogStorage, AutoCloseable {
   private boolean drop(long from, long newLast) {
     newest = null;
     last = newLast;
+    history.dropFrom(from);
     return disk.sync(() -> kept.deleteFrom(from));
   }
 

@@ -1,6 +1,7 @@
 package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -10,6 +11,7 @@ import com.alipay.sofa.jraft.entity.LocalFileMetaOutter.LocalFileMeta;
 import com.alipay.sofa.jraft.storage.snapshot.local.LocalSnapshotMetaTable;
 import io.fenceline.raft.TestCluster.Node;
 import io.fenceline.raft.storage.CorruptionException;
+import java.io.File;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -30,6 +32,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -143,6 +146,25 @@ class DamageTest {
       Files.writeString(file(node, "format"), "fenceline log 3\n");
       assertThatThrownBy(node::start).hasMessageContainingAll("version 3", "version 1 or 2");
       assertThat(node.directory.resolve("damaged-1")).doesNotExist();
+    }
+  }
+
+  @Test
+  void aLoneNodeNoticesRotInEveryCopyOfItsLastWrite() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 1, 0).start()) {
+      Node node = cluster.leader();
+      String last = cluster.commit(1).getFirst();
+      Path crashed = root.resolve("crashed");
+      FileUtils.copyDirectory(node.directory.toFile(), crashed.toFile());
+      node.stop();
+      for (File file : FileUtils.listFiles(crashed.toFile(), null, true)) {
+        String bytes = Files.readString(file.toPath(), ISO_8859_1);
+        Files.writeString(file.toPath(), bytes.replace(last, "E" + last.substring(1)), ISO_8859_1);
+      }
+      node.replaceDisk(crashed);
+      node.loseMemory();
+
+      assertThatThrownBy(node::start).hasMessageContaining("restore from a backup");
     }
   }
 

@@ -36,6 +36,7 @@ public final class DataDirectory implements AutoCloseable {
   /** From a start until an orderly stop. An earlier release would overlook the newest entries. */
   private static final int VERSION_WITH_TAIL = 2;
 
+  /** Any later version must be {@linkplain Checksums#seal sealed}, or it passes for damage. */
   private static final Pattern FORMAT = Pattern.compile("fenceline log ([0-9]{1,6})\n");
 
   private final Path root;
@@ -129,17 +130,24 @@ public final class DataDirectory implements AutoCloseable {
         }
       }
     }
-    Matcher format =
-        FORMAT.matcher(Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1));
-    if (!format.matches()) {
+    byte[] stored = Files.notExists(file) ? new byte[0] : Files.readAllBytes(file);
+    boolean sealed =
+        stored.length > Integer.BYTES
+            && Checksums.isSealed(stored, 0, stored.length - Integer.BYTES);
+    Matcher format = FORMAT.matcher(new String(stored, ISO_8859_1));
+    if (!(sealed ? format.lookingAt() : format.matches())) {
       throw new CorruptionException(file + " is missing or unreadable");
     }
     int version = Integer.parseInt(format.group(1));
     hasTail = version == VERSION_WITH_TAIL;
     if (version != VERSION && !hasTail) {
-      throw new IOException(
-          "%s holds version %d of the log's format, and this program reads version %d or %d"
-              .formatted(root, version, VERSION, VERSION_WITH_TAIL));
+      String unknown =
+          "%s names version %d of the log's format, and this program reads version %d or %d"
+              .formatted(file, version, VERSION, VERSION_WITH_TAIL);
+      throw sealed
+          ? new IOException(unknown)
+          : new CorruptionException(
+              unknown + ". A later version would have a checksum, so the file is damaged");
     }
   }
 

@@ -32,6 +32,7 @@ final class Entries implements AutoCloseable {
   private final DataDirectory directory;
   private final Path tailFile;
   private final EntryDb db;
+  private boolean usesTail = true;
 
   /** Encoded, so that no reader can change what the database gets. */
   private final NavigableMap<Long, byte[]> onlyInTail = new ConcurrentSkipListMap<>();
@@ -70,6 +71,14 @@ final class Entries implements AutoCloseable {
     }
   }
 
+  /**
+   * For a node that has the only copy. If both copies of the tail's last record rot, it passes for
+   * torn, and only another node could show the loss. The database's second sync tells them apart.
+   */
+  synchronized void bypassTail() {
+    usesTail = false;
+  }
+
   /** Until the first {@link #append}, it has every entry. */
   EntryDb db() {
     return db;
@@ -88,7 +97,7 @@ final class Entries implements AutoCloseable {
     for (LogEntry entry : entries) {
       EntryCheck.requireWhole(entry);
     }
-    if (isSmall(entries) && tail.append(List.copyOf(encoded.values()))) {
+    if (usesTail && isSmall(entries) && tail.append(List.copyOf(encoded.values()))) {
       onlyInTail.putAll(encoded);
     } else {
       moveToDb(encoded);

@@ -72,15 +72,22 @@ final class EntryDb implements AutoCloseable {
   /**
    * Each write is synced before the next begins. So a bad record in the write-ahead log is a write
    * that a power cut tore if it is the last and was not noted as synced, and is damage otherwise.
-   * RocksDB cannot tell, so the log is first read without being changed.
+   * RocksDB cannot tell, so the log is first read without being changed. A power cut can tear a
+   * write or its note, but not both.
    */
   private RocksDB open() throws IOException {
     long known = SyncedSequence.read(directory);
+    boolean mayBeTorn = known != SyncedSequence.UNREADABLE;
+    if (!mayBeTorn) {
+      options.setWalRecoveryMode(WALRecoveryMode.AbsoluteConsistency);
+    }
     try {
       try {
         return holding(known, RocksDB.open(options, directory.toString()));
       } catch (RocksDBException e) {
-        if (e.getStatus() == null || e.getStatus().getCode() != Status.Code.Corruption) {
+        if (!mayBeTorn
+            || e.getStatus() == null
+            || e.getStatus().getCode() != Status.Code.Corruption) {
           throw e;
         }
         long unbroken = lastReadable(WALRecoveryMode.PointInTimeRecovery);

@@ -232,6 +232,10 @@ public final class LogStore implements LogStorage, AutoCloseable {
     return disk.sync(() -> kept.deleteFrom(from));
   }
 
+  void bypassTail() {
+    kept.bypassTail();
+  }
+
   public RetainedEntries retained() {
     return retained;
   }

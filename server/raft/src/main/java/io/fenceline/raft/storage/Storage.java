@@ -61,8 +61,13 @@ public final class Storage extends DefaultJRaftServiceFactory {
       throws IOException {
     boolean alone = self.configured().current().size() == 1;
     try {
-      return new Storage(
-          directory, disk, mark, replica, alone ? (_, _, _) -> false : lenders, checkedBytes);
+      Storage storage =
+          new Storage(
+              directory, disk, mark, replica, alone ? (_, _, _) -> false : lenders, checkedBytes);
+      if (alone) {
+        storage.log.bypassTail();
+      }
+      return storage;
     } catch (CorruptionException e) {
       if (alone) {
         throw new IOException(

@@ -13,6 +13,8 @@ import java.nio.file.Path;
  * write, and before that write is acknowledged.
  */
 final class SyncedSequence implements AutoCloseable {
+  static final long UNREADABLE = -1;
+
   private static final String NAME = "synced";
 
   private final RandomAccessFile file;
@@ -20,6 +22,10 @@ final class SyncedSequence implements AutoCloseable {
   SyncedSequence(Path directory) throws IOException {
     file = new RandomAccessFile(directory.resolve(NAME).toFile(), "rwd");
     try {
+      if (read(directory) == UNREADABLE) {
+        file.setLength(0);
+        file.getFD().sync();
+      }
       DurableFiles.sync(directory);
     } catch (IOException e) {
       file.close();
@@ -27,15 +33,17 @@ final class SyncedSequence implements AutoCloseable {
     }
   }
 
-  /** 0 if there is no record of one. */
+  /** 0 if there is no record of one, and {@link #UNREADABLE} if that is torn or has rotted. */
   static long read(Path directory) throws IOException {
     Path path = directory.resolve(NAME);
-    try {
-      byte[] bytes = Files.notExists(path) ? new byte[0] : Files.readAllBytes(path);
-      byte[] number = Checksums.unseal(bytes, path);
-      return number.length == Long.BYTES ? ByteBuffer.wrap(number).getLong() : 0;
-    } catch (CorruptionException e) {
+    if (Files.notExists(path) || Files.size(path) == 0) {
       return 0;
+    }
+    try {
+      byte[] number = Checksums.unseal(Files.readAllBytes(path), path);
+      return number.length == Long.BYTES ? ByteBuffer.wrap(number).getLong() : UNREADABLE;
+    } catch (CorruptionException e) {
+      return UNREADABLE;
     }
   }
 

@@ -2,6 +2,7 @@ package io.fenceline.raft.storage;
 
 import static io.fenceline.raft.storage.Tail.HALF_BYTES;
 import static io.fenceline.raft.storage.Tail.PAGE_BYTES;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -138,6 +139,20 @@ class TailTest {
     try (EntryDb db = new EntryDb(directory.entries(), false)) {
       assertThat(all(db)).isEqualTo(acknowledged);
     }
+  }
+
+  @Test
+  void anUnknownFormatIsDamageUnlessItHasAChecksum() throws IOException {
+    Path format = directory.entries().resolveSibling("format");
+    byte[] later = "fenceline log 3\n".getBytes(UTF_8);
+
+    Files.write(format, later);
+    assertThatThrownBy(directory::prepare).isInstanceOf(CorruptionException.class);
+
+    Files.write(format, Checksums.seal(later));
+    assertThatThrownBy(directory::prepare)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("version 3");
   }
 
   private void append(int... sizes) throws IOException {

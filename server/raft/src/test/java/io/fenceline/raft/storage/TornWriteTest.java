@@ -85,6 +85,27 @@ class TornWriteTest {
         .isInstanceOf(CorruptionException.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, 5", "100, 60", "100000, 50000"})
+  void soItIsIfItsNoteHasRottedToo(int size, int from) throws IOException {
+    spoil(write(100, 100, size).get(1) + from, 1, (byte) 85);
+    Files.write(note(), new byte[] {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12});
+
+    assertThatThrownBy(() -> new EntryDb(directory, false).close())
+        .isInstanceOf(CorruptionException.class);
+  }
+
+  @Test
+  void aTornNoteLosesNothingAndIsForgotten() throws IOException {
+    write(100, 100);
+    Files.write(note(), new byte[] {1, 2, 3, 4, 5, 6, 7});
+
+    try (EntryDb db = new EntryDb(directory, false)) {
+      assertThat(indexes(db)).containsExactly(1L, 2L);
+      assertThat(SyncedSequence.read(directory)).isZero();
+    }
+  }
+
   @Test
   void theNoteOfAWriteIsOnTheDiskWhenTheWriteReturns() throws IOException {
     try (EntryDb db = new EntryDb(directory, true)) {

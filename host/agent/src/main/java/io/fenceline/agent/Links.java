@@ -1,5 +1,8 @@
 package io.fenceline.agent;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.collect.Sets;
 import io.fenceline.agent.core.Outbox;
 import io.fenceline.base.Addresses;
@@ -18,9 +21,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -31,6 +36,11 @@ import org.jspecify.annotations.Nullable;
 final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private static final int MAX_MESSAGE_BYTES = 16 << 20;
   private static final int MAX_UNSENT_BYTES = 4 << 20;
+
+  /**
+   * How long the first node to answer is kept waiting for a second, which may call it withdrawn.
+   */
+  private static final long SECOND_NODE_MILLIS = 500;
 
   /** Who hears from the connections. */
   interface Listener {
@@ -64,6 +74,9 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
   private String lastFailure = "";
   private boolean closed;
 
+  /** Until a second node has spoken, or could have. */
+  private boolean starting = true;
+
   /** The feeders have the first numbers. */
   Links(
       List<InetSocketAddress> feeders,
@@ -87,6 +100,9 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
 
   /** Closes silent connections and opens new ones. Call it every few tens of milliseconds. */
   void tend() {
+    if (starting) {
+      startIfSecondNodeIsHeard();
+    }
     redial.tend(System.nanoTime());
   }
 
@@ -181,6 +197,20 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     open().forEach(Link::end);
   }
 
+  private void startIfSecondNodeIsHeard() {
+    List<Link> open = open();
+    if (open.stream().filter(link -> link.spoken).count() >= Math.clamp(open.size(), 1, 2)) {
+      start();
+    }
+  }
+
+  private void start() {
+    if (starting) {
+      starting = false;
+      open().forEach(Link::takeEarly);
+    }
+  }
+
   /** A feeder passes on only what the vote bears out, or one stolen node could speak for all. */
   private void recount(Set<String> named) {
     Set<String> agreed =
@@ -195,12 +225,16 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
     private final int node;
     private final LinkRenewal renewal =
         new LinkRenewal(credential, credential.current(), () -> fail("the credential was renewed"));
+    private final Queue<ToAgent> early = new ArrayDeque<>();
     private @Nullable Channel channel;
     private String peer = "";
     private boolean greeted;
     private boolean unflushed;
     private boolean ended;
     private boolean anyReceived;
+
+    /** The node has named those that it knows to be withdrawn, if there are any. */
+    private boolean spoken;
 
     Link(int node) {
       this.node = node;
@@ -219,10 +253,41 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
         return;
       }
       redial.heard(node, System.nanoTime());
+      // A refusal gives nothing, and its connection ends at once.
+      if (!starting || message.hasRefusal()) {
+        take(message);
+        return;
+      }
+      if (early.isEmpty()) {
+        var _ = loop.schedule(this::stopWaiting, SECOND_NODE_MILLIS, MILLISECONDS);
+      }
+      early.add(message);
+      spoken |= !message.hasRenewCredential();
+      startIfSecondNodeIsHeard();
+    }
+
+    private void stopWaiting() {
+      if (!ended) {
+        start();
+      }
+    }
+
+    private void takeEarly() {
+      try {
+        while (!ended && !early.isEmpty()) {
+          take(early.remove());
+        }
+        tookAll();
+      } catch (RuntimeException e) {
+        fail(String.valueOf(e.getMessage()));
+      }
+    }
+
+    private void take(ToAgent message) {
       if (message.hasRenewCredential() && node < feeders) {
         visitLogNode();
       } else if (!message.hasWithdrawnNodes()
-          && (node < feeders || !renewal.handle(context.channel(), message))) {
+          && (node < feeders || !renewal.handle(requireNonNull(channel), message))) {
         if (message.hasNodeState() || message.hasStartOver()) {
           redial.toldInTouch(node, message.getNodeState().getInTouch());
         }
@@ -256,6 +321,10 @@ final class Links implements Outbox, Redial.Dialler, AutoCloseable {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+      tookAll();
+    }
+
+    private void tookAll() {
       if (!ended && anyReceived) {
         anyReceived = false;
         listener.receivedAll();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.protocol.AgentLink;
 import io.fenceline.protocol.Authority;
+import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.Framing;
 import io.fenceline.protocol.Tls;
 import io.fenceline.protocol.pb.FromAgent;
@@ -20,9 +21,10 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +33,9 @@ class LinksTest implements Links.Listener {
   private final EventLoopGroup threads = AgentLink.threads("fenceline-links-test", 1);
   private final List<CompletableFuture<Channel>> nodes = new ArrayList<>();
   private final List<Set<String>> agreed = new CopyOnWriteArrayList<>();
-  private final Semaphore received = new Semaphore(0);
+  private final BlockingQueue<Integer> received = new LinkedBlockingQueue<>();
+  private final List<String> ids = new ArrayList<>();
+  private volatile Runnable onAgreed = () -> {};
 
   @AfterEach
   void stop() {
@@ -53,19 +57,39 @@ class LinksTest implements Links.Listener {
     assertThat(agreed).containsExactly(Set.of("stolen"));
   }
 
+  @Test
+  void aStartingAgentTakesNothingFromAWithdrawnNodeThatAnswersFirst() throws Exception {
+    List<InetSocketAddress> logs = List.of(listen("n1"), listen("n2"), listen("n3"));
+    var credential = new CredentialKeeper(authority.issueFeeder("f1"));
+    threads.execute(new Links(List.of(), 0, logs, credential, threads.next(), this)::tend);
+    Channel stolen = nodes.get(0).get(30, SECONDS);
+    Channel sound = nodes.get(1).get(30, SECONDS);
+    // That runs as the agent reads the stolen node's first message.
+    onAgreed = () -> send(sound, ids.getFirst());
+
+    threads.execute(() -> send(stolen, "anyone"));
+
+    assertThat(received.poll(30, SECONDS)).as("the node that is believed first").isEqualTo(1);
+  }
+
   /** Returns once the links have read it. */
   private void say(int node, String... withdrawn) throws Exception {
-    Channel channel = nodes.get(node).get(30, SECONDS);
+    send(nodes.get(node).get(30, SECONDS), withdrawn);
+    assertThat(received.poll(30, SECONDS)).isEqualTo(node);
+  }
+
+  private static void send(Channel channel, String... withdrawn) {
     NodeIds.Builder ids = NodeIds.newBuilder().addAllIds(List.of(withdrawn));
     var _ = channel.write(ToAgent.newBuilder().setWithdrawnNodes(ids).build());
     var _ =
         channel.writeAndFlush(ToAgent.newBuilder().setNodeState(NodeState.newBuilder()).build());
-    assertThat(received.tryAcquire(30, SECONDS)).isTrue();
   }
 
   private InetSocketAddress listen(String name) throws InterruptedException {
     CompletableFuture<Channel> greeted = new CompletableFuture<>();
     nodes.add(greeted);
+    Credential credential = authority.issueNode(name, List.of());
+    ids.add(credential.id());
     var handler =
         new SimpleChannelInboundHandler<FromAgent>() {
           @Override
@@ -77,10 +101,7 @@ class LinksTest implements Links.Listener {
         AgentLink.server(threads)
             .childHandler(
                 Framing.pipeline(
-                    Tls.server(authority.issueNode(name, List.of())),
-                    FromAgent.getDefaultInstance(),
-                    1_024,
-                    () -> handler))
+                    Tls.server(credential), FromAgent.getDefaultInstance(), 1_024, () -> handler))
             .bind(InetAddress.getLoopbackAddress(), 0)
             .sync()
             .channel()
@@ -94,12 +115,13 @@ class LinksTest implements Links.Listener {
 
   @Override
   public void received(int node, ToAgent message) {
-    received.release();
+    received.add(node);
   }
 
   @Override
   public void agreedWithdrawn(Set<String> ids) {
     agreed.add(ids);
+    onAgreed.run();
   }
 
   @Override

@@ -130,7 +130,9 @@ final class HostAdmission {
   private Renewal renewNow(CertificateTerms host, PublicKey key, boolean again) {
     Verdict verdict = judge(host);
     Instant now = service.agreedTime().orElseThrow();
-    if (verdict != Verdict.RENEW && verdict != Verdict.EXPIRED) {
+    // The host would give up a key that the other nodes know, for one that they refuse.
+    boolean maySign = !records.isWithdrawn(node.id());
+    if (!maySign || (verdict != Verdict.RENEW && verdict != Verdict.EXPIRED)) {
       return new Renewal(Optional.empty(), verdict);
     }
     String id = host.identity().id();

@@ -141,6 +141,7 @@ final class HttpNodeConnection implements NodeConnection {
     // A probe also goes to a node that may turn out to have been withdrawn.
     if (!exchange.equals(PROBE)) {
       options.putHeader("authorization", "Bearer " + token.get());
+      options.putHeader(ApiProtocol.CLOSES, ApiProtocol.ONLY_NAMED);
     }
     exchange.headers().forEach(options::putHeader);
     // Failures reach the reply's future; with no handler they would be logged as well.

@@ -46,6 +46,11 @@ public final class ApiProtocol {
 
   public static final String MINIMAL = "return=minimal";
 
+  /** The header, and its value, with which a grant closes only a hold that it names. */
+  public static final String CLOSES = "fenceline-closes";
+
+  public static final String ONLY_NAMED = "named";
+
   /** The most revokes in such a group. */
   public static final int MAX_GROUP = 64;
 

@@ -31,6 +31,7 @@ import io.fenceline.api.http.CredentialReport;
 import io.fenceline.api.http.Dispatcher;
 import io.fenceline.api.http.Endpoint;
 import io.fenceline.api.http.Listener;
+import io.fenceline.api.http.StampedTls;
 import io.fenceline.api.http.StreamEndpoint;
 import io.fenceline.base.Addresses;
 import io.fenceline.client.ApiProtocol;
@@ -45,7 +46,6 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.Http2Settings;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.OpenSSLEngineOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -145,12 +145,14 @@ final class HttpApi implements AutoCloseable {
       throws IOException {
     CredentialRecords records = new CredentialRecords(service, keys.credential());
     OwnCertificate certificate = new OwnCertificate(config, keys.credential(), records);
-    HttpServerOptions options = options(config);
+    // The JDK's ciphers are slow until the optimising compiler has got round to them.
+    StampedTls tls = new StampedTls(history::position);
+    HttpServerOptions options = options(config).setSslEngineOptions(tls);
     HttpApi api = new HttpApi(config.name(), keys, service, records, history, registry, limits);
     try {
       api.vertx
           .deployVerticle(
-              () -> new Listener(options, certificate::forTls, api.dispatcher, limits),
+              () -> new Listener(options, tls, certificate::forTls, api.dispatcher, limits),
               new DeploymentOptions().setInstances(EVENT_LOOPS))
           .toCompletionStage()
           .toCompletableFuture()
@@ -195,8 +197,6 @@ final class HttpApi implements AutoCloseable {
         .setHost(address.getAddress().getHostAddress())
         .setPort(address.getPort())
         .setSsl(true)
-        // The JDK's ciphers are slow until the optimising compiler has got round to them.
-        .setSslEngineOptions(new OpenSSLEngineOptions())
         .setEnabledSecureTransportProtocols(Set.of("TLSv1.3"))
         .setSslHandshakeTimeout(5)
         .setUseAlpn(true)

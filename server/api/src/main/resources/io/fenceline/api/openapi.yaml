@@ -165,6 +165,7 @@ paths:
       security: [token: [grant]]
       parameters:
         - $ref: "#/components/parameters/once"
+        - $ref: "#/components/parameters/closes"
       requestBody:
         required: true
         content:
@@ -182,6 +183,7 @@ paths:
       security: [token: [grant]]
       parameters:
         - $ref: "#/components/parameters/once"
+        - $ref: "#/components/parameters/closes"
         - name: tickets
           in: query
           description: A bulk load is quicker without them.
@@ -1251,6 +1253,11 @@ components:
       in: header
       description: The same caller's same key and request changes nothing a second time, so a late copy cannot undo a later call.
       schema: { type: string, pattern: "^[!-~]{1,128}$" }
+    closes:
+      name: Fenceline-Closes
+      in: header
+      description: With this, the request closes a connector's hold only if it gives that hold's id as `closes`.
+      schema: { type: string, enum: [named] }
     case:
       name: case
       in: query

@@ -1,9 +1,12 @@
 package io.fenceline.api;
 
+import static io.fenceline.client.ApiProtocol.CLOSES;
+import static io.fenceline.client.ApiProtocol.ONLY_NAMED;
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.base.Addresses;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Grant;
@@ -15,14 +18,19 @@ import io.fenceline.client.ListedGrant;
 import io.fenceline.client.Problem.Kind;
 import io.fenceline.client.Search;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
+import java.net.http.HttpClient.Version;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Who may hold and lift, what a repeat does, and that no reader takes a hold for a revoke. */
 class HoldCallsTest extends OnThreeNodes {
@@ -193,15 +201,98 @@ class HoldCallsTest extends OnThreeNodes {
       long hold = await(client.hold(grant.target(), kind, "why")).id();
 
       for (String late : List.of("{" + fields + "}", "{" + fields + ",'closes':" + earlier + "}")) {
-        assertThat(http.post("/v1/grants", late).json().at("/hold/id").asLong()).isEqualTo(hold);
-        http.post("/v1/grants", late, "Idempotency-Key", "unseen");
-        http.post("/v1/grants/batch", "{'grants':[" + late + "]}");
+        assertThat(http.post("/v1/grants", late, CLOSES, ONLY_NAMED).json().at("/hold/id").asLong())
+            .isEqualTo(hold);
+        http.post("/v1/grants", late, "Idempotency-Key", "unseen", CLOSES, ONLY_NAMED);
+        http.post("/v1/grants/batch", "{'grants':[" + late + "]}", CLOSES, ONLY_NAMED);
       }
       assertThat(await(client.holdsOf("gus" + kind))).map(Hold::id).containsExactly(hold);
 
       http.post("/v1/grants", "{" + fields + ",'closes':" + hold + "}");
       assertThat(await(client.holdsOf("gus" + kind))).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"(in doubt), 1", "(withdrawn), 1", "(unconfirmed), 0"})
+  void aCallerThatNamesNoHoldClosesOneThatIsOlderThanItsConnection(String kind, int epoch)
+      throws Exception {
+    Grant grant = Grant.of("kim" + kind, "diary", "labs");
+    await(client.grant(grant));
+    long hold = await(client.hold(grant.target(), kind, "why")).id();
+    if (epoch > 0) {
+      client.revoke(grant.target()).await();
+    }
+    String node = cluster.follower();
+    Http.to(cluster.files, node, Version.HTTP_2).get("/v1/receipts/" + hold);
+
+    Http.Response answer =
+        Http.to(cluster.files, node, Version.HTTP_1_1)
+            .post(
+                "/v1/grants",
+                "{'patient':'kim%s','app':'diary','scope':'labs','epoch':%d}"
+                    .formatted(kind, epoch));
+
+    assertThat(answer.status()).isEqualTo(200);
+    assertThat(await(client.lookUp(grant.target())))
+        .isEqualTo(new GrantState(epoch, answer.json().get("ticket").asText()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          HTTP_1_1 | (unconfirmed) | /v1/grants       | %s              | X-Unused
+          HTTP_1_1 | (withdrawn)   | /v1/grants/batch | {'grants':[%s]} | Idempotency-Key
+          HTTP_2   | (unconfirmed) | /v1/grants       | %s              | Idempotency-Key
+          HTTP_2   | (withdrawn)   | /v1/grants/batch | {'grants':[%s]} | X-Unused
+          HTTP_2   | (unconfirmed) | /v1/calls        | 1 grant %s%n    | X-Unused
+          """)
+  void itsDelayedRequestClosesNoNewerHoldUntilItAsksAgain(
+      Version version, String kind, String path, String form, String header) throws Exception {
+    String patient = "lee" + version + kind + path;
+    String body = form.formatted("{'patient':'" + patient + "','app':'diary','scope':'labs'}");
+    Http direct = Http.to(cluster.files, cluster.follower(), version);
+    try (FaultProxy link = new FaultProxy(Addresses.resolve(direct.address()))) {
+      Http caller = new Http(direct.client(), link.address(), direct.token(), direct.contract());
+      caller.post(path, body);
+      link.hold();
+      var late = caller.sendAsync("POST", path, body, header, "key");
+      long hold = await(client.hold(Targets.grant(patient, "diary", "labs"), kind, "why")).id();
+      direct.get("/v1/receipts/" + hold);
+      link.heal();
+
+      assertThat(late.join().raw().body()).contains("overloaded", "send it again");
+      assertThat(await(client.holdsOf(patient))).hasSize(1);
+
+      caller.post(path, body, header, "key");
+      assertThat(await(client.holdsOf(patient))).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/v1/holds, patient", "/v1/holds, app", "/v1/bars, app"})
+  void aRequestThatIsSentTwiceWithoutAKeyPlacesOneHold(String path, String field) {
+    String reference = "twice" + path + field;
+    LongFunction<Long> place =
+        reason ->
+            http.post(
+                    path,
+                    "{'%s':'twice','case':'%s','reason':'%d'}".formatted(field, reference, reason))
+                .json()
+                .get("id")
+                .asLong();
+    long first = place.apply(1);
+
+    assertThat(place.apply(1)).isEqualTo(first);
+    long another = place.apply(2);
+    assertThat(open(reference)).containsExactly(first, another);
+
+    await(client.lift(first, ""));
+    long anew = place.apply(1);
+    assertThat(open(reference)).containsExactly(another, anew);
   }
 
   @Test

@@ -69,14 +69,14 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     return call.body()
         .map(body -> RequestReader.one(body, GRANT_WITH_EPOCH))
         .compose(item ->
-            giveWay(call, List.of(item))
-                .compose(_ -> log.submit(call, once.apply(grants(List.of(item)))))
+            submit(call, List.of(item), once)
                 .compose(answer -> onceEnded(call, List.of(item), answer))
                 .map(answer -> issued(item, answer)));
   }
 
-  private Future<?> giveWay(ApiCall call, List<GrantItem> items) {
-    return new ConnectorHolds(log, workers).giveWay(call, items);
+  private Future<Answer> submit(
+      ApiCall call, List<GrantItem> items, UnaryOperator<Request.Builder> once) {
+    return new ConnectorHolds(log, workers).grant(call, items, () -> once.apply(grants(items)));
   }
 
   /**
@@ -173,10 +173,8 @@ public record GrantEndpoints(LogClient log, Executor workers) {
     return call.body()
         .compose(body ->
             call.offload(workers, () -> RequestReader.batch(body, "grants", GRANT_WITH_EPOCH)))
-        .compose(items ->
-            giveWay(call, items)
-                .compose(_ -> log.submit(call, workers, () -> once.apply(grants(items))))
-                .compose(answer -> onceEnded(call, items, answer)))
+        .compose(
+            items -> submit(call, items, once).compose(answer -> onceEnded(call, items, answer)))
         .compose(answer -> call.offload(workers, () -> Reply.json(granted(answer, tickets))));
   }
 

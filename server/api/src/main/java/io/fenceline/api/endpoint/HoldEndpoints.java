@@ -71,7 +71,8 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
               .setIdempotencyKey(LogClient.keyOf(call))
               .setCaseReference(caseOf(fields))
               .setReason(fields.requiredText("reason"))
-              .setRank(rank(call));
+              .setRank(rank(call))
+              .setUnlessOpen(LogClient.keyOf(call).isEmpty());
           if (fields.text("epoch").isPresent()) {
             request.getHoldBuilder().setEpoch((int) fields.number("epoch", 0, Integer.MAX_VALUE));
           }
@@ -97,7 +98,10 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
               .setIdempotencyKey(LogClient.keyOf(call))
               .setCaseReference(caseOf(fields))
               .setBar(
-                  Bar.newBuilder().setReason(fields.requiredText("reason")).setRank(rank(call)));
+                  Bar.newBuilder()
+                      .setReason(fields.requiredText("reason"))
+                      .setRank(rank(call))
+                      .setUnlessOpen(LogClient.keyOf(call).isEmpty()));
           return open(call, request);
         });
   }

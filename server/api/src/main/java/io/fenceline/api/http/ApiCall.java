@@ -31,6 +31,7 @@ public final class ApiCall {
   private final ByteBudget.Account bodyAccount;
   private final boolean keepsConnection;
   private final long arrivedNanos = Clock.system().bootNanos();
+  private final long sentAfter;
   private RequestKind kind;
   private int permits = 1;
   private boolean confirmed;
@@ -46,6 +47,7 @@ public final class ApiCall {
       RequestKind kind) {
     this.transport = transport;
     this.loop = transport.connection().loop();
+    this.sentAfter = transport.connection().sentAfter();
     this.token = token;
     this.parameters = parameters;
     this.admission = admission;
@@ -128,6 +130,20 @@ public final class ApiCall {
 
   public Optional<String> header(String name) {
     return transport.header(name);
+  }
+
+  /**
+   * Succeeds if the caller surely sent this call after the log had reached the position. Otherwise
+   * it asks for a repeat, which will show that, and which nobody sends for a call that was given
+   * up.
+   */
+  public Future<?> requireSentAfter(long position, String why) {
+    if (position <= sentAfter) {
+      return Future.succeededFuture();
+    }
+    Future<?> asked =
+        transport.isMultiplexed() ? transport.connection().ping() : Future.succeededFuture();
+    return asked.transform(_ -> Future.failedFuture(OVERLOADED.retryAfter(kind.retryMillis, why)));
   }
 
   public long elapsedNanos() {

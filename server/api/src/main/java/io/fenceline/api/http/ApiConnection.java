@@ -9,6 +9,8 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
@@ -22,6 +24,10 @@ final class ApiConnection {
   /** Heads and pieces of bodies that HTTP/1.1 may queue behind the request being served. */
   private static final int MAX_PIPELINED = 256;
 
+  private static final int PING_BYTES = 8;
+
+  private final HttpConnection connection;
+  private final StampedTls tls;
   private final Context loop;
   private final UnsentReplies unsent;
   private final ChannelHandlerContext channel;
@@ -30,12 +36,22 @@ final class ApiConnection {
   private int openCalls;
   private long headsDecoded;
   private long headsServed;
+  private long sentAfter;
+  private Future<?> pinging = Future.succeededFuture();
 
-  ApiConnection(HttpConnection connection, Context loop, UnsentReplies unsent, Duration idle) {
+  ApiConnection(
+      HttpConnection connection,
+      StampedTls tls,
+      Context loop,
+      UnsentReplies unsent,
+      Duration idle) {
+    this.connection = connection;
+    this.tls = tls;
     this.loop = loop;
     this.unsent = unsent;
     idleNanos = idle.toNanos();
     channel = ((ConnectionBase) connection).channelHandlerContext();
+    sentAfter = tls.positionAtStartOf(channel.pipeline());
     // A pause takes effect only after a turn's reads, which would otherwise be a megabyte.
     if (channel.channel().config().getRecvByteBufAllocator()
         instanceof AdaptiveRecvByteBufAllocator reads) {
@@ -55,6 +71,29 @@ final class ApiConnection {
   void requested() {
     headsServed++;
     deadlineNanos = System.nanoTime() + idleNanos;
+  }
+
+  /**
+   * A position that the log had reached before the caller sent whatever arrives from now on. The
+   * bytes keep their order, so that follows from the caller's answer to anything that this node has
+   * sent.
+   */
+  long sentAfter() {
+    return sentAfter;
+  }
+
+  /** A caller of HTTP/1.1 sends its next request once it has this reply. */
+  void replyingInTurn() {
+    sentAfter = Math.max(sentAfter, tls.position());
+  }
+
+  /** Has a caller of HTTP/2 raise {@link #sentAfter}. It fails if no answer comes soon. */
+  Future<?> ping() {
+    if (pinging.isComplete()) {
+      long position = tls.position();
+      pinging = connection.ping(Buffer.buffer(new byte[PING_BYTES])).map(_ -> sentAfter = position);
+    }
+    return pinging.timeout(1, SECONDS);
   }
 
   void callBegan() {

@@ -14,6 +14,9 @@ public interface CallTransport {
 
   ApiConnection connection();
 
+  /** Whether it came by HTTP/2. */
+  boolean isMultiplexed();
+
   /** About how much memory it takes while it is open, without its body. */
   int overheadBytes();
 

@@ -24,6 +24,11 @@ record HttpTransport(HttpServerRequest request, ApiConnection connection) implem
   }
 
   @Override
+  public boolean isMultiplexed() {
+    return request.version() == HttpVersion.HTTP_2;
+  }
+
+  @Override
   public int overheadBytes() {
     int bytes = ApiLimits.REQUEST_BYTES + String.valueOf(request.uri()).length();
     for (Map.Entry<String, String> header : request.headers()) {
@@ -108,7 +113,7 @@ record HttpTransport(HttpServerRequest request, ApiConnection connection) implem
   }
 
   void cutOff() {
-    if (request.version() == HttpVersion.HTTP_2 && connection.isWritable()) {
+    if (isMultiplexed() && connection.isWritable()) {
       var _ = request.response().reset();
     } else {
       connection.cutOff();

@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 /** One event loop's share of the API's connections. */
 public final class Listener extends VerticleBase {
   private final HttpServerOptions options;
+  private final StampedTls tls;
   private final Supplier<KeyCertOptions> certificate;
   private final Dispatcher dispatcher;
   private final ApiLimits limits;
@@ -25,9 +26,11 @@ public final class Listener extends VerticleBase {
 
   public Listener(
       HttpServerOptions options,
+      StampedTls tls,
       Supplier<KeyCertOptions> certificate,
       Dispatcher dispatcher,
       ApiLimits limits) {
+    this.tls = tls;
     this.certificate = certificate;
     served = certificate.get();
     this.options = new HttpServerOptions(options).setKeyCertOptions(served);
@@ -65,7 +68,7 @@ public final class Listener extends VerticleBase {
       var _ = connection.close();
       return;
     }
-    connections.put(connection, new ApiConnection(connection, context, unsent, limits.idle()));
+    connections.put(connection, new ApiConnection(connection, tls, context, unsent, limits.idle()));
     connection.closeHandler(_ -> connections.remove(connection));
     connection.exceptionHandler(_ -> {});
   }

@@ -207,7 +207,7 @@ final class StreamSession {
     public Optional<String> header(String name) {
       return switch (name) {
         case ApiProtocol.IDEMPOTENCY_KEY -> Optional.ofNullable(key);
-        case ApiProtocol.PREFER -> http.header(name);
+        case ApiProtocol.PREFER, ApiProtocol.CLOSES -> http.header(name);
         default -> Optional.empty();
       };
     }
@@ -215,6 +215,11 @@ final class StreamSession {
     @Override
     public ApiConnection connection() {
       return http.connection();
+    }
+
+    @Override
+    public boolean isMultiplexed() {
+      return http.isMultiplexed();
     }
 
     @Override

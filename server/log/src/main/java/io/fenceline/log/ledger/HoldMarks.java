@@ -7,6 +7,7 @@ import io.fenceline.protocol.pb.HoldMark;
 import io.fenceline.receipt.HoldStep;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The open holds of one patient, or those of whole apps, by what they cover. */
@@ -22,6 +23,13 @@ final class HoldMarks {
   /** In the order in which they were added. */
   Collection<HoldMark> all() {
     return marks.values();
+  }
+
+  /** Those that cover just what this one does, under its case. */
+  LongStream idsLike(HoldMark mark) {
+    return marks.get(new Key(mark.getApp(), mark.getScope())).stream()
+        .filter(each -> each.getCaseReference().equals(mark.getCaseReference()))
+        .mapToLong(HoldMark::getId);
   }
 
   void add(HoldMark mark) {

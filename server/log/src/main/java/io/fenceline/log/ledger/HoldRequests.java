@@ -55,11 +55,18 @@ record HoldRequests(
     List<Target> targets = request.getTargetsList();
     Patients patients = new Patients(rows, targets, ahead, Patient::read);
     requireEpoch(request, patients);
-    requireRoom(targets, patients);
 
     Revoked.Builder event = revokes.next(request.getRequester(), request.getRequested(), accepted);
     event.setAction(Revoked.Action.ACTION_HOLD);
     event.setCaseReference(request.getCaseReference()).setReason(request.getReason());
+    if (request.getUnlessOpen()
+        && holds.answersWithTwin(
+            opened(event, 0, targets.getFirst(), request.getRank()),
+            targets.getFirst().getPatient().isEmpty() ? holds.ofApps() : patients.of(0).holds(),
+            answer)) {
+      return;
+    }
+    requireRoom(targets, patients);
     for (int i = 0; i < targets.size(); i++) {
       holds.open(
           holds.timed(opened(event, i, targets.get(i), request.getRank()), accepted),

@@ -295,6 +295,7 @@ public final class Ledger {
       answer.setRejection(excess);
     } else if (request.hasLookup()) {
       answer.addAllGrants(grants.lookup(request.getLookup().getTargetsList(), ahead));
+      answer.setRepeated(calls.earlier(request) != null);
     } else if (request.hasList() && grants.isEnding(request.getList())) {
       answer.setRejection(EndDates.STILL_ENDING);
     } else if (request.hasList()) {

@@ -1,8 +1,10 @@
 package io.fenceline.log.ledger;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
 import io.fenceline.log.Limits;
+import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClosedHold;
 import io.fenceline.protocol.pb.HeadRow;
 import io.fenceline.protocol.pb.Hold;
@@ -14,6 +16,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Target;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OpenHolds {
   private static final int FIRST_VERSION_OF_PLACED_BY = 6;
+
+  private static final int FIRST_VERSION_OF_TWINS = 6;
 
   private final Rows rows;
   private final HeadRow.Builder head;
@@ -131,6 +136,25 @@ public final class OpenHolds {
     HoldMark ofApp = ofApps.over(grant.getApp(), "");
     HoldMark ofPatient = patient.holdOver(grant.getApp(), grant.getScope());
     return ofApp == null || HoldMarks.isWithdrawal(ofPatient) ? ofPatient : ofApp;
+  }
+
+  /** Answers with an open hold among these that differs from this one only in its id and time. */
+  boolean answersWithTwin(Hold wanted, HoldMarks among, Answer.Builder answer) {
+    if (RowsVersion.entries(head) < FIRST_VERSION_OF_TWINS) {
+      return false;
+    }
+    OptionalLong twin =
+        among
+            .idsLike(HoldMarks.of(wanted))
+            .limit(Limits.HOLDS_PER_PATIENT)
+            .filter(id -> asAsked(requireNonNull(get(id))).equals(asAsked(wanted)))
+            .findFirst();
+    twin.ifPresent(id -> answer.setFirstPosition(id).setRepeated(true));
+    return twin.isPresent();
+  }
+
+  private static Hold asAsked(Hold hold) {
+    return hold.toBuilder().clearId().clearPlacedMicros().clearPlacedByMicros().build();
   }
 
   void requireRoomForApps(int more) throws Rejected {

@@ -175,7 +175,7 @@ final class Patient {
     changed = true;
   }
 
-  private HoldMarks holds() {
+  HoldMarks holds() {
     holds = holds == null ? new HoldMarks() : holds;
     return holds;
   }

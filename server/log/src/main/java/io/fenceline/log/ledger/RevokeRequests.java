@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.hash.HashCode;
 import io.fenceline.log.ledger.IdempotencyKeys.HashedKey;
 import io.fenceline.protocol.pb.Answer;
+import io.fenceline.protocol.pb.Bar;
 import io.fenceline.protocol.pb.KeyRow;
 import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.Rejection;
@@ -67,8 +68,21 @@ record RevokeRequests(
       answer.setRejection(ENDS_ANOTHER);
       return;
     }
-    holds.requireRoomForApps(request.hasBar() ? targets.size() : 0);
     Revoked.Builder event = next(request.getRequester(), request.getRequested(), accepted);
+    Bar bar = request.getBar();
+    event
+        .setCaseReference(request.getCaseReference())
+        .setBar(request.hasBar())
+        .setReason(bar.getReason());
+    // Nothing is live under an open bar, so its repeat has nothing to revoke.
+    if (bar.getUnlessOpen()
+        && holds.answersWithTwin(
+            HoldRequests.opened(event, 0, targets.getFirst(), bar.getRank()),
+            holds.ofApps(),
+            answer)) {
+      return;
+    }
+    holds.requireRoomForApps(request.hasBar() ? targets.size() : 0);
     KeyRow.Builder outcome = KeyRow.newBuilder().setFirstPosition(event.getFirst());
 
     List<RevokedItem> items = revokes.revoke(targets, ahead, accepted.getLatestMicros());
@@ -82,11 +96,9 @@ record RevokeRequests(
       keys.remember(key, outcome);
     }
     answer.setFirstPosition(event.getFirst());
-    event.setCaseReference(request.getCaseReference());
     if (request.hasBar()) {
-      event.setBar(true).setReason(request.getBar().getReason());
       for (int i = 0; i < targets.size(); i++) {
-        holds.openOfApp(HoldRequests.opened(event, i, targets.get(i), request.getBar().getRank()));
+        holds.openOfApp(HoldRequests.opened(event, i, targets.get(i), bar.getRank()));
       }
     }
     revoked.accept(event);

@@ -154,6 +154,12 @@ final class OneNode implements ReplicatedLog, Clock {
     store.checkpoint(directory);
   }
 
+  /** Numbers its entries on from those of the node whose checkpoint it has opened. */
+  void continueAfter(OneNode earlier) {
+    entries.addAll(earlier.entries);
+    applied = entries.size();
+  }
+
   void elect() {
     core.following();
     core.leading(++term);

@@ -3,9 +3,11 @@ package io.fenceline.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.CellValues;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.HoldStep;
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +108,23 @@ class WrongClocksTest extends OnOneNode {
     node.skip(Duration.ofHours(30));
     node.skip(Duration.ofHours(30));
     assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  /** To the new node, this is the same as a log that has been off for two hours. */
+  @Test
+  @KnownBug(name = "wrong-clocks-move-end-dates", failsWith = "revoked before its end")
+  void clocksThatAreAllAheadFromTheStartEndNoGrantEarly() throws IOException {
+    grant(1, 0);
+    node.checkpoint(directory.resolve("rebooted"));
+
+    try (OneNode rebooted = new OneNode(directory.resolve("rebooted"))) {
+      rebooted.continueAfter(node);
+      rebooted.wallErrorMicros = 2 * HOUR_MICROS;
+      rebooted.elect();
+      rebooted.pass(1_000);
+
+      assertThat(rebooted.ledger.revokeCount()).as("revoked before its end").isZero();
+    }
   }
 
   private void withdraw() {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import io.fenceline.raft.TestCluster.Node;
@@ -68,6 +69,50 @@ class MembershipTest {
       cluster.heal();
 
       cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  /** The other follower's disk holds the change back until the leader has gone. */
+  @Test
+  @KnownBug(
+      name = "majority-cannot-elect-a-newer-member",
+      failsWith = "a leader among three of four")
+  void soDoesOneIfTheLeaderDiesBeforeTheAdditionIsCommitted() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
+      Node newcomer = cluster.nodes.get(3);
+      newcomer.start();
+      await().until(() -> newcomer.trouble().endsWith("waiting to be added"));
+      Node away = cluster.others(cluster.leader(), newcomer).getFirst();
+      cluster.isolate(away);
+      List<Node> present = cluster.others(away, newcomer);
+      cluster.assertAgree(present, cluster.commitAmong(present, 1));
+      Node leader = cluster.leaderAmong(present);
+      Node slow = cluster.others(leader, away, newcomer).getFirst();
+      long change = slow.mark().getLastIndex() + 1;
+      CompletableFuture<Void> disk = new CompletableFuture<>();
+      slow.beforeSync =
+          () -> {
+            slow.beforeSync = () -> {};
+            cluster.isolate(slow);
+            var _ = leader.propose(new byte[] {'x'});
+            disk.join();
+          };
+      try {
+        var _ = leader.log.addNode(newcomer.name, newcomer.address());
+        await().until(() -> newcomer.mark().getLastIndex() > change);
+        cluster.isolate(leader);
+        leader.stop();
+      } finally {
+        disk.complete(null);
+      }
+      cluster.heal();
+
+      assertThatCode(() ->
+              await()
+                  .atMost(5, SECONDS)
+                  .until(() -> cluster.running().stream().anyMatch(Node::leads)))
+          .as("a leader among three of four")
+          .doesNotThrowAnyException();
     }
   }
 

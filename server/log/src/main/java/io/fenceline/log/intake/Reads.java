@@ -23,6 +23,9 @@ public final class Reads {
   /** And another millisecond for each target. */
   private static final long PATIENCE_MILLIS = 300;
 
+  /** How long a read of one target does not wait for the readers, once they have failed one. */
+  private static final long DISTRUST_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private record Read(
       Request request, CompletableFuture<ReadAhead> ahead, Consumer<@Nullable Answer> then) {}
 
@@ -31,6 +34,7 @@ public final class Reads {
   private final Executor thread;
   private final Deque<Read> waiting = new ArrayDeque<>();
   private int inRound;
+  private volatile @Nullable Long readersFailedNanos;
 
   /** Takes the core's thread, which must run tasks and committed entries in the order given. */
   public Reads(ReplicatedLog log, Ledger ledger, Executor thread) {
@@ -41,16 +45,25 @@ public final class Reads {
 
   /** The answer is null if no majority confirms that this node leads. */
   public void add(Request request, Consumer<@Nullable Answer> then) {
-    // If the disk fails or hangs, the core's thread goes on and meets that, where it is noticed.
-    var ahead =
-        ledger
-            .readAheadOf(request)
-            .exceptionally(_ -> ReadAhead.NONE)
-            .completeOnTimeout(
-                ReadAhead.NONE,
-                PATIENCE_MILLIS + Requests.targets(request).size(),
-                TimeUnit.MILLISECONDS);
-    waiting.add(new Read(request, ahead, then));
+    waiting.add(new Read(request, readAhead(request), then));
+  }
+
+  /** If the disk fails or hangs, the core's thread goes on and meets that, where it is noticed. */
+  private CompletableFuture<ReadAhead> readAhead(Request request) {
+    int targets = Requests.targets(request).size();
+    Long failedNanos = readersFailedNanos;
+    if (targets == 1 && failedNanos != null && System.nanoTime() - failedNanos < DISTRUST_NANOS) {
+      return CompletableFuture.completedFuture(ReadAhead.NONE);
+    }
+    return ledger
+        .readAheadOf(request)
+        .orTimeout(PATIENCE_MILLIS + targets, TimeUnit.MILLISECONDS)
+        .exceptionally(_ -> {
+          if (targets == 1) {
+            readersFailedNanos = System.nanoTime();
+          }
+          return ReadAhead.NONE;
+        });
   }
 
   public void step() {

@@ -48,18 +48,18 @@ class Sidecar:
 
     def find_foreign(self, tickets: Iterable[str]) -> set[str]:
         """The tickets of another cluster, or from before a restore. They never work here."""
-        return self._find("foreign", tickets)
+        return self._find("foreign", tickets, allows_foreign=True)
 
     def find_held(self, tickets: Iterable[str]) -> set[str]:
         """The tickets that are known to be on hold. Keep their jobs and their data."""
         return self._find("held", tickets)
 
-    def _find(self, kind: str, tickets: Iterable[str]) -> set[str]:
+    def _find(self, kind: str, tickets: Iterable[str], allows_foreign: bool = False) -> set[str]:
         distinct = list(set(tickets))
         found: set[str] = set()
         for start in range(0, len(distinct), _TICKETS_A_CALL):
             part = distinct[start:start + _TICKETS_A_CALL]
-            body = {"tickets": part, "list_foreign": kind == "foreign", "list_held": kind == "held"}
+            body = {"tickets": part, "list_foreign": allows_foreign, "list_held": kind == "held"}
             answer = self._api.call("POST", "/v1/find-revoked", body)
             found.update(part[index] for index in answer[kind])
         return found

@@ -11,6 +11,7 @@ from psycopg.rows import tuple_row
 
 from ._api import Error, Refused, Revoked, listed
 from ._lasting import require_none, searching
+from ._purge import Purger
 from ._short import ShortRun, Verdicts, find_revoked
 from ._sidecar import Sidecar
 from ._statement import Parameters, Row, Statement, raise_if_unchecked
@@ -55,7 +56,9 @@ class Database:
     """A psycopg connection, with no transaction open between calls."""
 
     def __init__(self, sidecar: Sidecar, connection: psycopg.Connection[Any]) -> None:
+        self._sidecar = sidecar
         self._api = sidecar._api
+        self._dsn = ""
         self._connection = connection
         self._tickets: list[str] = []
         self._written: set[str] = set()
@@ -67,7 +70,7 @@ class Database:
     def transaction(self, tickets: Iterable[str]) -> Iterator[None]:
         """Commits what the block does on the connection if the tickets are still current then."""
         own = listed(tickets)
-        self._require_idle()
+        self._begin_call()
         # Rows that are rolled back still reach the heap and the WAL.
         if find_revoked(self._api, own):
             raise Revoked("the grant has been revoked")
@@ -121,7 +124,7 @@ class Database:
 
     def select(self, query: str, parameters: Parameters = None) -> list[Row]:
         """What the query would give if all revoked rows had been deleted."""
-        self._require_idle()
+        self._begin_call()
         short = self._short(query, parameters)
         with _without_values():
             rows = short.select()
@@ -148,7 +151,7 @@ class Database:
         return check.rows(), check.held()
 
     def _query(self, query: str, parameters: Parameters, omit_held: bool) -> Statement:
-        self._require_idle()
+        self._begin_call()
         self._protocol = self._protocol or self._api.call("GET", "/v1/postgres")
         check = Statement(self._api, self._connection, self._protocol, query, parameters)
         with _without_values(), self._connection.transaction(force_rollback=True):
@@ -156,9 +159,11 @@ class Database:
             check.run(None, omit_held)
         return check
 
-    def _require_idle(self) -> None:
+    def _begin_call(self) -> None:
         if self._connection.info.transaction_status != TransactionStatus.IDLE:
             raise Error("the connection is closed, or has a transaction open already")
+        self._dsn = self._dsn or self._connection.info.dsn
+        Purger.look(self._sidecar, self._connection, self._dsn)
 
     def _require_open(self) -> None:
         if self._connection.info.transaction_status == TransactionStatus.IDLE:

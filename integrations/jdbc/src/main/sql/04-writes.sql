@@ -11,7 +11,7 @@ LANGUAGE sql STABLE AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.owners_triggers(part regclass, event int) RETURNS SETOF pg_trigger
 LANGUAGE sql STABLE AS $$
   SELECT * FROM pg_trigger WHERE tgrelid IN (part, pg_partition_root(part)) AND (tgrelid = part OR tgoldtable IS NOT NULL)
-    AND NOT tgisinternal AND tgtype & event <> 0 AND tgenabled IN ('O', 'A') AND tgname !~ '^(~fenceline_|fenceline_purged_on_request$)' $$;
+    AND NOT tgisinternal AND tgtype & event <> 0 AND tgenabled IN ('O', 'A') AND tgname !~ '^(~fenceline_|fenceline_(purged_on_request|kept_by_choice)$)' $$;
 
 -- Whether the owner's code would be handed a row that is deleted.
 CREATE OR REPLACE FUNCTION fenceline_guard.watches_deletes(part regclass) RETURNS boolean

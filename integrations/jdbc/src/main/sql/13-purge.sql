@@ -13,9 +13,9 @@ BEGIN
   END IF;
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
     IF purges THEN
-      EXECUTE format('DROP TRIGGER IF EXISTS fenceline_purged_on_request ON %s', part);
+      EXECUTE format('DROP TRIGGER IF EXISTS fenceline_purged_on_request ON %1$s; DROP TRIGGER IF EXISTS fenceline_kept_by_choice ON %1$s', part);
     ELSE
-      PERFORM fenceline_guard.add_mark(part, 'fenceline_purged_on_request');
+      PERFORM fenceline_guard.add_mark(part, 'fenceline_kept_by_choice');
     END IF;
   END LOOP;
 END $$;
@@ -36,7 +36,7 @@ DECLARE
 BEGIN
   FOREACH part IN ARRAY parts LOOP
     CONTINUE WHEN NOT fenceline_guard.is_outdated(part) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = part);
-    PERFORM fenceline_guard.purge_by_default(part, false);
+    PERFORM fenceline_guard.add_mark(fenceline_guard.with_children(part), 'fenceline_purged_on_request');
     RAISE WARNING 'the revoked rows of % stay unless a purger is started; to have components delete them, run SELECT fenceline_guard.purge_by_default(%, true)',
       part, quote_literal(part);
   END LOOP;
@@ -85,6 +85,18 @@ LANGUAGE sql STABLE AS $$
   SELECT NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = stored) AND NOT fenceline_guard.is_outdated(stored)
     AND NOT EXISTS (SELECT FROM fenceline_guard.with_children(stored) AS part WHERE fenceline_guard.is_spared(part)) $$;
 
+-- Whether nothing is to purge a table, although its owner is not known to have chosen that.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_undecided(stored regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = stored)
+    AND (SELECT bool_and(fenceline_guard.sparing_mark(part) <> 'fenceline_kept_by_choice') FROM fenceline_guard.with_children(stored) AS part) IS TRUE $$;
+
+-- A role that has the setting off leaves the purging to the others. If it is off by any other means, nothing is to be purged.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_purging_on() RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT nullif(current_setting('fenceline.purge', true), '')::boolean IS NOT FALSE OR EXISTS (SELECT FROM pg_roles, pg_options_to_table(rolconfig)
+    WHERE rolname = session_user AND CASE option_name WHEN 'fenceline.purge' THEN NOT nullif(option_value, '')::boolean END) $$;
+
 -- Whether this session's role is to purge a protected table without being asked.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_purged_by_default(stored regclass, shown regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
@@ -102,8 +114,7 @@ LANGUAGE sql STABLE AS $$
         AND has_any_column_privilege(taken.oid, shown, 'SELECT, INSERT, UPDATE'))
     AND EXISTS (SELECT FROM fenceline_guard.with_children(stored) AS part WHERE pg_relation_size(part) > 0) $$;
 
--- Whether a table is to be purged by default, and no component's role may purge all of it. A role that has
--- the setting off leaves that to the others. If it is off by any other means, nothing is to be purged.
+-- Whether a table is to be purged by default, and no component's role may purge all of it.
 CREATE OR REPLACE FUNCTION fenceline_guard.lacks_purger(stored regclass, shown regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   WITH components AS (
@@ -111,7 +122,7 @@ LANGUAGE sql STABLE AS $$
     FROM pg_roles WHERE rolname = session_user OR rolcanlogin AND NOT rolsuper AND rolconfig @> '{log_parameter_max_length=0}')
   SELECT fenceline_guard.expects_purge(stored)
     AND NOT (fenceline_guard.is_purged_by_default(stored, shown) AND fenceline_guard.gets_every_row(current_user, stored, '{r}'))
-    AND (nullif(current_setting('fenceline.purge', true), '')::boolean IS NOT FALSE OR EXISTS (SELECT FROM components WHERE rolname = session_user AND NOT purges))
+    AND fenceline_guard.is_purging_on()
     AND NOT EXISTS (SELECT FROM components WHERE purges IS NOT FALSE AND fenceline_guard.may_purge(rolname, stored, shown)
       AND fenceline_guard.gets_every_row(rolname, stored, '{r}')) $$;
 

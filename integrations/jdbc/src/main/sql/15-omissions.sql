@@ -18,3 +18,31 @@ LANGUAGE sql STABLE SET jit = off AS $$
       UNION ALL SELECT fenceline_guard.purge_obstacles(stored) WHERE fenceline_guard.is_purged_by_default(stored, shown)) AS causes(cause)
     WHERE has_any_column_privilege(shown, 'SELECT, INSERT, UPDATE') OR fenceline_guard.is_abandoned(stored, shown)) AS found(why)
   WHERE shown IS NOT NULL $$;
+
+-- The tables of this role's that nothing purges, although a role may. "Can purge" says whether the
+-- caller has a connection to spare for that. A purger of another role has a day to turn up.
+CREATE OR REPLACE FUNCTION fenceline_guard.unpurged(can_purge boolean) RETURNS TABLE (name text, why text)
+LANGUAGE plpgsql SET jit = off AS $$
+DECLARE
+  each record;
+  is_own boolean;
+  last fenceline_guard.sweeps;
+BEGIN
+  FOR each IN SELECT * FROM fenceline_guard.tables WHERE fenceline_guard.is_purging_on() AND has_any_column_privilege(shown, 'SELECT, INSERT, UPDATE') LOOP
+    name := each.shown;
+    is_own := fenceline_guard.is_purged_by_default(each.stored, each.shown);
+    IF fenceline_guard.is_undecided(each.stored) THEN
+      why := format('an earlier release left its revoked rows in dumps and replicas; as its owner run SELECT fenceline_guard.purge_by_default(%L, true), or false to keep them', name);
+      RETURN NEXT;
+    ELSIF fenceline_guard.expects_purge(each.stored) AND NOT (is_own AND can_purge) AND NOT current_setting('transaction_read_only')::boolean THEN
+      SELECT * INTO last FROM fenceline_guard.sweeps WHERE part = each.stored ORDER BY is_swept DESC, since DESC;
+      IF NOT FOUND THEN
+        INSERT INTO fenceline_guard.sweeps VALUES (each.stored, now(), false) RETURNING * INTO last;
+      END IF;
+      CONTINUE WHEN last.since > now() - interval '1 day' AND (last.is_swept OR NOT is_own);
+      why := format('dumps and replicas would keep its revoked rows, since %sno purger has swept it within a day; start one, such as "fenceline purge", or as its owner run SELECT fenceline_guard.purge_by_default(%L, false)',
+        CASE WHEN is_own THEN 'this data source has only one connection and ' END, name);
+      RETURN NEXT;
+    END IF;
+  END LOOP;
+END $$;

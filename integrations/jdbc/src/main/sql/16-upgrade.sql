@@ -33,4 +33,7 @@ BEGIN
   FOR refusal IN SELECT part || ': ' || why FROM unnest(parts) AS part, fenceline_guard.ignored(part) AS why WHERE why IS NOT NULL LOOP
     RAISE WARNING 'components are now refused the table %', refusal;
   END LOOP;
+  FOR refusal IN SELECT shown FROM fenceline_guard.tables WHERE shown IS NOT NULL AND fenceline_guard.is_undecided(stored) LOOP
+    RAISE WARNING 'verify() refuses % until its owner has run SELECT fenceline_guard.purge_by_default(%, true), or false', refusal, quote_literal(refusal);
+  END LOOP;
 END $$;

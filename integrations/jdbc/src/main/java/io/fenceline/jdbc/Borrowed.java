@@ -6,6 +6,7 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
@@ -120,6 +121,23 @@ final class Borrowed implements AutoCloseable {
       }
     }
     return statement;
+  }
+
+  /** Runs a query of Fenceline's own that gives one value. */
+  String ask(String sql, Object... parameters) throws SQLException {
+    try (Permit.Scope own = Gate.exempt();
+        PreparedStatement query = prepare(sql, parameters)) {
+      ResultSet answer = query.executeQuery();
+      answer.next();
+      return answer.getString(1);
+    }
+  }
+
+  /** Commits a transaction that has written only Fenceline's own records, which need no ticket. */
+  void commitOwnRecord() throws SQLException {
+    try (Permit.Scope own = Gate.exempt()) {
+      session.driver.commit();
+    }
   }
 
   /** Runs a statement, or its batch if it has one, under a check. */

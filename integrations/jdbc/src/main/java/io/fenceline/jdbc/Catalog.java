@@ -69,6 +69,9 @@ final class Catalog {
         AND has_any_column_privilege(c.oid, 'SELECT, INSERT, UPDATE')
       """;
 
+  private static final String OMISSIONS =
+      "SELECT * FROM fenceline_guard.omissions() UNION ALL SELECT * FROM fenceline_guard.unpurged(%b)";
+
   /** Which of these tables the transaction has read or written, other than to change its schema. */
   private static final String USED =
       """
@@ -206,13 +209,13 @@ final class Catalog {
   }
 
   /** Refuses a set-up that is safe for each statement, and would still let its users down. */
-  void requireNoOmission(BaseConnection driver) throws SQLException {
+  void requireNoOmission(BaseConnection driver, boolean canPurge) throws SQLException {
     if (!listing(driver).isInstalled) {
       return;
     }
     try (Permit.Scope own = Gate.exempt();
         Statement statement = driver.createStatement()) {
-      ResultSet omission = statement.executeQuery("SELECT * FROM fenceline_guard.omissions()");
+      ResultSet omission = statement.executeQuery(OMISSIONS.formatted(canPurge));
       while (omission.next()) {
         SqlStates.refuseUnlessObserving(
             Schema.refusal(omission.getString(1), omission.getString(2)));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Purges a pool's protected tables without being asked, since dumps and replicas are above any
@@ -53,7 +54,7 @@ final class DefaultPurge implements Purger.Sweep {
     DataSource database = pool.get();
     if (database == null) {
       throw new InterruptedException("the pool is gone");
-    } else if (lendsOneConnectionToAll(database)) {
+    } else if (lendsOneConnectionToAll(database, borrowed.get())) {
       LOG.log(Level.WARNING, "revoked rows are not purged, as the data source has one connection");
       throw new InterruptedException("a purge would end the application's transactions");
     }
@@ -78,10 +79,11 @@ final class DefaultPurge implements Purger.Sweep {
 
   /** Such a source gives the application's own again, or one that cannot be closed. */
   @SuppressWarnings("ReferenceEquality") // It is one connection, or two.
-  private boolean lendsOneConnectionToAll(DataSource database) throws SQLException {
+  static boolean lendsOneConnectionToAll(DataSource database, @Nullable Connection borrowed)
+      throws SQLException {
     try (Permit.Scope own = Gate.exempt()) {
       Connection probe = database.getConnection();
-      if (probe == borrowed.get()) {
+      if (probe == borrowed) {
         return true;
       }
       probe.close();

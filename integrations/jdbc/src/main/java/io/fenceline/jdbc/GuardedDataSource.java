@@ -63,10 +63,15 @@ public final class GuardedDataSource implements DataSource {
     for (Catalog.Table table : tables()) {
       table.requireSafe();
     }
+    boolean isPool = !DefaultPurge.lendsOneConnectionToAll(pool, null);
     try (Permit.Scope own = Gate.exempt();
         Session session = openSession()) {
       session.markSetUp();
-      catalog.requireNoOmission(session.driver);
+      catalog.requireNoOmission(session.driver, isPool);
+      if (isPool && !session.driver.getAutoCommit()) {
+        // The check may have recorded when it first missed a purger.
+        session.driver.commit();
+      }
     }
   }
 

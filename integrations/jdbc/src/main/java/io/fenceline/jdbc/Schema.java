@@ -134,12 +134,6 @@ record Schema(
     return "SELECT %s FROM %s WHERE %s".formatted(list(columns, "%s"), table, condition);
   }
 
-  /** Each row's key as JSON, which is {@code {}} if there is none, and its tickets. */
-  String selectTickets() {
-    return "SELECT (SELECT to_json(k.*) FROM (SELECT %s) k), tickets FROM %s t"
-        .formatted(list(key, "t.%s"), table);
-  }
-
   private static String list(List<String> names, String pattern) {
     return names.stream()
         .map(name -> pattern.formatted('"' + name.replace("\"", "\"\"") + '"'))

@@ -21,18 +21,8 @@ import javax.sql.DataSource;
 public final class TablePurge {
   private static final System.Logger LOG = System.getLogger(TablePurge.class.getName());
 
-  /** No page of reports is held back, since a row that cannot be deleted would take it along. */
-  private static final String BEGIN =
-      "SELECT fenceline_guard.begin_statement(?, ?, options => '{work,\"{}\",batched_pages,0,unasked,%b}')";
-
-  /**
-   * Writers and migrations may wait for its locks, so the server must end a purge whose client has
-   * gone silent, also while it is sending rows to that client.
-   */
-  private static final String LIMIT_SILENCE =
-      "SET LOCAL idle_in_transaction_session_timeout = %1$s; SET LOCAL tcp_user_timeout = %1$s"
-          .formatted(GuardedCommit.SILENCE_MILLIS);
-
+  private static final String SCAN = "SELECT fenceline_guard.sweep_sql(?::int8::oid, ?::regclass)";
+  private static final String BEGIN = "SELECT fenceline_guard.begin_sweep(?::text[], %b)";
   private static final String PURGE = "SELECT * FROM fenceline_guard.purge(?::int8::oid, ?::jsonb)";
 
   /** How many revoked rows one scan keeps in memory. */
@@ -85,13 +75,15 @@ public final class TablePurge {
     Counts counts = new Counts(0, 0);
     // A migration may have given the name to another table, or the table another key.
     Schema schema;
+    String scan;
     try (Borrowed borrowed = source.borrow()) {
       schema = Schema.describe(borrowed.session.driver, table);
+      scan = borrowed.ask(SCAN, schema.storedId(), table);
     }
     List<Revoked> found;
     long left = 0;
     do {
-      found = find(schema, left);
+      found = find(scan, left);
       long before = counts.deleted;
       // Without a key, one scan deletes all the rows of a ticket.
       List<Revoked> distinct = found.stream().distinct().toList();
@@ -101,6 +93,7 @@ public final class TablePurge {
       }
       left += Math.max(0, found.size() - (counts.deleted - before));
     } while (found.size() == MAX_FOUND);
+    noteSweep(schema);
     if (counts.stuck > 0) {
       LOG.log(
           Level.WARNING,
@@ -112,11 +105,22 @@ public final class TablePurge {
     return counts.deleted;
   }
 
+  /** Shows the components that purge nothing themselves that something does. */
+  private void noteSweep(Schema schema) throws SQLException {
+    try (Borrowed borrowed = source.borrow()) {
+      if (!borrowed.isCallers) {
+        borrowed.ask(
+            "SELECT fenceline_guard.note_sweep(?::int8::oid, '1 hour')", schema.storedId());
+        borrowed.commitOwnRecord();
+      }
+    }
+  }
+
   /** Gives its connection back before any row is deleted, since the pool may have no other. */
-  private List<Revoked> find(Schema schema, long toSkip) throws SQLException {
+  private List<Revoked> find(String scan, long toSkip) throws SQLException {
     List<Revoked> found = new ArrayList<>();
     try (Borrowed borrowed = source.borrow();
-        PreparedStatement query = borrowed.prepare(schema.selectTickets());
+        PreparedStatement query = borrowed.prepare(scan);
         Permit.Scope own = Gate.exempt()) {
       ResultSet result = withRevokedRows(borrowed, Set.of(), query::executeQuery);
       for (long met = 0; found.size() < MAX_FOUND && result.next(); ) {
@@ -174,11 +178,13 @@ public final class TablePurge {
         "a purge",
         () -> {
           if (!borrowed.isCallers) {
-            DriverStatement.send(session.driver, LIMIT_SILENCE).orThrow();
+            DriverStatement.send(session.driver, "SELECT fenceline_guard.limit_silence()")
+                .orThrow();
           }
-          DriverStatement.send(session.driver, begin, "quiet", RunSettings.array(hidden)).orThrow();
+          DriverStatement.send(session.driver, begin, RunSettings.array(hidden)).orThrow();
           T result = statement.call();
-          DriverStatement.send(session.driver, begin, "", "{}").orThrow();
+          DriverStatement.send(session.driver, "SELECT fenceline_guard.begin_statement('')")
+              .orThrow();
           return result;
         });
   }

@@ -8,13 +8,11 @@ import io.fenceline.harness.Child;
 import io.fenceline.harness.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.springframework.jdbc.datasource.SingleConnectionDataSource;
 
 /** What a protected table should do, and does not yet. */
 class OpenBugsIT extends Patients {
@@ -101,20 +99,6 @@ class OpenBugsIT extends Patients {
       setStandby("");
     }
     assertThat(seen).as("the rows that no standby has").isZero();
-  }
-
-  @Test
-  @KnownBug(name = "revoked-rows-stay-unless-purged", failsWith = "the revoked rows that stay")
-  void aComponentWithOneConnectionPurgesToo() throws Exception {
-    try (Connection only = direct("&options=-cfenceline.purge=on").getConnection()) {
-      var source = new GuardedDataSource(guard, new SingleConnectionDataSource(only, true));
-      assertThat(source.purgedTables()).contains("s.t");
-      String revoked = "t_stored WHERE id = 1";
-      var unused =
-          catchThrowable(
-              () -> await().atMost(Duration.ofSeconds(3)).until(() -> count(revoked) == 0));
-      assertThat(count(revoked)).as("the revoked rows that stay").isZero();
-    }
   }
 
   @Test

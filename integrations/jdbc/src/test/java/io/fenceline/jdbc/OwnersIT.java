@@ -11,7 +11,6 @@ import io.fenceline.data.Ticketed;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.Child;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestPostgres;
@@ -157,7 +156,6 @@ class OwnersIT {
   }
 
   @Test
-  @KnownBug(name = "upgraded-table-is-not-purged", failsWith = "what verify says")
   void anUpgradedTableThatNothingPurgesIsReportedUntilItsOwnerHasChosen() throws Exception {
     try (var server = open(false);
         var old = OwnersIT.class.getResourceAsStream("/protect-version-3.sql")) {
@@ -167,6 +165,12 @@ class OwnersIT {
       assertThat(catchThrowable(source("postgres")::verify))
           .as("what verify says")
           .hasMessageContaining("purge_by_default");
+      owner("SELECT fenceline_guard.begin_migration()");
+      assertThat(catchThrowable(source("postgres")::verify))
+          .hasMessageContaining("an earlier release");
+      owner(
+          "SELECT fenceline_guard.purge_by_default(stored, false) FROM fenceline_guard.tables WHERE fenceline_guard.is_undecided(stored)");
+      source("postgres").verify();
     }
   }
 

@@ -269,6 +269,36 @@ class PurgeIT extends Patients {
   }
 
   @Test
+  void aComponentWithOneConnectionIsRefusedUntilAPurgerHasSwept() throws Exception {
+    create(ONE_REVOKED, "t");
+    try (Guard own = testHost.guard("single");
+        Connection only = direct(BY_DEFAULT).getConnection()) {
+      var source = new GuardedDataSource(own, new SingleConnectionDataSource(only, true));
+      assertThatThrownBy(source::verify)
+          .hasMessageContainingAll("only one connection", "fenceline purge");
+      assertThat(purge("t")).isOne();
+      source.verify();
+    }
+    awaitNoPurger();
+  }
+
+  @Test
+  void aRoleThatMayPurgeAndDoesNotRunCountsForADay() throws Exception {
+    create(ONE_REVOKED, "t");
+    postgres.execute(
+        "CREATE ROLE browser LOGIN; GRANT USAGE ON SCHEMA s TO browser; GRANT SELECT ON s.t TO browser; SELECT fenceline_guard.hide_values('browser')");
+    String dayPasses = "UPDATE fenceline_guard.sweeps SET since = since - interval '25 hours'";
+    var reader = source(BY_DEFAULT + "&user=browser");
+    for (int day = 0; day < 2; day++) {
+      reader.verify();
+      postgres.execute(dayPasses);
+      assertThatThrownBy(reader::verify).hasMessageContaining("no purger has swept it");
+      purge("t");
+    }
+    reader.verify();
+  }
+
+  @Test
   void neitherAPurgeNorAKeyDeletesARowThatIsOnHold() throws Exception {
     create(
         """

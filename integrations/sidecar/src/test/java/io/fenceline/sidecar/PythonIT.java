@@ -2,6 +2,7 @@ package io.fenceline.sidecar;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
@@ -228,6 +229,40 @@ class PythonIT {
     try (Child tests = python(environment, gevent ? "patched.py" : "tables.py")) {
       tests.finish();
     }
+  }
+
+  @Test
+  void revokedRowsArePurgedAndNoOthers() throws Exception {
+    Ticket dead = cluster.grant("gone", "purging");
+    Ticket deadToo = cluster.grant("gone-too", "purging");
+    postgres.execute(
+        """
+        CREATE ROLE sweeper LOGIN; ALTER ROLE sweeper SET fenceline.purge = '';
+        CREATE TABLE visits (id int PRIMARY KEY, tickets text[] NOT NULL);
+        CREATE TABLE notes (visit int REFERENCES visits, tickets text[] NOT NULL);
+        INSERT INTO visits VALUES (0, '{%s}'), (1, '{%s}'), (2, '{damaged,NULL}');
+        INSERT INTO visits SELECT generate_series(3, 2500), '{%s}'; INSERT INTO notes VALUES (3, '{%s}');
+        GRANT SELECT, DELETE ON visits TO sweeper
+        """
+            .formatted(
+                cluster.grant("staying", "purging"),
+                cluster.grant("paused", "purging"),
+                dead,
+                deadToo));
+    postgres.protect("sweeper", "visits", "notes");
+    cluster.client().hold(Targets.patient("paused"), "python", "a doubt").join();
+    cluster.revoke("gone-too", "purging");
+    var environment = List.of("DATABASE=" + database.replace("user=worker", "user=sweeper"));
+    try (Child worker = python(environment, "purging.py", apiPort)) {
+      worker.awaitOutput("has read");
+      cluster.revoke("gone", "purging");
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> postgres.number("SELECT count(*) FROM visits_stored WHERE id > 2") == 0);
+      assertThat(worker.output()).doesNotContain("failed");
+    }
+    assertThat(postgres.number("SELECT count(*) FROM visits_stored")).isEqualTo(3);
+    assertThat(postgres.number("SELECT count(*) FROM notes_stored")).isZero();
   }
 
   @Test

@@ -1,0 +1,42 @@
+----------------------------------------------------------------------------------------------------
+-- What a client needs to sweep a table for revoked rows, and the record that one has done so.
+
+-- The query of each row's key as JSON, which is {} if there is none, and of its tickets.
+CREATE OR REPLACE FUNCTION fenceline_guard.sweep_sql(stored regclass, shown regclass) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('SELECT (SELECT to_json(k.*)::text FROM (SELECT %s) k), tickets FROM %s.%I t', (
+    SELECT string_agg(format('t.%I', attname), ', ') FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+    WHERE indrelid = stored AND indisprimary), relnamespace::regnamespace, relname) FROM pg_class WHERE oid = shown $$;
+
+-- The tables that this session's role is to purge without being asked.
+CREATE OR REPLACE FUNCTION fenceline_guard.purged_tables() RETURNS TABLE (stored regclass, query text)
+LANGUAGE sql STABLE SET jit = off AS $$
+  SELECT stored, fenceline_guard.sweep_sql(stored, shown) FROM fenceline_guard.tables
+  WHERE CASE WHEN fenceline_guard.is_purged_by_default(stored, shown) THEN fenceline_guard.fault(stored) IS NULL END $$;
+
+-- No page of reports is held back, since a row that cannot be deleted would take it along.
+CREATE OR REPLACE FUNCTION fenceline_guard.begin_sweep(revoked text[], is_unasked boolean) RETURNS boolean
+LANGUAGE sql AS $$
+  SELECT fenceline_guard.begin_statement('quiet', revoked::text, options => format('{work,"{}",batched_pages,0,unasked,%s}', is_unasked)) $$;
+
+-- Writers and migrations may wait for a purge's locks, so the server must end one whose client has
+-- gone silent, also while it is sending rows to that client.
+CREATE OR REPLACE FUNCTION fenceline_guard.limit_silence() RETURNS void
+LANGUAGE sql AS $$ SELECT set_config('idle_in_transaction_session_timeout', '5s', true), set_config('tcp_user_timeout', '5s', true) $$;
+
+-- When each table was last swept, or else was first found not to have been. It is unlogged, so that
+-- no publication takes it in and no standby is waited for. It has no key, so that data can be restored over it.
+CREATE UNLOGGED TABLE IF NOT EXISTS fenceline_guard.sweeps (part oid NOT NULL, since timestamptz NOT NULL, is_swept boolean NOT NULL);
+GRANT SELECT, INSERT, UPDATE, DELETE ON fenceline_guard.sweeps TO PUBLIC;
+
+-- Records a sweep, and gives true, unless one was recorded within this time.
+CREATE OR REPLACE FUNCTION fenceline_guard.note_sweep(stored oid, pause interval) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM fenceline_guard.sweeps WHERE part = stored AND is_swept AND since BETWEEN now() - pause AND now() + pause) THEN
+    RETURN false;
+  END IF;
+  DELETE FROM fenceline_guard.sweeps WHERE ctid = ANY (ARRAY(SELECT ctid FROM fenceline_guard.sweeps WHERE part = stored FOR UPDATE SKIP LOCKED));
+  INSERT INTO fenceline_guard.sweeps VALUES (stored, now(), true);
+  RETURN true;
+END $$;

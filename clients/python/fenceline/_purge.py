@@ -116,7 +116,7 @@ class Purger:
             if len(found) < _MOST_FOUND:
                 break
         if stuck:
-            _LOG.warning("%d revoked rows of %s stay, as live rows or a rule need them", stuck, name)
+            _LOG.warning("%d revoked rows of %s stay, for live rows or a rule", stuck, name)
 
     def _find(
         self, connection: psycopg.Connection[Any], query: str, to_skip: int
@@ -170,7 +170,9 @@ class Purger:
             return self._sidecar._find("revoked", distinct, allows_foreign=True)
         except ValueError:
             half = len(distinct) // 2
-            return self._revoked(distinct[:half]) | self._revoked(distinct[half:]) if half else set()
+            if not half:
+                return set()
+            return self._revoked(distinct[:half]) | self._revoked(distinct[half:])
 
 
 def _warn(place: str, failure: Exception) -> None:

@@ -15,9 +15,10 @@ LANGUAGE sql STABLE SET jit = off AS $$
   WHERE CASE WHEN fenceline_guard.is_purged_by_default(stored, shown) THEN fenceline_guard.fault(stored) IS NULL END $$;
 
 -- No page of reports is held back, since a row that cannot be deleted would take it along.
+-- Each ticket is quoted, as is_hidden expects.
 CREATE OR REPLACE FUNCTION fenceline_guard.begin_sweep(revoked text[], is_unasked boolean) RETURNS boolean
 LANGUAGE sql AS $$
-  SELECT fenceline_guard.begin_statement('quiet', revoked::text, options => format('{work,"{}",batched_pages,0,unasked,%s}', is_unasked)) $$;
+  SELECT fenceline_guard.begin_statement('quiet', translate(to_json(revoked)::text, '[]', '{}'), options => format('{work,"{}",batched_pages,0,unasked,%s}', is_unasked)) $$;
 
 -- Writers and migrations may wait for a purge's locks, so the server must end one whose client has
 -- gone silent, also while it is sending rows to that client.

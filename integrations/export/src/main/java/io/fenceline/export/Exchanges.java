@@ -15,7 +15,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
-import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -30,15 +30,22 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   private static final int LOGGED_FRAMES = 8;
   private static final Executor HANDLERS =
       Executors.newCachedThreadPool(Daemons.named("fenceline-export"));
+  private static final ExportServer.Handler OVERLOADED =
+      (request, response) ->
+          response.fail(429, "overloaded", "too many large requests are under way; try again");
 
   private final Guard guard;
   private final GuardedSocket socket;
+  private final RequestRoom bodies;
   private final ExportServer.Handler handler;
 
-  /** The first is being answered. */
-  private final Queue<Runnable> unanswered = new ArrayDeque<>();
+  private record Exchange(Room.Share body, Runnable start) {}
 
-  Exchanges(Guard guard, GuardedSocket socket, ExportServer.Handler handler) {
+  /** The first is being answered. */
+  private final Queue<Exchange> unanswered = new ArrayDeque<>();
+
+  Exchanges(Guard guard, GuardedSocket socket, RequestRoom bodies, ExportServer.Handler handler) {
+    this.bodies = bodies;
     this.guard = guard;
     this.socket = socket;
     this.handler = handler;
@@ -77,30 +84,36 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
             LOG.debug("the server stopped, which closes its connections", stopped);
           }
         };
-    unanswered.add(() ->
-        start(
-            request,
-            valid ? handlerFor(request.headers()) : invalid("the request is not valid HTTP"),
-            keepAlive,
-            answering));
+    Room.Share body = bodies.take();
+    ExportServer.Handler first =
+        !valid
+            ? invalid("the request is not valid HTTP")
+            : body.wasRefused() ? OVERLOADED : handlerFor(request.headers());
+    unanswered.add(new Exchange(body, () -> start(request, body, first, keepAlive, answering)));
     if (unanswered.size() == 1) {
-      unanswered.element().run();
+      unanswered.element().start().run();
     }
   }
 
   private void start(
       Request request,
+      Room.Share body,
       ExportServer.Handler first,
       boolean keepAlive,
-      Consumer<ExportServer.Handler> answering) {
-    CompletionStage<Relay.Reply> prepared =
-        first instanceof Relay relay ? relay.prepare(request) : null;
-    if (prepared == null) {
+      Consumer<ExportServer.Handler> answer) {
+    Consumer<ExportServer.Handler> answering =
+        chosen -> {
+          try (body) {
+            answer.accept(chosen);
+          }
+        };
+    if (!(first instanceof Relay relay)) {
       HANDLERS.execute(() -> answering.accept(first));
       return;
     }
     var unused =
-        prepared
+        CompletableFuture.completedFuture(request)
+            .thenCompose(relay::prepare)
             .thenAccept(reply -> {
               // Closing has to wait for the reader.
               if (reply.isQuick() && keepAlive && socket.sendsAtOnce()) {
@@ -110,6 +123,7 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
               }
             })
             .exceptionally(failure -> {
+              body.close();
               log(failure);
               socket.reset();
               return null;
@@ -123,6 +137,13 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
     }
   }
 
+  /** The first request keeps its share until its handler has returned. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    unanswered.stream().skip(1).forEach(waiting -> waiting.body().close());
+    unanswered.clear();
+  }
+
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("a reader's connection failed", cause);
@@ -130,9 +151,9 @@ final class Exchanges extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void answerNext() {
-    unanswered.remove();
+    unanswered.poll();
     if (!unanswered.isEmpty()) {
-      unanswered.element().run();
+      unanswered.element().start().run();
     }
   }
 

@@ -142,11 +142,12 @@ public final class ExportServer implements AutoCloseable {
           engine.setUseClientMode(false);
           channel.pipeline().addLast(new SslHandler(engine));
         }
+        var bodies = new RequestRoom();
         channel
             .pipeline()
-            .addLast(new HttpServerCodec(), new HttpObjectAggregator(MAX_REQUEST_BYTES))
+            .addLast(new HttpServerCodec(), bodies, new HttpObjectAggregator(MAX_REQUEST_BYTES))
             .addLast(new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS))
-            .addLast(new Exchanges(guard, new GuardedSocket(guard, channel), handler));
+            .addLast(new Exchanges(guard, new GuardedSocket(guard, channel), bodies, handler));
       }
     };
   }

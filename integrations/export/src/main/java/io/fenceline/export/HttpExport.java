@@ -27,6 +27,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,6 +147,19 @@ public final class HttpExport extends Export {
   public void sendUnguarded(byte[] body) {
     requireUnstarted();
     socket.sendUnguarded(whole(body));
+  }
+
+  /** The same for a body of any length. */
+  public void transferUnguarded(InputStream body) throws Refused, IOException {
+    requireUnstarted();
+    if (!chunked) {
+      socket.resetUnlessClosed();
+    }
+    byte[] buffer = new byte[CHUNK_BYTES];
+    for (int length = body.read(buffer); length >= 0; length = body.read(buffer)) {
+      messages(ByteBuffer.wrap(buffer, 0, length)).forEach(socket::sendUnguarded);
+      socket.drain();
+    }
   }
 
   private void requireUnstarted() {

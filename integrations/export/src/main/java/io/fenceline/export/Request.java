@@ -10,11 +10,11 @@ import java.net.InetSocketAddress;
 /** An HTTP request. */
 public final class Request {
   final EventLoop loop;
+  final byte[] content;
 
   private final String method;
   private final String target;
   private final Headers headers;
-  private final byte[] content;
   private final InetSocketAddress local;
   private final InetSocketAddress remote;
 

@@ -112,7 +112,7 @@ public final class Service {
   }
 
   private static FullHttpRequest copyOf(Request request, Predicate<String> passes) {
-    byte[] body = request.bodyBytes();
+    byte[] body = request.content;
     HttpMethod method = HttpMethod.valueOf(request.method());
     var copy =
         new DefaultFullHttpRequest(

@@ -276,7 +276,9 @@ class PurgeIT extends Patients {
       var source = new GuardedDataSource(own, new SingleConnectionDataSource(only, true));
       assertThatThrownBy(source::verify)
           .hasMessageContainingAll("only one connection", "fenceline purge");
-      assertThat(purge("t")).isOne();
+      for (String table : source.purgedTables()) {
+        purge(table);
+      }
       source.verify();
     }
     awaitNoPurger();

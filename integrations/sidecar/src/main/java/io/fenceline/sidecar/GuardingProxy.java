@@ -13,9 +13,11 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.QuickCheck;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
@@ -137,7 +139,7 @@ final class GuardingProxy implements Relay {
     String named = label(answer.headers(), vouched);
     int ifWithheld = request.method().equals("OPTIONS") ? answer.status() : 502;
     return new Reply(
-        (_, response) -> relay(request, answer, named, response, ifWithheld),
+        (_, response) -> relay(request, answer, vouched, response, ifWithheld),
         isQuick(answer, named));
   }
 
@@ -171,7 +173,7 @@ final class GuardingProxy implements Relay {
     Answer answer = write(request, vouched, response);
     if (answer != null) {
       try {
-        relay(request, answer, label(answer.headers(), vouched), response, answer.status());
+        relay(request, answer, vouched, response, answer.status());
       } catch (Refused | IOException why) {
         response.fail(
             answer.status(),
@@ -215,15 +217,17 @@ final class GuardingProxy implements Relay {
 
   /** The status is that of a response which has to be withheld. */
   private void relay(
-      Request request, Answer answer, String named, HttpExport response, int ifWithheld)
+      Request request, Answer answer, String vouched, HttpExport response, int ifWithheld)
       throws Refused, IOException {
+    String named = label(answer.headers(), vouched);
     try (InputStream body = answer.body();
         Permit.Scope watching =
             answer.isWhole() ? null : response.onDisconnect(() -> abandon(body))) {
       if (named.isEmpty()) {
         withhold(answer, response, ifWithheld);
       } else {
-        relayLabelled(answer, named, request.method().equals("HEAD"), response, ifWithheld);
+        relayLabelled(
+            answer, named, vouched, request.method().equals("HEAD"), response, ifWithheld);
       }
     } catch (IllegalArgumentException e) {
       response.fail(
@@ -250,7 +254,12 @@ final class GuardingProxy implements Relay {
   }
 
   private void relayLabelled(
-      Answer answer, String named, boolean headOnly, HttpExport response, int ifWithheld)
+      Answer answer,
+      String named,
+      String vouched,
+      boolean headOnly,
+      HttpExport response,
+      int ifWithheld)
       throws Refused, IOException {
     Headers headers = answer.headers();
     InputStream body = answer.body();
@@ -277,10 +286,15 @@ final class GuardingProxy implements Relay {
       var whole = new UnitOfWork(guard);
       whole.add(words.length > 1 ? Tickets.parse(words[1]) : List.of());
       boolean empty = headOnly || BODILESS.contains(answer.status());
-      var lines = new TicketedLines(empty ? body : decoded(headers, body), marksItsEnd(headers));
-      relayLines(whole, lines, response);
+      try (var lines =
+          new TicketedLines(empty ? body : decoded(headers, body), marksItsEnd(headers))) {
+        relayLines(whole, lines, response);
+      } catch (TicketedLines.Overloaded full) {
+        response.fail(
+            ifWithheld == 502 ? 429 : ifWithheld, "overloaded", String.valueOf(full.getMessage()));
+      }
     } else if (named.equals(NO_TICKETS)) {
-      relayUnguarded(body, response, ifWithheld);
+      relayUnguarded(body, vouched.equals(NO_TICKETS), response, ifWithheld);
     } else if (answer.isWhole()) {
       response.sendWhole(Ticketed.of(Tickets.parse(named), body.readNBytes(body.available())));
     } else {
@@ -351,10 +365,14 @@ final class GuardingProxy implements Relay {
     }
   }
 
-  private static void relayUnguarded(InputStream body, HttpExport response, int ifWithheld)
-      throws IOException {
+  /** Only the operator's word that a path is open lifts the limit, and not the service's. */
+  private static void relayUnguarded(
+      InputStream body, boolean isOpen, HttpExport response, int ifWithheld)
+      throws Refused, IOException {
     byte[] bytes = body.readNBytes(MAX_UNGUARDED_BYTES + 1);
-    if (bytes.length > MAX_UNGUARDED_BYTES) {
+    if (bytes.length > MAX_UNGUARDED_BYTES && isOpen) {
+      response.transferUnguarded(new SequenceInputStream(new ByteArrayInputStream(bytes), body));
+    } else if (bytes.length > MAX_UNGUARDED_BYTES) {
       response.fail(
           ifWithheld, "service", "withheld: a response without tickets may be 1 MiB at most");
     } else {

@@ -1,5 +1,8 @@
 package io.fenceline.sidecar;
 
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
@@ -74,8 +77,8 @@ final class RemotePermits implements AutoCloseable {
   }
 
   /** Lends the worker permits through its pipes, until it closes them. */
-  void serve(Worker worker, LinePipes pipes) {
-    if (sessions.size() >= MAX_SESSIONS) {
+  synchronized void serve(Worker worker, LinePipes pipes) {
+    if (sessions.size() >= MAX_SESSIONS && !makeRoomFor(worker)) {
       pipes.close();
       worker.release();
       throw new IllegalStateException(MAX_SESSIONS + " sessions are open already");
@@ -91,6 +94,25 @@ final class RemotePermits implements AutoCloseable {
           }
         })
         .start();
+  }
+
+  /** Ends an idle session of the process that has the most, if that is more than the newcomer's. */
+  private boolean makeRoomFor(Worker newcomer) {
+    Map<Long, List<Session>> byProcess = sessions.stream().collect(groupingBy(Session::pid));
+    int own = byProcess.getOrDefault(newcomer.pid, List.of()).size();
+    return byProcess.values().stream()
+        .filter(others -> others.size() > own + 1)
+        .sorted(comparingInt(others -> -others.size()))
+        .flatMap(List::stream)
+        .anyMatch(this::take);
+  }
+
+  private boolean take(Session session) {
+    boolean isEnded = session.yieldIfIdle();
+    if (isEnded) {
+      sessions.remove(session);
+    }
+    return isEnded;
   }
 
   /** Throws if the effect should stop. False if there is no such permit. */

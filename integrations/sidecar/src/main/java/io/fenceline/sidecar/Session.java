@@ -91,6 +91,15 @@ final class Session {
     }
   }
 
+  long pid() {
+    return worker.pid;
+  }
+
+  /** Ends it unless it has a permit, and returns whether it did. */
+  synchronized boolean yieldIfIdle() {
+    return permit == null && endIfIdle();
+  }
+
   /** Lends nothing more, and returns whether it is over. */
   synchronized boolean endIfIdle() {
     isEnding = true;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.fenceline.data.Ticketed;
 import io.fenceline.data.Tickets;
+import io.fenceline.export.Room;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -12,13 +13,25 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Reads a bulk response, in which each line is its tickets, a tab, and a record. */
-final class TicketedLines {
+final class TicketedLines implements AutoCloseable {
   private static final int MAX_LINE_BYTES = 16 << 20;
+  private static final Room LINES = new Room(4);
 
+  /** A line's buffer doubles as it grows, and is then copied twice. */
+  private static final int COPIES = 4;
+
+  /** Other responses' long lines have taken the room for them. */
+  static final class Overloaded extends IOException {
+    private Overloaded() {
+      super("too many long records are under way; try again");
+    }
+  }
+
+  private final Room.Share share = LINES.share();
   private final InputStream body;
   private final boolean marksItsEnd;
   private final byte[] buffer = new byte[64 * 1024];
-  private final ByteArrayOutputStream line = new ByteArrayOutputStream();
+  private ByteArrayOutputStream line = new ByteArrayOutputStream();
   private long number;
 
   /**
@@ -37,6 +50,7 @@ final class TicketedLines {
    */
   List<Ticketed<byte[]>> next() throws IOException {
     List<Ticketed<byte[]>> records = new ArrayList<>();
+    share.resize(0);
     while (records.isEmpty()) {
       int length = body.read(buffer);
       if (length < 0) {
@@ -58,18 +72,30 @@ final class TicketedLines {
       }
       append(from, length);
     }
+    share.resize(records.isEmpty() ? 0 : records.getFirst().uncheckedValue().length);
     return records;
   }
 
-  private void append(int from, int to) {
-    if (line.size() + to - from > MAX_LINE_BYTES) {
+  @Override
+  public void close() {
+    share.close();
+  }
+
+  private void append(int from, int to) throws Overloaded {
+    long length = (long) line.size() + to - from;
+    if (length > MAX_LINE_BYTES) {
       throw new IllegalArgumentException("line " + (number + 1) + " is longer than 16 MiB");
+    } else if (length > buffer.length && !share.resize(COPIES * length)) {
+      throw new Overloaded();
     }
     line.write(buffer, from, to - from);
   }
 
   private void endLine(List<Ticketed<byte[]>> records) {
     byte[] bytes = line.toByteArray();
+    if (bytes.length > buffer.length) {
+      line = new ByteArrayOutputStream();
+    }
     line.reset();
     number++;
     if (bytes.length == 1 || (bytes.length == 2 && bytes[0] == '\r')) {

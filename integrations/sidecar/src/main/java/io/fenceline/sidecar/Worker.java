@@ -17,6 +17,8 @@ final class Worker {
   private static final int THREADS = 17;
   private static final int START_TIME = 19;
 
+  final long pid;
+
   private final Path proc;
   private final String startTime;
   private final @Nullable Marker marker;
@@ -33,6 +35,7 @@ final class Worker {
     if (obstacle != null) {
       throw new IllegalArgumentException("a permit with a 'pid' is refused, as " + obstacle);
     }
+    this.pid = pid;
     proc = Path.of("/proc", Long.toString(pid));
     try {
       startTime = stat()[START_TIME];

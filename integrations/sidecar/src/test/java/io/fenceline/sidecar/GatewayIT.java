@@ -18,7 +18,6 @@ import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.TestCluster;
 import java.io.IOException;
 import java.io.InputStream;
@@ -178,7 +177,6 @@ class GatewayIT {
   }
 
   @Test
-  @KnownBug(name = "gateway-refuses-large-metadata", failsWith = "the open path's status")
   void anOpenPathMayBeLarge() throws Exception {
     assertThat(send("GET", "/metadata?full", "").substring(0, 3))
         .as("the open path's status")

@@ -113,6 +113,27 @@ class SessionsIT {
   }
 
   @Test
+  void aClientThatHasTakenEverySessionLocksNoOtherOut(@TempDir Path files) throws Exception {
+    Path python = Path.of(System.getProperty("fenceline.home"), "clients/python");
+    var command =
+        List.of(
+            "env",
+            "PYTHONPATH=" + python,
+            "/usr/bin/python3",
+            python + "/tests/hoarding.py",
+            "" + port);
+    try (Child hoarder = Child.start(files.resolve("log"), command)) {
+      hoarder.awaitOutput("refused");
+      assertThat(hoarder.output()).contains("1024 sessions");
+      try (Child worker = worker(files)) {
+        awaitAnswer(worker, cluster.grant("late", "labs"), "<nil>");
+      }
+    }
+    sidecar.close();
+    startSidecar();
+  }
+
+  @Test
   void callersThatHaveGivenUpKeepNoOtherWaiting() throws Exception {
     byte[] request = "GET /v1/ready HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n".getBytes(US_ASCII);
     for (int i = 0; i < 900; i++) {

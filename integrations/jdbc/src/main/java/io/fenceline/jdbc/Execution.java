@@ -59,6 +59,9 @@ final class Execution {
 
   private boolean isKnownPlannable;
 
+  /** Whether a run failed as the prepared query's columns have changed. It is now prepared anew. */
+  private boolean metStalePlan;
+
   /** The driver's own complaint about a run that the server finished, as that it gave no rows. */
   private @Nullable SQLException complaint;
 
@@ -231,10 +234,22 @@ final class Execution {
   private Lineage inOwnTransaction(Request request, boolean isControl)
       throws SQLException, Refused {
     ownsTransaction = true;
-    return session.inOwnTransaction(() -> {
-      Lineage lineage = isControl ? null : runShort();
-      return lineage != null ? lineage : inTransaction(request, isControl);
-    });
+    Session.Call<Lineage> whole =
+        () -> {
+          Lineage lineage = isControl ? null : runShort();
+          return lineage != null ? lineage : inTransaction(request, isControl);
+        };
+    try {
+      return session.inOwnTransaction(whole);
+    } catch (SQLException failure) {
+      if (!metStalePlan || !batch.isEmpty()) {
+        throw failure;
+      }
+      // In auto-commit mode the driver would do this itself, but for our transaction.
+      session.joinThread();
+      session.transaction().usedProtected |= !request.bound().isEmpty();
+      return session.inOwnTransaction(whole);
+    }
   }
 
   private Lineage inTransaction(Request request, boolean isControl) throws SQLException, Refused {
@@ -442,14 +457,15 @@ final class Execution {
     if (!batch.isEmpty()) {
       driver.setBatch(batch);
     }
-    Answer answer = withRemedy(driver.run(call.execute()));
+    Answer answer = driver.run(call.execute());
+    metStalePlan = answer.failure() != null && SqlStates.isStalePlan(answer.failure());
     if (!statement.isClosed()) {
       statement.setFetchSize(fetchSize);
     }
     if (session.transaction().hasRun && canUndo()) {
       session.source.catalog.requireNoneFaulty(session.driver);
     }
-    return answer;
+    return withRemedy(answer);
   }
 
   private Answer withRemedy(Answer answer) {

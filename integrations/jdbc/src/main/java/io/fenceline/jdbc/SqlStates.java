@@ -1,5 +1,6 @@
 package io.fenceline.jdbc;
 
+import org.postgresql.util.PSQLException;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Observing;
 import java.sql.SQLException;
@@ -93,5 +94,12 @@ public final class SqlStates {
 
   static void warn(String text) {
     System.getLogger(SqlStates.class.getPackageName()).log(System.Logger.Level.WARNING, text);
+  }
+
+  /** Whether a prepared query failed before it ran, as its result would now have other columns. */
+  static boolean isStalePlan(SQLException failure) {
+    return failure instanceof PSQLException own
+        && own.getServerErrorMessage() != null
+        && "RevalidateCachedQuery".equals(own.getServerErrorMessage().getRoutine());
   }
 }

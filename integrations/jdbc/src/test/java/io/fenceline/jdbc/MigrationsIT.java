@@ -1,5 +1,6 @@
 package io.fenceline.jdbc;
 
+import java.sql.PreparedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +22,20 @@ class MigrationsIT extends Patients {
         INSERT INTO t VALUES (1, 'revoked', $ANN), (2, 'live', $BOB)
         """,
         "t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT * FROM t", "SELECT * FROM t FOR SHARE", "SELECT DISTINCT * FROM t", "UPDATE t SET body = body || '.' RETURNING *"})
+  void aStatementThatHasOftenRunOutlastsANewColumn(String sql) throws Exception {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int run = 1; run <= 24; run++) {
+        assertThat(firstColumn(statement.executeQuery())).containsExactly("2");
+        if (run == 12) {
+          migrate("ALTER TABLE t ADD unit text");
+        }
+      }
+    }
+    assertThat(run("SELECT length(body) FROM t")).containsExactly(sql.startsWith("UPDATE") ? "28" : "4");
   }
 
   @Test

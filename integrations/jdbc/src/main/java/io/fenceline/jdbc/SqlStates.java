@@ -1,12 +1,12 @@
 package io.fenceline.jdbc;
 
-import org.postgresql.util.PSQLException;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.spi.Observing;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
 
 /** The SQL states that a guarded connection adds to PostgreSQL's own. */
 public final class SqlStates {

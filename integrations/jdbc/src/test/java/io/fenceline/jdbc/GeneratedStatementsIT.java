@@ -455,12 +455,15 @@ class GeneratedStatementsIT {
   }
 
   /**
-   * On a plain table too, a transaction's prepared statement fails once if a migration has changed its columns.
+   * On a plain table too, a transaction's prepared statement fails once if a migration has changed
+   * its columns.
    */
   private List<String> guardedOutcome(Connection connection, String sql, int fetchSize)
       throws SQLException {
     List<String> first = outcome(connection, sql, fetchSize);
-    if (connection.getAutoCommit() || !first.equals(List.of("failed with 0A000")) || !sinceMigration.remove(connection)) {
+    if (connection.getAutoCommit()
+        || !first.equals(List.of("failed with 0A000"))
+        || !sinceMigration.remove(connection)) {
       return first;
     }
     connection.rollback();

@@ -1,10 +1,10 @@
 package io.fenceline.jdbc;
 
-import java.sql.PreparedStatement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -25,7 +25,13 @@ class MigrationsIT extends Patients {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SELECT * FROM t", "SELECT * FROM t FOR SHARE", "SELECT DISTINCT * FROM t", "UPDATE t SET body = body || '.' RETURNING *"})
+  @ValueSource(
+      strings = {
+        "SELECT * FROM t",
+        "SELECT * FROM t FOR SHARE",
+        "SELECT DISTINCT * FROM t",
+        "UPDATE t SET body = body || '.' RETURNING *"
+      })
   void aStatementThatHasOftenRunOutlastsANewColumn(String sql) throws Exception {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int run = 1; run <= 24; run++) {
@@ -35,7 +41,8 @@ class MigrationsIT extends Patients {
         }
       }
     }
-    assertThat(run("SELECT length(body) FROM t")).containsExactly(sql.startsWith("UPDATE") ? "28" : "4");
+    assertThat(run("SELECT length(body) FROM t"))
+        .containsExactly(sql.startsWith("UPDATE") ? "28" : "4");
   }
 
   @Test

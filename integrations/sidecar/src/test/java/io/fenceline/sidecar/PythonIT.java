@@ -246,11 +246,11 @@ class PythonIT {
         """
             .formatted(
                 cluster.grant("staying", "purging"),
-                cluster.grant("paused", "purging"),
+                cluster.grant("disputed", "purging"),
                 dead,
                 deadToo));
     postgres.protect("sweeper", "visits", "notes");
-    cluster.client().hold(Targets.patient("paused"), "python", "a doubt").join();
+    cluster.client().hold(Targets.patient("disputed"), "python", "a doubt").join();
     cluster.revoke("gone-too", "purging");
     var environment = List.of("DATABASE=" + database.replace("user=worker", "user=sweeper"));
     try (Child worker = python(environment, "purging.py", apiPort)) {

@@ -61,15 +61,18 @@ public final class ClockJumps {
       set(0, nowNanos);
     }
 
-    boolean isLogged =
-        !witnessed
-            && nowNanos - changedNanos < SAME_JUMP_NANOS
-            && significant(jumpMicros - beforeMicros - step) == 0;
-    long total = isLogged ? jumpMicros : significant(jumpMicros + step);
+    if (step != 0 && !witnessed) {
+      witnessed = true;
+      // The log may have told of this very step, which must count once.
+      if (nowNanos - changedNanos < SAME_JUMP_NANOS
+          && significant(jumpMicros - beforeMicros - step) == 0) {
+        jumpMicros = beforeMicros;
+      }
+    }
+    long total = significant(jumpMicros + step);
     if (now.time().latestMicros() - now.time().earliestMicros() <= WIDEST_MICROS) {
       last = now;
       if (step != 0) {
-        witnessed = true;
         set(total, nowNanos);
       }
     }
@@ -77,7 +80,10 @@ public final class ClockJumps {
   }
 
   private void set(long micros, long nowNanos) {
-    beforeMicros = jumpMicros;
+    // While the nodes disagree, a leader keeps refining the size of one jump.
+    if (significant(micros - jumpMicros) != 0) {
+      beforeMicros = jumpMicros;
+    }
     jumpMicros = micros;
     changedNanos = nowNanos;
   }

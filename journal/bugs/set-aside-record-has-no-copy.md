@@ -24,6 +24,8 @@ record would have kept every later copy of a finished job for good.
 
 The deletion markers behind such a record are copied too. The wrong consumer runs those, so the right one would
 otherwise run a job from its copy and never the deletion that followed it.
+The first version copied every marker behind any such record. Rereading it showed a new loss: after a group's offsets
+expired, it would repeat a deletion whose later job retention had removed. Markers now get copies only while no job runs.
 
 A job can be set aside when its first copy is all that is left of it. The copier then reads that copy, before it
 deletes it.

@@ -87,8 +87,7 @@ public final class KeptJobs<K, V> {
   /** The partitions in which the group had no offset, until a job is kept there. */
   private final Set<TopicPartition> withoutOffset = new HashSet<>();
 
-  /** The deletion markers of each partition's last poll. */
-  private final Map<TopicPartition, OffsetSet> markers = new HashMap<>();
+  private final AsideMarkers markers = new AsideMarkers((partition, offset) -> copy(partition, Kind.ASIDE, offset));
 
   private final Predicate<ConsumerRecord<?, ?>> needsNoTicket;
   private final Map<TopicPartition, SetAside> asides = new HashMap<>();
@@ -231,18 +230,8 @@ public final class KeptJobs<K, V> {
     boolean isFirst = !asides.containsKey(partitionOf(record));
     asides.computeIfAbsent(partitionOf(record), first -> new SetAside()).add(record);
     copy(partitionOf(record), Kind.ASIDE, record.offset());
-    copyMarkersFrom(partitionOf(record), record.offset());
+    markers.setAside(record);
     return isFirst;
-  }
-
-  /** An owner that can run a record which was set aside must not undo its key's deletion. */
-  private void copyMarkersFrom(TopicPartition partition, long offset) {
-    OffsetSet all = markers.remove(partition);
-    if (all != null) {
-      for (long next = all.next(offset); next != OffsetSet.NONE; next = all.next(next + 1)) {
-        copy(partition, Kind.ASIDE, next);
-      }
-    }
   }
 
   /**
@@ -410,20 +399,8 @@ public final class KeptJobs<K, V> {
     if (backlogOf(partition).isInUse()) {
       admitted.stream().forEach(index -> finder.gaveOut(partition, jobs.get(index).offset()));
     }
-    noteMarkers(partition, records);
+    markers.polled(partition, records, found != 0);
     return admitted;
-  }
-
-  private void noteMarkers(TopicPartition partition, List<? extends ConsumerRecord<?, ?>> records) {
-    markers.remove(partition);
-    for (ConsumerRecord<?, ?> record : records) {
-      if (Jobs.isDeletion(record)) {
-        markers.computeIfAbsent(partition, first -> new OffsetSet()).add(record.offset());
-      }
-    }
-    if (asides.containsKey(partition)) {
-      copyMarkersFrom(partition, 0);
-    }
   }
 
   /** Null once the consumer has read all that an earlier owner may have set aside. */
@@ -541,7 +518,7 @@ public final class KeptJobs<K, V> {
       places.forget(partition);
       finder.forget(partition);
       withoutOffset.remove(partition);
-      markers.remove(partition);
+      markers.forget(partition);
       if (asides.remove(partition) != null || (backlog != null && backlog.isInUse())) {
         leftUnfinished.add(partition);
       }

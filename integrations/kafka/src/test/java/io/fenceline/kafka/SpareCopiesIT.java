@@ -408,7 +408,7 @@ class SpareCopiesIT {
     try (var consumer = consumer(misled, Map.of())) {
       assertThatThrownBy(() -> pollUntil(consumer, () -> false))
           .hasMessageEndingWith("its ticket is from another cluster");
-      pollUntil(consumer, () -> ran.contains("deleted ann"));
+      pollUntil(consumer, () -> ran.contains("deleted ann") && hasMarkerAside());
     }
     expireBefore(-1);
     ran.clear();
@@ -438,6 +438,21 @@ class SpareCopiesIT {
   }
 
   @Test
+  void aDeletionAmongJobsThatRanIsNotRepeatedWithoutThem() throws Exception {
+    var unused = send("bob", 0, 1);
+    try (var plain = new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      plain.send(new ProducerRecord<>(topic, "bare")).get();
+    }
+    producer.delete(topic, "ann");
+    List<String> later = send("ann", 0, 1);
+    try (var consumer = consumer(Map.of())) {
+      assertThatThrownBy(() -> pollUntil(consumer, () -> false)).hasMessageContaining("cannot run");
+      pollUntil(consumer, () -> ran.containsAll(later) && !allCopies().isEmpty());
+    }
+    assertThat(allCopies()).noneMatch(Jobs::isDeletion);
+  }
+
+  @Test
   void theNextOwnerDeletesTheCopiesOfOneThatDiedAfterItsCommit() throws Exception {
     List<String> held = send("ann", 0, 3);
     hold("ann");
@@ -450,6 +465,12 @@ class SpareCopiesIT {
       pollUntil(consumer, () -> copies("ann") == 0);
     }
     assertThat(ran).isEmpty();
+  }
+
+  private boolean hasMarkerAside() throws Exception {
+    return topicsOfCopies().stream()
+        .filter(name -> name.endsWith("-aside"))
+        .anyMatch(name -> Topics.raw(kafka, name).stream().anyMatch(Jobs::isDeletion));
   }
 
   /** Each job's value is its patient and its offset. */

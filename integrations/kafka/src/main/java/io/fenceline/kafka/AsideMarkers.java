@@ -27,12 +27,16 @@ final class AsideMarkers {
     this.copy = copy;
   }
 
-  void polled(TopicPartition partition, List<? extends ConsumerRecord<?, ?>> records, boolean hasUsableJob) {
+  void polled(
+      TopicPartition partition,
+      List<? extends ConsumerRecord<?, ?>> records,
+      boolean hasUsableJob) {
     if (hasUsableJob) {
       forget(partition);
       return;
     }
-    ofLastPoll.put(partition, records.stream().filter(Jobs::isDeletion).map(ConsumerRecord::offset).toList());
+    ofLastPoll.put(
+        partition, records.stream().filter(Jobs::isDeletion).map(ConsumerRecord::offset).toList());
     if (misled.contains(partition)) {
       copyBehind(partition, -1);
     }

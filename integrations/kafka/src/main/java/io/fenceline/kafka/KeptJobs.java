@@ -72,6 +72,11 @@ public final class KeptJobs<K, V> {
    */
   public record Deserializers<K, V>(Deserializer<K> keys, Deserializer<V> values) {}
 
+  /** Shows a record to interceptors, and returns what they make of it, if anything. */
+  public interface Interception {
+    @Nullable ConsumerRecord<?, ?> apply(ConsumerRecord<?, ?> record);
+  }
+
   private final Guard guard;
   private final Surroundings around;
   private final Consumer<K, V> consumer;
@@ -87,7 +92,8 @@ public final class KeptJobs<K, V> {
   /** The partitions in which the group had no offset, until a job is kept there. */
   private final Set<TopicPartition> withoutOffset = new HashSet<>();
 
-  private final AsideMarkers markers = new AsideMarkers((partition, offset) -> copy(partition, Kind.ASIDE, offset));
+  private final AsideMarkers markers =
+      new AsideMarkers((partition, offset) -> copy(partition, Kind.ASIDE, offset));
 
   private final Predicate<ConsumerRecord<?, ?>> needsNoTicket;
   private final Map<TopicPartition, SetAside> asides = new HashMap<>();
@@ -182,6 +188,15 @@ public final class KeptJobs<K, V> {
    */
   public @Nullable Object originalOf(@Nullable Object part) {
     return originals == null ? part : originals.of(part);
+  }
+
+  /**
+   * For an owner's interceptor, which is about to get these records of the last poll. Give its
+   * results to the returned step, so that {@link #originalOf} can make those again too.
+   */
+  public java.util.function.Consumer<Iterable<? extends ConsumerRecord<?, ?>>> beforeInterceptor(
+      List<ConsumerRecord<?, ?>> shown, Interception again) {
+    return originals == null ? results -> {} : originals.beforeInterceptors(shown, again);
   }
 
   /** Whether a job of the last poll has been kept, or waits behind one that has. */
@@ -308,7 +323,7 @@ public final class KeptJobs<K, V> {
     try {
       Originals noted = originals == null ? null : new Originals();
       ConsumerRecords<K, V> polled =
-          new Screening(this::admit, noted)
+          new Screening(this::admit, noted, removed::interceptAgain)
               .poll(consumer, isInUse && timeout.compareTo(STEP) > 0 ? STEP : timeout);
       originals = polled.isEmpty() ? originals : noted;
       return polled;

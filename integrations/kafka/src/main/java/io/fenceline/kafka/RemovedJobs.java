@@ -301,6 +301,11 @@ final class RemovedJobs<K, V> implements InvocationHandler {
     return bytes == null ? null : ByteBuffer.wrap(bytes);
   }
 
+  @Nullable ConsumerRecord<?, ?> interceptAgain(ConsumerRecord<?, ?> record) {
+    var results = intercepted(Screening.asPoll(List.of(record))).iterator();
+    return results.hasNext() ? results.next() : null;
+  }
+
   /**
    * The consumer's own interceptors are out of reach, so copies meet others of the same classes.
    */

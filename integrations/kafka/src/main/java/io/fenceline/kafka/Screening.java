@@ -52,12 +52,16 @@ public final class Screening {
   /** Null unless the consumer's owner needs them. */
   private final @Nullable Originals originals;
 
+  private final KeptJobs.Interception again;
+  private java.util.function.Consumer<Iterable<? extends ConsumerRecord<?, ?>>> afterInterceptors =
+      results -> {};
+
   /** The interceptor that {@link #interceptorsIn} puts first. */
   public static final class First implements ConsumerInterceptor<Object, Object> {
     @Override
     public ConsumerRecords<Object, Object> onConsume(ConsumerRecords<Object, Object> polled) {
       Screening poll = UNDER_WAY.get();
-      return poll == null ? polled : withoutUnopened(poll.screen(polled), poll.hidden);
+      return poll == null ? polled : poll.forInterceptors(polled);
     }
 
     @Override
@@ -70,7 +74,8 @@ public final class Screening {
     public void close() {}
   }
 
-  Screening(Admission admit, @Nullable Originals originals) {
+  Screening(Admission admit, @Nullable Originals originals, KeptJobs.Interception again) {
+    this.again = again;
     this.originals = originals;
     this.admit = admit;
   }
@@ -143,10 +148,19 @@ public final class Screening {
     UNDER_WAY.set(this);
     try {
       ConsumerRecords<K, V> polled = consumer.poll(timeout);
+      afterInterceptors.accept(polled);
       return isDone ? withUnopened(polled, hidden) : screen(polled);
     } finally {
       UNDER_WAY.set(outer);
     }
+  }
+
+  private <K, V> ConsumerRecords<K, V> forInterceptors(ConsumerRecords<K, V> polled) {
+    ConsumerRecords<K, V> shown = withoutUnopened(screen(polled), hidden);
+    if (originals != null) {
+      afterInterceptors = originals.beforeInterceptors(shown, again);
+    }
+    return shown;
   }
 
   private <K, V> ConsumerRecords<K, V> screen(ConsumerRecords<K, V> polled) {

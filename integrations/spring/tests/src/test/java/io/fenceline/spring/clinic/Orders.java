@@ -2,7 +2,15 @@ package io.fenceline.spring.clinic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.fenceline.kafka.Screening;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerInterceptor;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.context.annotation.Bean;
@@ -32,6 +40,45 @@ public class Orders {
     }
   }
 
+  /** Gives each record a value of its own making. */
+  public static final class Marks implements ConsumerInterceptor<Object, Object> {
+    @Override
+    public ConsumerRecords<Object, Object> onConsume(ConsumerRecords<Object, Object> polled) {
+      List<ConsumerRecord<?, ?>> all = new ArrayList<>();
+      polled.forEach(job -> all.add(marked(job)));
+      return Screening.asPoll(all);
+    }
+
+    @Override
+    public void onCommit(Map<TopicPartition, OffsetAndMetadata> offsets) {}
+
+    @Override
+    public void configure(Map<String, ?> settings) {}
+
+    @Override
+    public void close() {}
+  }
+
+  private static ConsumerRecord<Object, Object> marked(ConsumerRecord<Object, Object> job) {
+    var made =
+        new ConsumerRecord<Object, Object>(
+            job.topic(),
+            job.partition(),
+            job.offset(),
+            job.key(),
+            new Forms().deserialize(job.topic(), (job.value() + "+").getBytes(UTF_8)));
+    job.headers().forEach(made.headers()::add);
+    return made;
+  }
+
+  @Bean
+  static ConcurrentKafkaListenerContainerFactory<Object, Object> markingRecords(
+      ConsumerFactory<Object, Object> consumers) {
+    var factory = showingRecords(consumers);
+    factory.setRecordInterceptor((job, consumer) -> marked(job));
+    return factory;
+  }
+
   @Bean
   static ConcurrentKafkaListenerContainerFactory<Object, Object> showingRecords(
       ConsumerFactory<Object, Object> consumers) {
@@ -52,6 +99,15 @@ public class Orders {
       autoStartup = "false",
       containerFactory = "showingRecords",
       properties = "value.deserializer=io.fenceline.spring.clinic.Orders$Forms")
+  @KafkaListener(
+      id = "${topic}-fills-marked",
+      topics = "${topic}-fills-marked",
+      autoStartup = "false",
+      containerFactory = "markingRecords",
+      properties = {
+        "value.deserializer=io.fenceline.spring.clinic.Orders$Forms",
+        "interceptor.classes=io.fenceline.spring.clinic.Orders$Marks"
+      })
   void take(ConsumerRecord<String, StringBuilder> job) {
     String text = charts.findById(job.key()).orElseThrow().text();
     job.value().append(text);

@@ -508,6 +508,18 @@ class JobsIT extends ClinicWithBroker {
 
   @ParameterizedTest
   @EnumSource
+  void evenIfInterceptorsMadeTheValueThatWasFilledIn(Boot boot) throws Exception {
+    String topic = newTopic(boot, "fills-marked");
+    Patient patient = site.patientWithChart();
+    broker.send(topic, patient.id(), "job", site.reader(patient, "importer").toString());
+    listen(boot, topic);
+    awaitCommitted(boot, topic, 1);
+    assertThat(site.app(boot).child.output())
+        .containsPattern("recovered " + topic + ": job\\++, null");
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aRevokedJobThatCannotBeParkedIsSkipped(Boot boot) throws Exception {
     assertJobBehindRuns(boot, "parks", revokedPatient().ticket().toString());
   }

@@ -97,6 +97,21 @@ BEGIN
   RETURN CASE WHEN collides THEN fenceline_guard.comparable(proposed) END;
 END $$;
 
+-- Whether an update that leaves its tickets alone may give a row those of the work. The client sees
+-- which rows would share the ones that are addable, and may still take the statement back.
+CREATE OR REPLACE FUNCTION fenceline_guard.may_take_work(has text[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  work text[] := fenceline_guard.option('work');
+  addable text[] := fenceline_guard.option('addable');
+  done boolean;
+BEGIN
+  IF addable IS NOT NULL THEN
+    done := fenceline_guard.report('g', has);
+  END IF;
+  RETURN work IS NOT NULL AND (fenceline_guard.option('may_be_readers') IS NULL OR array_cat(has, addable) @> work);
+END $$;
+
 -- What a row gains by a foreign key's action, or null if this update is none. A null or a default
 -- is nobody's data, and nor is a key of a table without tickets. Any other key is the work's data.
 CREATE OR REPLACE FUNCTION fenceline_guard.tickets_of_action(part regclass, earlier anyelement, updated anyelement) RETURNS text[]
@@ -115,7 +130,7 @@ BEGIN
   END IF;
   FOR link IN SELECT * FROM pg_constraint WHERE conrelid = part AND contype = 'f' AND confupdtype = 'c' AND fenceline_guard.is_protected(confrelid)
       AND EXISTS (SELECT FROM pg_attribute WHERE attrelid = part AND attnum = ANY (conkey) AND fenceline_guard.comparable(earlier) -> attname::text <> fenceline_guard.comparable(updated) -> attname::text) LOOP
-    IF fenceline_guard.option('work') IS NULL OR fenceline_guard.option('may_be_readers') IS NOT NULL AND NOT earlier.tickets @> fenceline_guard.option('work')::text[] THEN
+    IF NOT fenceline_guard.may_take_work(earlier.tickets) THEN
       RAISE 'the foreign key % would give rows of % a new key without its tickets; insert the row with the new key, move these rows to it with SET tickets = tickets || ?, and delete the old one',
         quote_ident(link.conname), part USING ERRCODE = 'FL003';
     END IF;
@@ -198,7 +213,7 @@ BEGIN
       AND (current_setting('fenceline.sets_tickets_' || pg_trigger_depth(), true) = '1' AND fenceline_guard.option('bound') IS NOT NULL) IS NOT TRUE THEN
     -- Too few tickets would let the new values outlive their grant, and a reader's would end the row.
     added := fenceline_guard.option('work');
-    IF added IS NULL OR fenceline_guard.option('may_be_readers') IS NOT NULL AND NOT OLD.tickets @> added THEN
+    IF NOT fenceline_guard.may_take_work(OLD.tickets) THEN
       RAISE 'this update of % needs a ticket for its new values; add SET tickets = tickets || ?, or SET tickets = ''{}'' to add none, as for a reader',
         TG_TABLE_NAME USING ERRCODE = 'FL003';
     END IF;

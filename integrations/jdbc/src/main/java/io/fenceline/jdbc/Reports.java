@@ -60,6 +60,9 @@ final class Reports {
   /** Of each row that was updated, or whose key a new row needed. */
   final Set<String> touched = new LinkedHashSet<>();
 
+  /** Of each row that an update would give the work's {@link TicketScope.Addition}. */
+  final Set<String> gaining = new LinkedHashSet<>();
+
   /** Of each row as it was stored. */
   final Set<String> stored = new LinkedHashSet<>();
 
@@ -132,6 +135,7 @@ final class Reports {
       case 'Q' -> returned.add(rest);
       case 'q' -> returnedNested.add(rest);
       case 'G' -> handedOver.add(rest);
+      case 'g' -> gaining.add(rest);
       case 'o' -> overwritten.add(rest);
       case 't' -> storedByTriggers.add(rest);
       case 'E' -> lastingCall = rest;

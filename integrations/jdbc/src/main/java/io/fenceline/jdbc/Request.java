@@ -24,8 +24,19 @@ record Request(
    * The tickets that a statement runs under.
    *
    * @param mayBeReaders whether some may be a reader's, so that no row may gain them unasked
+   * @param addition those that a row may gain all the same
    */
-  record Work(List<Ticket> tickets, boolean mayBeReaders) {}
+  record Work(List<Ticket> tickets, boolean mayBeReaders, TicketScope.Addition addition) {
+    Work(List<Ticket> tickets, boolean mayBeReaders) {
+      this(tickets, mayBeReaders, TicketScope.Addition.NONE);
+    }
+
+    static Work of(List<Ticket> tickets, TicketScope scope) {
+      TicketScope.Addition addition = scope.additionFrom(tickets);
+      boolean addsAll = scope.knowsReaders() || addition.tickets().size() == tickets.size();
+      return new Work(tickets, !addsAll, addition);
+    }
+  }
 
   /** What the caller sees to by itself. */
   enum Caller {

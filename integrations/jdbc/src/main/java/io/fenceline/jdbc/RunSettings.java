@@ -126,6 +126,8 @@ final class RunSettings {
     Collections.addAll(options, "batched_pages", batchedPages, "scanned_pages", reach.pages);
     add(options, "work", request.work() == null ? null : array(request.work().tickets()));
     add(options, "may_be_readers", request.work() != null && request.work().mayBeReaders());
+    List<Ticket> addable = request.work() == null ? List.of() : request.work().addition().tickets();
+    add(options, "addable", addable.isEmpty() ? null : array(addable));
     add(options, "bound", !request.bound().isEmpty());
     add(options, "writes", writes);
     add(options, "refuse", refuses);

@@ -390,6 +390,12 @@ final class StatementCheck {
     } else if (reports.has(Fact.KEPT_TICKETS) && settings.constants == null) {
       return withConstants();
     }
+    Request.Work work = request.work();
+    List<List<Ticket>> gaining = reports.gaining.stream().map(Reports::readable).toList();
+    if (work != null && !gaining.isEmpty() && !work.addition().suits().test(gaining)) {
+      return refuse(
+          "this update would tie rows of several grants to its work's ticket, whose revoke would delete them all; add SET tickets = '{}' if their new values hold none of that work's data, or else SET tickets = tickets || ?");
+    }
     var copies = new CopyRules(reports, request);
     if (copies.needsPlan() && !study.knowsPlan()) {
       return study.ofPlan(Study.Manner.BESIDE);

@@ -207,7 +207,7 @@ final class StatementProxy extends Forwarder {
     Work work =
         known == null || (batch && !known.containsAll(batchEffects))
             ? null
-            : new Work(known, !session.source.scope.knowsReaders());
+            : Work.of(known, session.source.scope);
     if (batch) {
       session.transaction().join(List.copyOf(batchEffects));
       session.transaction().need(batchNeeds);

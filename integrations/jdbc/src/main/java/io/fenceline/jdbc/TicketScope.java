@@ -5,6 +5,7 @@ import io.fenceline.data.Tickets;
 import io.fenceline.guard.Refused;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A framework's unit of work on the calling thread, such as a request or a listener's call. */
@@ -39,6 +40,22 @@ public interface TicketScope {
    */
   default boolean knowsReaders() {
     return false;
+  }
+
+  /**
+   * Tickets that an update may add unasked, though the scope does not {@linkplain #knowsReaders
+   * allow that} of all.
+   *
+   * @param suits takes the old tickets of each row that one statement has changed in that way. If
+   *     it gives false, the statement is taken back and fails.
+   */
+  record Addition(List<Ticket> tickets, Predicate<List<List<Ticket>>> suits) {
+    public static final Addition NONE = new Addition(List.of(), rows -> true);
+  }
+
+  /** Chooses among {@link #ofNewData}. A row must have the others already. */
+  default Addition additionFrom(List<Ticket> ofNewData) {
+    return Addition.NONE;
   }
 
   /** Takes the tickets of a row that is about to be handed to the work. */

@@ -16,6 +16,9 @@ public interface ResultHolder {
   /** This thread, which has a permit, is about to put something in. */
   void filling();
 
+  /** This thread's work will get what is in it, now or once it has been filled. */
+  void taking();
+
   /** This thread's response is about to get what is in it. */
   void connecting();
 

@@ -192,12 +192,15 @@ final class DataSources
   }
 
   @Override
-  public boolean knowsReaders() {
-    return !Flush.isSendingWhatWasSaid() && new Inheritance().mayAddToAnyRow();
+  public Addition additionFrom(List<Ticket> ofNewData) {
+    return ofNewData.isEmpty() || Flush.isSendingWhatWasSaid()
+        ? Addition.NONE
+        : new Inheritance().additionFrom(ofNewData);
   }
 
   @Override
   public void add(List<Ticket> read) {
+    BatchReader.fetched(read);
     try {
       reads.get().fetched(read);
     } catch (Refused refused) {

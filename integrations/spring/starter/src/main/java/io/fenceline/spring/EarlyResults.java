@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
 
-/** Tells a response who gave the results that were there before its handler had returned. */
+/**
+ * Tells a response who gave the results that were there before its handler had returned, and gives
+ * their tickets to any work that takes them from a future.
+ */
 final class EarlyResults implements ResultHolder {
   /**
    * One who gives a response data.
@@ -32,6 +35,8 @@ final class EarlyResults implements ResultHolder {
   /** A response leads to the holder, which this must not keep alive. */
   private final Set<Work.Response> responses = Collections.newSetFromMap(new WeakHashMap<>(1));
 
+  private final Set<Work> takers = Collections.newSetFromMap(new WeakHashMap<>(1));
+
   private volatile boolean isConnected;
 
   @Override
@@ -44,6 +49,29 @@ final class EarlyResults implements ResultHolder {
   private synchronized void add(Giver giver) {
     givers.add(giver);
     responses.forEach(response -> response.resultGivenBy(giver));
+    takers.forEach(taker -> give(giver, taker));
+  }
+
+  @Override
+  public synchronized void taking() {
+    Work taker = Work.orNull();
+    if (taker != null && takers.add(taker)) {
+      givers.forEach(giver -> give(giver, taker));
+    }
+  }
+
+  /** Nothing says which of the giver's data is in the result, so no row may inherit from it. */
+  private static void give(Giver giver, Work taker) {
+    Set<Ticket> has = new HashSet<>(taker.tickets());
+    List<Ticket> gained = giver.tickets().stream().filter(it -> !has.contains(it)).toList();
+    if (gained.isEmpty()) {
+      return;
+    }
+    taker.holdings().mayBeGiven(gained);
+    Work.Response response = taker.response();
+    if (response != null && taker.principal().kind() == Principal.Kind.UNKNOWN_READER) {
+      response.resultGivenBy(giver);
+    }
   }
 
   @Override

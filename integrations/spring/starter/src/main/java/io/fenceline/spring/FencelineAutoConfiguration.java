@@ -3,6 +3,8 @@ package io.fenceline.spring;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.spi.ApplicationCode;
+import io.fenceline.guard.spi.CountingReader;
+import io.fenceline.guard.spi.ResultHolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.Supplier;
@@ -74,6 +76,8 @@ public final class FencelineAutoConfiguration {
   @Bean
   @Lazy(false)
   Reads fencelineReads(Guard guard) {
+    ResultHolder.followWith(EarlyResults::new);
+    CountingReader.followWith(() -> new BatchReader(guard));
     return new Reads(guard);
   }
 

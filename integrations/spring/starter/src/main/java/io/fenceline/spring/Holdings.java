@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -45,6 +46,8 @@ final class Holdings {
 
   /** For a listener's call, those of its parts that have ended. */
   private final Set<Ticket> ofParts = ConcurrentHashMap.newKeySet(1);
+
+  private final Map<Set<Ticket>, Set<Set<Ticket>>> updated = new ConcurrentHashMap<>();
 
   private volatile Principal principal;
   private volatile boolean namedReader;
@@ -142,6 +145,11 @@ final class Holdings {
   /** Notes a value that may hold data of any of these tickets, so no row can inherit from it. */
   void mayHaveRead(List<Ticket> tickets) {
     requireReadable(tickets);
+    mayBeGiven(tickets);
+  }
+
+  /** The same for a value that other work hands it. No limit of its own may fail that work. */
+  void mayBeGiven(List<Ticket> tickets) {
     report(each -> {
       each.show(tickets);
       each.sources.addGuess(tickets);
@@ -234,6 +242,16 @@ final class Holdings {
   /** Whether it, or the work that it is part of, has saved data under the ticket. */
   boolean hasStored(Ticket ticket) {
     return sources.hasStored(ticket) || (outer != null && outer.hasStored(ticket));
+  }
+
+  /**
+   * For its caller to fill with the tickets of the rows that SQL has changed under those. A work
+   * shares it with its transactions and tasks, but not with its parts.
+   */
+  Set<Set<Ticket>> rowsUpdatedUnder(Set<Ticket> tickets) {
+    return reportsBack && outer != null
+        ? outer.rowsUpdatedUnder(tickets)
+        : updated.computeIfAbsent(tickets, unused -> ConcurrentHashMap.newKeySet());
   }
 
   boolean hasOwn(Ticket ticket) {

@@ -7,7 +7,9 @@ import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.spi.Observing;
+import io.fenceline.jdbc.TicketScope.Addition;
 import io.fenceline.spring.Principal.Kind;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -73,17 +75,36 @@ final class Inheritance {
   }
 
   /**
-   * Whether an update in SQL may add {@link #ofStatement} to its rows. They may be any patients',
-   * so they gain only the tickets of a job or of an open effect, and none that was merely read.
+   * What an update in SQL may add to its rows, out of {@link #ofStatement}. They may be any
+   * patients', so they gain only the tickets of a job or of an open effect, and none that was
+   * merely read.
    */
-  boolean mayAddToAnyRow() {
-    List<Ticket> ofJob = withoutReaders(principal.input());
-    return principal.writers().isEmpty()
-        && findSource(ofJob, any -> true) == null
-        && (work == null || !work.holdings().hasGuessBeyond(Set.copyOf(ofJob)));
+  Addition additionFrom(List<Ticket> ofStatement) {
+    List<Ticket> addable =
+        ofStatement.stream()
+            .filter(ticket -> !principal.writers().contains(ticket))
+            .filter(ticket ->
+                withoutReaders(principal.input()).contains(ticket)
+                    || findSource(List.of(), source -> source.contains(ticket)) == null)
+            .toList();
+    return new Addition(addable, rows -> suits(Set.copyOf(addable), rows));
   }
 
-  /** For an update in SQL. Unless it {@link #mayAddToAnyRow}, a row must have these already. */
+  /**
+   * As with entities, only the rows of one other source may gain them. Rows that have them already
+   * count too, or a job would get one row further each time that it runs.
+   */
+  private boolean suits(Set<Ticket> added, List<List<Ticket>> rows) {
+    Set<Set<Ticket>> others =
+        work == null ? new HashSet<>() : work.holdings().rowsUpdatedUnder(added);
+    rows.stream()
+        .filter(row -> !added.containsAll(row))
+        .takeWhile(row -> others.size() < 2)
+        .forEach(row -> others.add(Set.copyOf(union(row, added))));
+    return others.size() < 2 || rows.stream().allMatch(row -> row.containsAll(added));
+  }
+
+  /** For an update in SQL. A row must have these already, except for {@link #additionFrom}. */
   @Nullable List<Ticket> ofStatement() {
     List<Ticket> data = ofChangedRow(List.of());
     return data == null ? null : union(data, principal.writers());

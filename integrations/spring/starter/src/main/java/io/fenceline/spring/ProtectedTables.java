@@ -102,8 +102,6 @@ final class ProtectedTables {
     });
     // Hibernate puts this mark before the row's own columns, which may be named like a table.
     texts.replaceAll(text -> OWN_COLUMN.matcher(text).replaceAll(""));
-    // A subquery and a call both need a bracket.
-    texts.removeIf(text -> !text.contains("("));
     Class<?> type = entity.getMappedClass();
     if (type.isAnnotationPresent(Subselect.class)) {
       texts.add(type.getAnnotation(Subselect.class).value());
@@ -111,7 +109,7 @@ final class ProtectedTables {
     if (type.isAnnotationPresent(SQLSelect.class)) {
       texts.add(type.getAnnotation(SQLSelect.class).sql());
     }
-    return areNamedIn(texts.stream())
+    return areNamedIn(texts.stream().map(SqlSources::of))
         || (type.isAnnotationPresent(HQLSelect.class) && !names.isEmpty());
   }
 

@@ -3,7 +3,6 @@ package io.fenceline.spring;
 import io.fenceline.base.Ticket;
 import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
-import io.fenceline.guard.spi.ResultHolder;
 import jakarta.servlet.DispatcherType;
 import java.util.Collections;
 import java.util.List;
@@ -102,7 +101,6 @@ final class WebConfiguration {
   static final class WithMvc implements WebMvcConfigurer {
     @Override
     public void configureAsyncSupport(AsyncSupportConfigurer async) {
-      ResultHolder.followWith(EarlyResults::new);
       AsyncWork work = new AsyncWork();
       async.registerCallableInterceptors(work).registerDeferredResultInterceptors(work);
     }

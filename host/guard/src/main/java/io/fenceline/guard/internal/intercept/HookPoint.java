@@ -309,6 +309,7 @@ record HookPoint(
               OkioSinks.points(),
               LibraryCaches.points(),
               ResultHooks.points(),
+              ReaderHooks.points(),
               GatePoints.all(),
               BufferPoints.filling(),
               ZipComments.points(),

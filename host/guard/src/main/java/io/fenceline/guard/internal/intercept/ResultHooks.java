@@ -1,23 +1,54 @@
 package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.internal.intercept.HookPoint.Operand;
+import io.fenceline.guard.spi.ApplicationCode;
 import io.fenceline.guard.spi.ResultHolder;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Spring MVC keeps a result that comes before its handler has returned, and hands it on from the
- * request's thread. None of its interceptors hears who gave that result, so these hooks tell.
+ * request's thread. None of its interceptors hears who gave that result, so these hooks tell. They
+ * also tell who takes a future's result.
  */
 public final class ResultHooks {
   private static final String MVC = "org/springframework/web/servlet/mvc/method/annotation/";
   private static final String FUTURE = "java/util/concurrent/CompletableFuture";
   private static final String EMITTER = MVC + "ResponseBodyEmitter";
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  /** They give out the result of their future, or of those among their arguments. */
+  private static final String[] TAKERS = {
+    "get",
+    "getNow",
+    "join",
+    "resultNow",
+    "anyOf",
+    "copy",
+    "minimalCompletionStage",
+    "toCompletableFuture",
+    "uniApplyStage",
+    "uniAcceptStage",
+    "uniComposeStage",
+    "uniHandleStage",
+    "uniWhenCompleteStage",
+    "uniExceptionallyStage",
+    "uniComposeExceptionallyStage",
+    "biApplyStage",
+    "biAcceptStage",
+    "orApplyStage",
+    "orAcceptStage"
+  };
+
   private static final WeakIdentityMap<ResultHolder> HOLDERS = new WeakIdentityMap<>();
 
   /** The futures of which this thread is making a stage. A stage's code may make more. */
@@ -39,7 +70,9 @@ public final class ResultHooks {
                 "setResult",
                 "setErrorResult")
             .onEnter(ResultHooks::filling),
-        HookPoint.at(FUTURE, "complete").onEnter(ResultHooks::filling),
+        HookPoint.at(FUTURE, "complete", "obtrudeValue", "completeOnTimeout")
+            .onEnter(Operand.ALL_ARGUMENTS, ResultHooks::completing),
+        HookPoint.at(FUTURE, TAKERS).onEnter(Operand.ALL_ARGUMENTS, ResultHooks::taking),
         HookPoint.at(
                 FUTURE,
                 "uniApplyStage",
@@ -61,6 +94,40 @@ public final class ResultHooks {
     if (followers != null && Permit.current() != null) {
       tell(holder, ResultHolder::filling);
     }
+  }
+
+  /** A future that is only a signal carries no data. */
+  private static @Nullable Object completing(@Nullable Object future, @Nullable Object arguments) {
+    if (arguments instanceof Object[] all && all[0] != null) {
+      filling(future);
+    }
+    return null;
+  }
+
+  private static @Nullable Object taking(@Nullable Object future, @Nullable Object arguments) {
+    if (followers != null && Permit.current() != null && isCalledByApplication()) {
+      tell(future, ResultHolder::taking);
+      if (arguments instanceof Object[] all
+          && all.length > 0
+          && all[0] instanceof Future<?>[] any) {
+        Stream.of(any).forEach(each -> tell(each, ResultHolder::taking));
+      }
+    }
+    return null;
+  }
+
+  /** A library's own futures, such as a pool's, are completed by whoever happens to be there. */
+  private static boolean isCalledByApplication() {
+    return STACK
+        .walk(all ->
+            all.map(StackWalker.StackFrame::getDeclaringClass)
+                .filter(type ->
+                    !Callers.isJdk(type)
+                        && type != ResultHooks.class
+                        && type.getNestHost() != HookPoint.class)
+                .findFirst())
+        .map(ApplicationCode::mayContain)
+        .orElse(false);
   }
 
   private static void deriving(@Nullable Object future) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.ward.Ward;
 import java.io.IOException;
@@ -22,10 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Crosses each way to hand work on, and each way to load data, with each output. */
 class WardIT {
@@ -147,6 +146,35 @@ class WardIT {
 
   @ParameterizedTest
   @EnumSource
+  void updatesDoNotTieRowsOfSeveralGrantsToOneTicket(Boot boot) throws Exception {
+    for (String way : List.of("statement", "loop", "batch", "read")) {
+      Patient ann = person();
+      Patient bob = person();
+      Ticket job = site.reader(ann, "source");
+      String path = "/file-for?way=%s&ticket=%s&ids=%s".formatted(way, job, ann.id());
+      // The second time, one row has the ticket already, as when a job runs again.
+      for (int run = 0; run < 2; run++) {
+        int status = site.app(boot).post(path + "," + bob.id(), ann.ticket()).statusCode();
+        assertThat(site.carries("person", bob.id(), bob.ticket())).as(way).isTrue();
+        assertThat(status).as(way).isEqualTo(500);
+        assertThat(site.app(boot).post(path, ann.ticket()).statusCode()).as(way).isEqualTo(200);
+        assertThat(site.carries("person", ann.id(), ann.ticket(), job)).as(way).isTrue();
+      }
+    }
+    site.app(boot).child.awaitOutput("would tie rows of several grants");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRowThatWasReadGainsTheTicketOfTheEffectThatUpdatesIt(Boot boot) throws Exception {
+    Patient ann = person();
+    Ticket job = site.reader(ann, "source");
+    site.app(boot).post("/file-for?way=read&ticket=" + job + "&ids=" + ann.id(), ann.ticket());
+    assertThat(site.carries("person", ann.id(), ann.ticket(), job)).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void anUpdateThatLeavesTheColumnOutKeepsWhatWasSaid(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient ann = person();
@@ -233,7 +261,17 @@ class WardIT {
   void anEarlyResultNeedsAReaderAndStopsWithItsTickets(Boot boot) throws Exception {
     App app = site.app(boot);
     var each = new SoftAssertions();
-    for (String way : List.of("deferred", "future", "stage", "events")) {
+    for (String way :
+        List.of(
+            "deferred",
+            "future",
+            "stage",
+            "events",
+            "joined",
+            "awaited",
+            "combined",
+            "any",
+            "composed")) {
       Patient ann = person();
       Ticket viewer = site.reader(ann, "viewer");
       String path = "/early/" + way + "?id=" + ann.id() + "&gate=" + ann.id();
@@ -284,20 +322,36 @@ class WardIT {
     site.app(boot).child.awaitOutput("cannot tell which grants a changed Person comes under");
   }
 
-  @Test
-  @KnownBug(name = "joined-future-loses-tickets", failsWith = "what was joined")
-  void aResultThatAHandlerTakesFromAFutureKeepsItsTickets() throws Exception {
-    App app = site.app(Boot.BOOT4);
+  @ParameterizedTest
+  @EnumSource
+  void aRowTakesNoGuessFromAFutureAndNoTicketFromASignal(Boot boot) throws Exception {
     Patient ann = person();
-    var late =
-        app.send(
-            "GET",
-            "/early/joined?id=" + ann.id() + "&gate=" + ann.id(),
-            site.reader(ann, "viewer"));
-    app.awaitSaid("at " + ann.id());
-    site.revoke(ann);
+    Patient bob = person();
     site.open(ann.id());
-    assertThat(bodyOf(late)).as("what was joined").doesNotContain(nameOf(ann));
+    String path = "/store-joined?id=" + ann.id() + "&to=" + bob.id() + "&isSignal=";
+    assertThat(site.app(boot).post(path + false, bob.ticket()).statusCode()).isEqualTo(500);
+    assertThat(isNamed(bob.id(), nameOf(bob))).isTrue();
+    assertThat(site.app(boot).post(path + true, bob.ticket()).statusCode()).isEqualTo(200);
+    assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBatchReaderSkipsNoRowWhenAnEarlierOneIsRevoked(boolean restarts) throws Exception {
+    App app = site.app(Boot.BOOT4);
+    for (boolean wasRead : List.of(false, true)) {
+      Patient ann = person();
+      Patient bob = person();
+      Patient cy = person();
+      String path =
+          "/second-item?ids=%1$s,%2$s,%3$s&gate=%1$s&restarts="
+              .formatted(ann.id(), bob.id(), cy.id());
+      var item = app.send("GET", path + restarts, bob.ticket());
+      app.awaitSaid("at " + ann.id());
+      site.revoke(wasRead ? ann : person());
+      site.open(ann.id());
+      assertThat(bodyOf(item)).contains(wasRead ? "run the job as a new instance" : bob.id());
+    }
   }
 
   private static String bodyOf(CompletableFuture<HttpResponse<String>> response) {

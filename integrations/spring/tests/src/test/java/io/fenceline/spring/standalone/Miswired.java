@@ -272,6 +272,9 @@ public final class Miswired {
 
     @Formula("upper(id)")
     String loud;
+
+    @Formula("(select max(v.note) from (select 'note' as note) v where v.note <> 'profile')")
+    String namedLikeATable;
   }
 
   @Entity

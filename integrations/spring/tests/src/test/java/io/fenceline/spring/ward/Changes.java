@@ -11,8 +11,10 @@ import io.fenceline.spring.ward.Rows.Person;
 import io.fenceline.spring.ward.Rows.Stay;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
+import java.util.stream.Stream;
 import org.hibernate.SessionFactory;
 import org.springframework.beans.factory.annotation.Autowired;
+import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.web.bind.annotation.PostMapping;
@@ -22,6 +24,7 @@ import org.springframework.web.bind.annotation.RestController;
 @RestController
 class Changes {
   @Autowired private Guard guard;
+  @Autowired private JdbcTemplate sql;
   @Autowired private EntityManager context;
   @Autowired private EntityManagerFactory factory;
   @Autowired private TransactionTemplate transactions;
@@ -36,6 +39,27 @@ class Changes {
         .setParameter(1, read)
         .setParameter(2, other)
         .executeUpdate();
+  }
+
+  /** An effect's ticket is added as a job's is. */
+  @PostMapping("/file-for")
+  @Transactional
+  void fileFor(String way, String ticket, String[] ids) throws Refused {
+    Work.current().readerAddsNothing();
+    String update = "UPDATE person SET name = 'filed' WHERE id = ANY (string_to_array(?, ','))";
+    if (way.equals("read")) {
+      context.find(Person.class, ids[0]);
+    }
+    guard.run(
+        Ticket.parse(ticket),
+        permit -> {
+          switch (way) {
+            case "loop" -> Stream.of(ids).forEach(id -> sql.update(update, id));
+            case "batch" ->
+                sql.batchUpdate(update, Stream.of(ids).map(id -> new Object[] {id}).toList());
+            default -> sql.update(update, String.join(",", ids));
+          }
+        });
   }
 
   @PostMapping("/book")

@@ -5,10 +5,13 @@ import io.fenceline.spring.Work;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.async.DeferredResult;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
@@ -41,6 +44,48 @@ class Results {
   @GetMapping("/early/joined")
   String joined(String id, String gate) throws InterruptedException {
     return future(id, gate).join();
+  }
+
+  /** The result comes while the handler waits. */
+  @GetMapping("/early/awaited")
+  String awaited(String id, String gate) throws Exception {
+    var result = new CompletableFuture<String>();
+    new Thread(
+            () -> {
+              while (result.getNumberOfDependents() == 0) {
+                LockSupport.parkNanos(1_000_000);
+              }
+              try (var work = Work.begin(guard)) {
+                result.complete(nameOf(id));
+              }
+            })
+        .start();
+    String name = result.get(1, TimeUnit.MINUTES);
+    Ward.awaitTest(gate);
+    return name;
+  }
+
+  @GetMapping("/early/combined")
+  CompletableFuture<String> combined(String id, String gate) throws InterruptedException {
+    return CompletableFuture.completedFuture("").thenCombine(future(id, gate), String::concat);
+  }
+
+  @GetMapping("/early/any")
+  CompletableFuture<Object> any(String id, String gate) throws InterruptedException {
+    return CompletableFuture.anyOf(new CompletableFuture<>(), future(id, gate));
+  }
+
+  @GetMapping("/early/composed")
+  CompletableFuture<String> composed(String id, String gate) throws InterruptedException {
+    CompletableFuture<String> inner = future(id, gate);
+    return CompletableFuture.completedFuture("").thenCompose(first -> inner);
+  }
+
+  @PostMapping("/store-joined")
+  void storeJoined(String id, String to, boolean isSignal) throws InterruptedException {
+    var result = new CompletableFuture<String>();
+    fill(id, id, name -> result.complete(isSignal ? null : name));
+    sql.update("UPDATE person SET name = ? WHERE id = ?", "" + result.join(), to);
   }
 
   @GetMapping("/early/events")

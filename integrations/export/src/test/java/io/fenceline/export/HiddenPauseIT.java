@@ -10,6 +10,7 @@ import io.fenceline.data.ReceiverClock;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Refused;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.PausableClock;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -84,7 +85,10 @@ class HiddenPauseIT {
   }
 
   @Test
-  void directEffectReliesOnTheMachinesOwnClock() throws Exception {
+  @KnownBug(
+      name = "direct-effect-late-in-paused-vm",
+      failsWith = "a refusal of the effect after the receipt")
+  void directEffectIsRefusedAfterAPauseThatTheClockLeftOut() throws Exception {
     try (var cluster = new TestCluster(directory, 1)) {
       var clock = new PausableClock();
       TestHost host = cluster.addHostOnClock("paused", clock);
@@ -96,7 +100,7 @@ class HiddenPauseIT {
       cluster.revoke("ann", "labs");
       Throwable refusal = catchThrowable(() -> guard.run(ticket, permit -> {}));
       clock.resume();
-      assertThat(refusal).as("a refusal of the effect after the receipt").isNull();
+      assertThat(refusal).as("a refusal of the effect after the receipt").isNotNull();
     }
   }
 }

@@ -5,7 +5,6 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.guard.internal.core.NestedPermit;
 import java.util.List;
-import java.util.concurrent.RunnableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,7 +48,7 @@ public interface TaskOwner {
   Runnable taskGiven();
 
   /** A future has been made of a task, whose refusal completes it if anything runs it. */
-  default void futureMade(RunnableFuture<?> future) {}
+  default void futureMade(Runnable future) {}
 
   /**
    * Follows {@link #taskRefused} for a task that has run nothing, and so no future that it wraps.

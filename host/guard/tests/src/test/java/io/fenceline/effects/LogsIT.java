@@ -112,7 +112,7 @@ class LogsIT extends OnCluster {
   }
 
   /** Runs the step in a valid unit, in a revoked one, and in a valid one again. */
-  private void aroundARevoke(Line step) throws IOException {
+  private void aroundARevoke(Line step) throws Exception {
     try (Permit.Scope unit = enterUnit(List.of(othersTicket, ticket))) {
       step.write("before");
       revoke();
@@ -147,6 +147,9 @@ class LogsIT extends OnCluster {
       var line = new LogRecord(Level.SEVERE, text);
       line.setThrown(new IOException(text));
       log.accept(line);
+      if (text.equals("before")) {
+        queue.push();
+      }
     });
     queue.push();
     queue.close();
@@ -176,6 +179,7 @@ class LogsIT extends OnCluster {
           context.getLogger("job").warn("got {}", text, new IOException(text));
           assertThat(ThreadContext.get("note")).isEqualTo(text);
         }
+        Wait.until("the first line", PATIENCE, () -> path.toFile().length() > 0);
       });
     }
     assertOneLineWithheld(path);
@@ -229,7 +233,7 @@ class LogsIT extends OnCluster {
   }
 
   private interface Line {
-    void write(String text) throws IOException;
+    void write(String text) throws Exception;
   }
 
   /** As a call does that no interrupt ends. Other writes throw after half of the abort lead. */

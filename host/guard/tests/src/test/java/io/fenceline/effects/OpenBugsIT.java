@@ -1,27 +1,30 @@
 package io.fenceline.effects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.util.LRUMap;
 import com.google.common.util.concurrent.MoreExecutors;
-import com.sun.net.httpserver.HttpServer;
 import io.fenceline.guard.Gate;
+import io.fenceline.guard.Permit;
 import io.fenceline.harness.KnownBug;
 import java.io.OutputStream;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import javax.xml.stream.XMLOutputFactory;
 import javax.xml.stream.XMLStreamWriter;
+import org.apache.logging.log4j.core.LoggerContext;
+import org.apache.logging.log4j.core.appender.FileAppender;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the known issues. */
@@ -42,31 +45,58 @@ class OpenBugsIT extends OnCluster {
   }
 
   @Test
-  @KnownBug(name = "download-to-file-is-refused", failsWith = "a valid download")
-  void aDownloadIsWrittenToAFileUnderItsEffect() throws Exception {
-    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    server.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            exchange.sendResponseHeaders(200, 500_000);
-            exchange.getResponseBody().write(new byte[500_000]);
-          }
-        });
-    Gate.declare("listener:" + server.getAddress().getPort());
-    server.start();
-    try {
-      var request =
-          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
-              .build();
-      var client = HttpClient.newHttpClient();
-      var toFile = BodyHandlers.ofFile(directory.resolve("download"));
-      assertThat(catchThrowable(() -> guard.run(ticket, permit -> client.send(request, toFile))))
-          .as("a valid download")
-          .isNull();
-    } finally {
-      server.stop(0);
+  @KnownBug(name = "unix-socket-is-read-after-receipt", failsWith = "what the reader got")
+  void readerOfAUnixSocketGetsNothingAfterTheReceipt() throws Exception {
+    var address = UnixDomainSocketAddress.of(directory.resolve("socket"));
+    try (var server = ServerSocketChannel.open(StandardProtocolFamily.UNIX).bind(address)) {
+      try (SocketChannel sender = SocketChannel.open(address)) {
+        var unused =
+            catchThrowable(() -> guard.run(ticket, permit -> sender.write(UTF_8.encode(SECRET))));
+      }
+      revoke();
+      try (SocketChannel peer = server.accept()) {
+        assertThat(Channels.newInputStream(peer).readAllBytes())
+            .as("what the reader got")
+            .isEmpty();
+      }
     }
+  }
+
+  @Test
+  @KnownBug(name = "remote-write-lands-after-receipt", failsWith = "what the store got")
+  void storeThatIsSlowGetsNothingAfterTheReceipt() throws Exception {
+    try (Peer store = new Peer()) {
+      try (OutputStream upload = store.connect().getOutputStream()) {
+        var unused =
+            catchThrowable(() -> guard.run(ticket, permit -> upload.write(SECRET.getBytes(UTF_8))));
+      }
+      revoke();
+      assertThat(store.in().readAllBytes()).as("what the store got").isEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug(name = "log-line-lands-after-receipt", failsWith = "what the log gained")
+  void lineThatAnAppenderHasBufferedDoesNotLandAfterTheReceipt() throws Exception {
+    Path path = directory.resolve("log");
+    FileAppender log =
+        FileAppender.newBuilder()
+            .setName("file")
+            .setImmediateFlush(false)
+            .withFileName(path.toString())
+            .build();
+    log.start();
+    var logger = new LoggerContext("buffered").getLogger("job");
+    logger.addAppender(log);
+    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+      logger.error(SECRET);
+    }
+    revoke();
+    String atReceipt = Files.readString(path);
+    log.stop();
+    assertThat(Files.readString(path).substring(atReceipt.length()))
+        .as("what the log gained")
+        .doesNotContain(SECRET);
   }
 
   @Test

@@ -37,6 +37,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
@@ -60,6 +61,48 @@ class TransfersIT extends OnCluster {
     Wait.until("bytes", PATIENCE, () -> peer.in().available() > 1000);
     revoke();
     peer.assertNothingMoreArrives();
+  }
+
+  @Test
+  void downloadIsWrittenToItsFileOnlyUnderItsSendersTickets() throws Exception {
+    var mayAnswer = new Semaphore(1);
+    var asked = new Semaphore(0);
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            asked.release();
+            mayAnswer.acquireUninterruptibly();
+            exchange.sendResponseHeaders(200, 500_000);
+            exchange.getResponseBody().write(new byte[500_000]);
+          }
+        });
+    int port = server.getAddress().getPort();
+    Gate.declare("listener:" + port);
+    server.start();
+    try {
+      var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port)).build();
+      var client = HttpClient.newHttpClient();
+      Path valid = directory.resolve("valid");
+      guard.<Exception>run(ticket, permit -> client.send(request, BodyHandlers.ofFile(valid)));
+      assertThat(valid).hasSize(500_000);
+
+      Path late = directory.resolve("late");
+      var download =
+          guard.call(
+              List.of(ticket),
+              EffectOptions.DEFAULT,
+              permit -> client.sendAsync(request, BodyHandlers.ofFile(late)));
+      asked.acquire(2);
+      revoke();
+      mayAnswer.release();
+      assertThat(download).failsWithin(PATIENCE);
+      assertThat(late).doesNotExist();
+    } finally {
+      mayAnswer.release();
+      server.stop(0);
+    }
   }
 
   @Test

@@ -14,7 +14,6 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.RunnableFuture;
 import java.util.function.Consumer;
 import org.aopalliance.intercept.MethodInvocation;
 import org.jspecify.annotations.Nullable;
@@ -138,7 +137,7 @@ public final class Work {
     }
 
     @Override
-    public void futureMade(RunnableFuture<?> future) {
+    public void futureMade(Runnable future) {
       if (!recurs && work.isPartOfJob()) {
         work.outermost().tasks.addFuture(future);
       }

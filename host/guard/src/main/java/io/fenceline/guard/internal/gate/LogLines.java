@@ -15,7 +15,7 @@ public final class LogLines {
 
   /** Whether this thread's tickets fail their check, so that its line may be withheld. */
   public static boolean isStale() {
-    return WriteGate.objection() != null;
+    return HeldLine.objection() != null;
   }
 
   /**
@@ -33,7 +33,7 @@ public final class LogLines {
   }
 
   private static @Nullable String decide(@Nullable Throwable thrown, boolean isOutput) {
-    Exception why = WriteGate.objection();
+    Exception why = HeldLine.objection();
     if (why == null) {
       return null;
     }

@@ -172,6 +172,12 @@ public final class WriteGate {
    * current, or if their receipts wait for it.
    */
   static @Nullable Exception objection() {
+    HeldLine.Author work = unawaitedWork();
+    return work == null ? null : failedCheck(work.guard(), work.tickets());
+  }
+
+  /** This thread's work, if it has tickets whose receipts do not wait for it. */
+  static HeldLine.@Nullable Author unawaitedWork() {
     Permit current = Permit.current();
     if (current == null || passesThread()) {
       return null;
@@ -181,10 +187,10 @@ public final class WriteGate {
         current instanceof OpenEffect effect
             && !effect.remaining().isZero()
             && effect.heldTickets().containsAll(tickets);
-    return tickets.isEmpty() || awaited ? null : failedCheck(current.guard(), tickets);
+    return tickets.isEmpty() || awaited ? null : new HeldLine.Author(current.guard(), tickets);
   }
 
-  private static @Nullable Exception failedCheck(Guard guard, List<Ticket> tickets) {
+  static @Nullable Exception failedCheck(Guard guard, List<Ticket> tickets) {
     try (Permit.Scope own = Permit.outside()) {
       guard.check(tickets);
       return null;

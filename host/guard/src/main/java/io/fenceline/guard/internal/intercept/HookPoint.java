@@ -191,6 +191,8 @@ record HookPoint(
           at(HTTP + "PlainHttpConnection", "connectAsync")
               .onEnter(Operand.ALL_ARGUMENTS, HttpClientHooks::connecting),
           at(HTTP + "Http1Exchange", "sendHeadersAsync").onEnter(HttpClientHooks::exchanging),
+          at(HTTP + "Exchange", "readBodyAsync")
+              .onEnter(Operand.ARGUMENT, HttpClientHooks::receiving),
           at("java/lang/ProcessImpl", "start")
               .onEnter(Operand.COMMAND, ProcessHooks::starting)
               .onExit(ProcessHooks::started),
@@ -198,16 +200,18 @@ record HookPoint(
           tasks("java/lang/VirtualThread", "<init>"),
           at(CONCURRENT + "FutureTask", "<init>")
               .onEnter(Operand.ARGUMENT, TaskHooks::makingFuture),
-          at(CONCURRENT + "FutureTask", "<init>").afterwards(TaskHooks::madeFuture),
+          at(FUTURE, "asyncRunStage", "asyncSupplyStage", "completeAsync")
+              .onEnter(Operand.ARGUMENT, TaskHooks::makingFuture),
+          at(
+                  List.of(CONCURRENT + "FutureTask", FUTURE + "$AsyncRun", FUTURE + "$AsyncSupply"),
+                  "<init>")
+              .afterwards(TaskHooks::madeFuture),
           at(CONCURRENT + "AbstractExecutorService", "submit")
               .onEnter(Operand.ARGUMENT, TaskHooks::submitting),
           // Guava's, by the end of its name, since many libraries carry a renamed copy.
           tasks("/util/concurrent/TrustedListenableFutureTask", "create"),
           tasks(
               FUTURE,
-              "asyncRunStage",
-              "asyncSupplyStage",
-              "completeAsync",
               "uniApplyStage",
               "uniAcceptStage",
               "uniRunStage",

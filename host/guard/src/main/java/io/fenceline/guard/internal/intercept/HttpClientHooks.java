@@ -88,6 +88,14 @@ final class HttpClientHooks {
     }
   }
 
+  static @Nullable Object receiving(@Nullable Object exchange, @Nullable Object handler)
+      throws IllegalAccessException {
+    Object request = anySent && exchange != null ? Client.request(exchange) : null;
+    SocketHooks.Sender sender = request == null ? null : SENDERS.get(request);
+    Permit permit = sender == null ? null : sender.permit();
+    return permit == null || handler == null ? handler : Download.around(handler, permit);
+  }
+
   private static void serve(Object connection, Object exchange)
       throws ReflectiveOperationException {
     Object request = Client.request(exchange);

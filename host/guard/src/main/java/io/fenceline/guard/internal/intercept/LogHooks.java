@@ -1,10 +1,12 @@
 package io.fenceline.guard.internal.intercept;
 
 import static io.fenceline.guard.internal.intercept.GateHooks.last;
+import static io.fenceline.guard.internal.intercept.HookPoint.Operand.ALL_ARGUMENTS;
 import static io.fenceline.guard.internal.intercept.HookPoint.Operand.INSTEAD_WITH_ARGUMENTS;
 import static io.fenceline.guard.internal.intercept.HookPoint.at;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.gate.HeldLine;
 import io.fenceline.guard.internal.gate.LogLines;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.io.FileDescriptor;
@@ -17,6 +19,7 @@ import java.util.logging.Handler;
 import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,23 +33,45 @@ final class LogHooks {
   private LogHooks() {}
 
   static List<HookPoint> points() {
+    HookPoint printer = at("java/io/PrintStream", "write", "writeln", "newLine");
+    return Stream.of(
+            List.of(
+                printer.onEnter(LogHooks::holdPrinted).onExit(result -> HeldLine.leave()),
+                at("java/io/PrintStream", "write")
+                    .onEnter(INSTEAD_WITH_ARGUMENTS, LogHooks::printing),
+                at("java/io/PrintStream", "writeln", "newLine")
+                    .onEnter(HookPoint.Operand.INSTEAD, LogHooks::printing)),
+            held(
+                at("java/util/logging/Logger", "log(Ljava/util/logging/LogRecord;)V"),
+                LogHooks::inJdk),
+            held(at("java/util/logging/StreamHandler", "publish"), LogHooks::inJdk),
+            held(at("ch/qos/logback/classic/Logger", "callAppenders"), LogHooks::inLogback),
+            held(
+                at(
+                    List.of(
+                        "org/apache/logging/log4j/core/Logger",
+                        "org/apache/logging/log4j/core/async/AsyncLogger"),
+                    "log",
+                    "logMessage"),
+                LogHooks::inLog4j),
+            QueuedLines.points())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Puts a permit around those methods, inside which the hook may withhold their line. */
+  static List<HookPoint> held(HookPoint methods, HookPoint.Hook withhold) {
     return List.of(
-        at("java/io/PrintStream", "write").onEnter(INSTEAD_WITH_ARGUMENTS, LogHooks::printing),
-        at("java/io/PrintStream", "writeln", "newLine")
-            .onEnter(HookPoint.Operand.INSTEAD, LogHooks::printing),
-        at("java/util/logging/Logger", "log(Ljava/util/logging/LogRecord;)V")
-            .onEnter(INSTEAD_WITH_ARGUMENTS, LogHooks::inJdk),
-        at("java/util/logging/StreamHandler", "publish")
-            .onEnter(INSTEAD_WITH_ARGUMENTS, LogHooks::inJdk),
-        at("ch/qos/logback/classic/Logger", "callAppenders")
-            .onEnter(INSTEAD_WITH_ARGUMENTS, LogHooks::inLogback),
-        at(
-                List.of(
-                    "org/apache/logging/log4j/core/Logger",
-                    "org/apache/logging/log4j/core/async/AsyncLogger"),
-                "log",
-                "logMessage")
-            .onEnter(INSTEAD_WITH_ARGUMENTS, LogHooks::inLog4j));
+        methods.onEnter(ALL_ARGUMENTS, QueuedLines::holding).onExit(result -> HeldLine.leave()),
+        methods.onEnter(INSTEAD_WITH_ARGUMENTS, withhold));
+  }
+
+  private static void holdPrinted(@Nullable Object subject) throws IOException {
+    if (!passes() && subject instanceof PrintStream stream && isStandard(stream)) {
+      HeldLine.enter();
+    } else {
+      HeldLine.enter(null);
+    }
   }
 
   private static boolean passes() {
@@ -170,7 +195,7 @@ final class LogHooks {
   }
 
   /** The library may be in a class loader that this one cannot see. */
-  private static Class<?> beside(Object logger, String name) throws ClassNotFoundException {
+  static Class<?> beside(Object logger, String name) throws ClassNotFoundException {
     return Class.forName(name, true, logger.getClass().getClassLoader());
   }
 }

@@ -74,7 +74,8 @@ final class Rewriter {
           "java/nio/channels/WritableByteChannel",
           "java/util/concurrent/ForkJoinTask",
           "sun/net/www/http/PosterOutputStream",
-          "java/net/http/HttpRequest");
+          "java/net/http/HttpRequest",
+          "java/net/http/HttpResponse$BodyHandler");
 
   /** The class whose static fields hold the hooks. */
   private final String bridge;

@@ -17,7 +17,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.ForkJoinTask;
-import java.util.concurrent.RunnableFuture;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.BaseStream;
@@ -101,7 +100,7 @@ final class TaskHooks {
     TaskOwner owner = MAKING.get();
     if (owner != null) {
       MAKING.remove();
-      if (made instanceof RunnableFuture<?> future && !(made instanceof Delayed)) {
+      if (made instanceof Runnable future && !(made instanceof Delayed)) {
         owner.futureMade(future);
       }
     }

@@ -124,6 +124,7 @@ class Tasks {
   @KafkaListener(id = "${topic}-hides", topics = "${topic}-hides", autoStartup = "false")
   @KafkaListener(id = "${topic}-buries", topics = "${topic}-buries", autoStartup = "false")
   @KafkaListener(id = "${topic}-defers", topics = "${topic}-defers", autoStartup = "false")
+  @KafkaListener(id = "${topic}-follows", topics = "${topic}-follows", autoStartup = "false")
   void queueWrapped(ConsumerRecord<String, String> job) {
     if (job.value() == null) {
       queue(job);
@@ -150,9 +151,13 @@ class Tasks {
       return;
     }
     List<Runnable> later = new ArrayList<>();
-    Executor first = job.topic().endsWith("defers") ? later::add : outer;
+    boolean isStage = job.topic().endsWith("follows");
+    Executor first = isStage || job.topic().endsWith("defers") ? later::add : outer;
+    Runnable code = () -> Clinic.say("ran " + job.key());
     var unused =
-        CompletableFuture.runAsync(() -> Clinic.say("ran " + job.key()), first)
+        (isStage
+                ? CompletableFuture.completedFuture(true).thenRunAsync(code, first)
+                : CompletableFuture.runAsync(code, first))
             .whenComplete((none, failure) -> Clinic.say("completed " + job.key()));
     later.forEach(outer::execute);
     Clinic.say("took " + job.key());

@@ -416,9 +416,14 @@ class OffsetsIT extends ClinicWithBroker {
   }
 
   @Test
+  void orAnExecutorPassesAFuturesTaskOnLater() throws Exception {
+    assertRefusedFutureCompletes(Boot.BOOT4, "defers");
+  }
+
+  @Test
   @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
   void orAnExecutorPassesAStagesTaskOnLater() throws Exception {
-    assertRefusedFutureCompletes(Boot.BOOT4, "defers");
+    assertRefusedFutureCompletes(Boot.BOOT4, "follows");
   }
 
   private static void assertRefusedFutureCompletes(Boot boot, String name) throws Exception {

@@ -1,0 +1,72 @@
+package io.fenceline.guard.internal.gate;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.Refused;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A line of a log or of standard output that this thread is writing under a permit of its own, or
+ * for which that was refused. Hooked methods call each other, so each of them enters and leaves.
+ */
+public final class HeldLine {
+  private static final ThreadLocal<@Nullable HeldLine> CURRENT = new ThreadLocal<>();
+
+  /** The work that logged a line. */
+  public record Author(Guard guard, List<Ticket> tickets) {}
+
+  private final Author author;
+  private @Nullable Permit permit;
+  private @Nullable Exception objection;
+  private int innerCalls;
+
+  private HeldLine(Author author) {
+    this.author = author;
+    try (Permit.Scope own = Permit.outside()) {
+      permit = WriteGate.beginBriefly(author.guard(), author.tickets());
+    } catch (Refused why) {
+      objection = why;
+    } catch (IllegalStateException | IllegalArgumentException noDirectEffects) {
+      objection = WriteGate.failedCheck(author.guard(), author.tickets());
+    }
+  }
+
+  /** For a line of this thread's own work. */
+  public static void enter() {
+    enter(CURRENT.get() == null && WriteGate.isEnforcing() ? WriteGate.unawaitedWork() : null);
+  }
+
+  /** The author is null for a call that needs no permit. */
+  public static void enter(@Nullable Author author) {
+    HeldLine current = CURRENT.get();
+    if (current != null) {
+      current.innerCalls++;
+    } else if (author != null) {
+      CURRENT.set(new HeldLine(author));
+    }
+  }
+
+  public static void leave() {
+    HeldLine current = CURRENT.get();
+    if (current != null && current.innerCalls-- == 0) {
+      CURRENT.set(null);
+      if (current.permit != null) {
+        current.permit.close();
+      }
+    }
+  }
+
+  /** That of the line which this thread is writing, if it has passed. */
+  public static @Nullable Author author() {
+    HeldLine current = CURRENT.get();
+    return current == null || current.objection != null ? null : current.author;
+  }
+
+  /** Why this thread's line may not be written, or null. */
+  static @Nullable Exception objection() {
+    HeldLine current = CURRENT.get();
+    return current == null || Exemptions.isExempt() ? WriteGate.objection() : current.objection;
+  }
+}

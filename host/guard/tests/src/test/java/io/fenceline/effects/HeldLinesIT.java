@@ -1,0 +1,146 @@
+package io.fenceline.effects;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.GuardOptions;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.harness.Child;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Consumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.logging.MemoryHandler;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
+import org.apache.logging.log4j.core.LogEvent;
+import org.apache.logging.log4j.core.LoggerContext;
+import org.apache.logging.log4j.core.appender.AbstractAppender;
+import org.apache.logging.log4j.core.appender.AsyncAppender;
+import org.apache.logging.log4j.core.config.AppenderRef;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** A line that has passed its check is written before the receipt, or not at all. */
+@Tag("java17")
+class HeldLinesIT extends OnCluster {
+  private static final String SECRET = "secret";
+
+  private final CompletableFuture<Boolean> mayWrite = new CompletableFuture<>();
+  private final BlockingQueue<String> written = new LinkedBlockingQueue<>();
+
+  @Test
+  void lineInTheJdksQueueIsWithheld() throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    var target = new StreamHandler(bytes, new SimpleFormatter());
+    var queue = new MemoryHandler(target, 10, Level.OFF);
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(queue);
+    logThenRevoke(logger::severe);
+    queue.push();
+    queue.close();
+    assertThat(bytes.toString(UTF_8))
+        .doesNotContain(SECRET)
+        .containsSubsequence("first", "withheld a line", "valid");
+  }
+
+  @Test
+  void lineInLog4jsQueueIsWithheld() throws Exception {
+    var context = new LoggerContext("queued");
+    var slow =
+        new AbstractAppender("slow", null, null, false, null) {
+          @Override
+          public void append(LogEvent event) {
+            write(event.getMessage().getFormattedMessage());
+          }
+        };
+    slow.start();
+    context.getConfiguration().addAppender(slow);
+    var settings = AsyncAppender.newBuilder();
+    settings.setName("queue");
+    settings.setConfiguration(context.getConfiguration());
+    settings.setAppenderRefs(new AppenderRef[] {AppenderRef.createAppenderRef("slow", null, null)});
+    var queue = settings.build();
+    queue.start();
+    var logger = context.getLogger("job");
+    logger.addAppender(queue);
+    logger.setAdditive(false);
+    logThenRevoke(logger::error);
+    mayWrite.complete(true);
+    assertThat(written.take()).endsWith("first");
+    assertThat(written.take()).doesNotContain(SECRET).contains("withheld a line");
+    assertThat(written.take()).endsWith("valid");
+    queue.stop();
+  }
+
+  private void write(String line) {
+    mayWrite.join();
+    written.add(line);
+  }
+
+  private void logThenRevoke(Consumer<String> log) {
+    log.accept("first");
+    for (Ticket each : List.of(ticket, othersTicket)) {
+      try (Permit.Scope unit = enterUnit(List.of(each))) {
+        log.accept(each.equals(ticket) ? SECRET : "valid");
+      }
+    }
+    revoke();
+  }
+
+  @Test
+  void lineThatIsStuckOnItsWayOutDoesNotArriveAfterTheReceipt() throws Exception {
+    try (Child printer =
+        Child.java(directory.resolve("log"), Printer.class.getName(), host.directory(), ticket)) {
+      printer.awaitOutput("stuck");
+      revoke();
+      printer.process().getOutputStream().close();
+      printer.process().waitFor();
+      assertThat(printer.output()).doesNotContain(SECRET);
+    }
+  }
+
+  /** Its standard output takes nothing until its input has ended. */
+  static final class Printer {
+    private Printer() {}
+
+    public static void main(String[] args) throws Exception {
+      Guard own = Guard.open(GuardOptions.of(Path.of(args[0]), "printer", "test", "tests"));
+      own.awaitLease(PATIENCE);
+      System.setOut(
+          new PrintStream(
+              new OutputStream() {
+                @Override
+                public void write(int single) {
+                  throw new UnsupportedOperationException();
+                }
+
+                @Override
+                public void write(byte[] bytes, int from, int length) throws IOException {
+                  try (Permit.Scope pastTheGate = Permit.outside()) {
+                    System.err.println("stuck");
+                    System.in.transferTo(OutputStream.nullOutputStream());
+                    System.err.write(bytes, from, length);
+                  }
+                }
+              }));
+      var unit = new UnitOfWork(own);
+      unit.add(List.of(Ticket.parse(args[1])));
+      try (Permit.Scope work = unit.makeCurrent()) {
+        System.out.println(SECRET);
+      }
+    }
+  }
+}

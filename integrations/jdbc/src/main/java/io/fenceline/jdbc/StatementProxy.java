@@ -43,6 +43,9 @@ final class StatementProxy extends Forwarder {
   /** Of the effects that added to the batch, which may be over by the time that it is sent. */
   private final Set<Ticket> batchEffects = new LinkedHashSet<>();
 
+  /** The same without their readers', which no row gains. */
+  private final Set<Ticket> batchData = new LinkedHashSet<>();
+
   private final Set<Prerequisite> batchNeeds = new LinkedHashSet<>();
   private final List<String> batchSql = new ArrayList<>();
 
@@ -143,6 +146,8 @@ final class StatementProxy extends Forwarder {
         Permit effect = Permit.current();
         if (effect != null && !(effect instanceof UnitOfWork)) {
           batchEffects.addAll(effect.tickets());
+          List<Ticket> readers = effect.readers();
+          effect.tickets().stream().filter(it -> !readers.contains(it)).forEach(batchData::add);
         }
         return null;
       }
@@ -205,7 +210,7 @@ final class StatementProxy extends Forwarder {
     List<Ticket> known = session.source.scope.ofNewData();
     // One list serves a whole batch, whose rows may have been added under other tickets.
     Work work =
-        known == null || (batch && !known.containsAll(batchEffects))
+        known == null || (batch && !known.containsAll(batchData))
             ? null
             : Work.of(known, session.source.scope);
     if (batch) {
@@ -333,6 +338,7 @@ final class StatementProxy extends Forwarder {
     batchSql.clear();
     batchTickets.clear();
     batchEffects.clear();
+    batchData.clear();
     batchNeeds.clear();
   }
 }

@@ -2,10 +2,14 @@ package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
 import jakarta.persistence.EntityManager;
+import jakarta.persistence.EntityTransaction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.hibernate.engine.spi.EntityEntry;
 import org.hibernate.engine.spi.SessionImplementor;
 import org.hibernate.persister.entity.EntityPersister;
@@ -17,16 +21,32 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  * next.
  */
 final class Contexts {
+  /** Those that have got an entity here, and whether the application made each by itself. */
+  private static final ThreadLocal<Map<SessionImplementor, Boolean>> USED =
+      ThreadLocal.withInitial(WeakHashMap::new);
+
   private Contexts() {}
+
+  static void noteUsed(SessionImplementor session) {
+    USED.get().computeIfAbsent(session, it -> !bound().contains(it));
+  }
+
+  /** The bound ones, and the application's own. Not those of a suspended transaction. */
+  static List<SessionImplementor> all() {
+    Map<SessionImplementor, Boolean> used = USED.get();
+    used.keySet().removeIf(session -> !session.isOpen());
+    var own = used.entrySet().stream().filter(Map.Entry::getValue).map(Map.Entry::getKey);
+    return Stream.concat(bound().stream(), own).distinct().toList();
+  }
 
   /** Writes the pending changes of a transaction, under the work that is current now. */
   static void flush() {
-    bound().stream().filter(Contexts::isWriting).forEach(EntityManager::flush);
+    all().stream().filter(Contexts::isWriting).forEach(EntityManager::flush);
   }
 
   /** Whether the next flush will update the entity's row. */
   static boolean isChanged(GuardedEntity entity) {
-    return bound().stream().anyMatch(session -> isChanged(session, entity));
+    return all().stream().anyMatch(session -> isChanged(session, entity));
   }
 
   static boolean isChanged(SessionImplementor session, Object entity) {
@@ -53,10 +73,12 @@ final class Contexts {
     return new CachedEntities(read).tickets().stream().flatMap(List::stream).toList();
   }
 
-  static boolean isWriting(EntityManager context) {
-    return !TransactionSynchronizationManager.isCurrentTransactionReadOnly()
-        && context.getTransaction().isActive()
-        && !context.getTransaction().getRollbackOnly();
+  static boolean isWriting(SessionImplementor context) {
+    EntityTransaction transaction = ((EntityManager) context).getTransaction();
+    return !(TransactionSynchronizationManager.isCurrentTransactionReadOnly()
+            && bound().contains(context))
+        && transaction.isActive()
+        && !transaction.getRollbackOnly();
   }
 
   /** Those that Spring manages. */

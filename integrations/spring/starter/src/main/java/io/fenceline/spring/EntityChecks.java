@@ -15,6 +15,9 @@ import org.hibernate.event.spi.LoadEventListener;
 import org.hibernate.event.spi.MergeContext;
 import org.hibernate.event.spi.MergeEvent;
 import org.hibernate.event.spi.MergeEventListener;
+import org.hibernate.event.spi.PersistContext;
+import org.hibernate.event.spi.PersistEvent;
+import org.hibernate.event.spi.PersistEventListener;
 import org.hibernate.event.spi.PostLoadEvent;
 import org.hibernate.event.spi.PostLoadEventListener;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Checks the entities that Hibernate finds in its persistence context or its second-level cache,
  * for which it runs no SQL, and follows tickets through a merge.
  */
-final class EntityChecks implements LoadEventListener, PostLoadEventListener, MergeEventListener {
+final class EntityChecks
+    implements LoadEventListener, PostLoadEventListener, MergeEventListener, PersistEventListener {
   private final Reads reads;
   private final SessionFactoryImplementor factory;
 
@@ -41,6 +45,7 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
     registry
         .getEventListenerGroup(EventType.LOAD)
         .prependListener(EntityChecks::avoidCacheIfRefused);
+    registry.getEventListenerGroup(EventType.PERSIST).appendListener(checks);
     registry.getEventListenerGroup(EventType.MERGE).appendListener(checks);
     registry
         .getEventListenerGroup(EventType.PRE_LOAD)
@@ -82,8 +87,17 @@ final class EntityChecks implements LoadEventListener, PostLoadEventListener, Me
   }
 
   @Override
+  public void onPersist(PersistEvent event) {
+    Contexts.noteUsed(event.getSession());
+  }
+
+  @Override
+  public void onPersist(PersistEvent event, PersistContext cascade) {}
+
+  @Override
   @SuppressWarnings("ReferenceEquality")
   public void onMerge(MergeEvent event) {
+    Contexts.noteUsed(event.getSession());
     if (event.getEntity() instanceof GuardedEntity original
         && Hibernate.unproxy(event.getResult()) instanceof GuardedEntity managed
         && managed != original) {

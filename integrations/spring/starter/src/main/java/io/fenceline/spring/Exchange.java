@@ -292,6 +292,10 @@ final class Exchange implements Work.Response {
         givenBy(writer);
       }
       if (lacksReader) {
+        if (request.isAsyncStarted() && work.equals(writer)) {
+          // Spring never ends a stream whose early events have failed.
+          cutOff();
+        }
         throw new IOException(new NoReaderException());
       }
       extend(work);
@@ -310,6 +314,10 @@ final class Exchange implements Work.Response {
       if (!response.isCommitted()) {
         takeOver();
         answer(response, refused);
+        if (request.isAsyncStarted()) {
+          // The next request on this connection might have to wait for this one's timeout.
+          response.setHeader("Connection", "close");
+        }
         response.finishResponse();
         answered = true;
       }

@@ -51,6 +51,7 @@ final class PartEntities {
 
   /** This is how a context that Spring has not bound to the thread becomes known. */
   static void loading(SessionImplementor session, EntityPersister mapping, ProtectedTables tables) {
+    Contexts.noteUsed(session);
     for (PartEntities open = CURRENT.get(); open != null; open = open.around) {
       open.earlier.computeIfAbsent(session, PartEntities::entitiesOf);
       if (tables.areReadBy(mapping)) {
@@ -65,10 +66,6 @@ final class PartEntities {
     earlier.keySet().removeIf(session -> !session.isOpen());
     try (Permit.Scope evenIfThatFails = () -> release(onKept)) {
       Contexts.flush();
-      List<SessionImplementor> bound = Contexts.bound();
-      earlier.keySet().stream()
-          .filter(session -> !bound.contains(session) && Contexts.isWriting(session))
-          .forEach(SessionImplementor::flush);
     }
   }
 

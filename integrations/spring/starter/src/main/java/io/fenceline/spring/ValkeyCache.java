@@ -39,7 +39,8 @@ import org.springframework.util.ObjectUtils;
  * entry is encrypted under the tickets of the work that filled it, and is checked like a local one.
  *
  * <p>Values must be {@code Serializable}, and keys must have a {@code toString} of their own, of
- * which the server gets a digest. A value that has no ticket is not cached.
+ * which the server gets a digest. A value that has no ticket is not cached, and nor is one whose
+ * key leads to over 10,000 objects.
  */
 public final class ValkeyCache implements Cache {
   private final String name;
@@ -106,9 +107,10 @@ public final class ValkeyCache implements Cache {
     }
     boolean isStored = false;
     try {
-      if (!entry.tickets().isEmpty()) {
+      byte[] state = CacheKeys.stateOf(key);
+      if (!entry.tickets().isEmpty() && state != null) {
         String digest = digestOf(key);
-        var bytes = Ticketed.of(entry.tickets(), format(key, entry));
+        var bytes = Ticketed.of(entry.tickets(), format(state, entry));
         // The write's effect names the reader too, and brings the work no data.
         try (Permit.Scope noWork = Work.unheard()) {
           store.put(digest, bytes, lifetime);
@@ -144,7 +146,7 @@ public final class ValkeyCache implements Cache {
         "nothing checks the cache '" + name + "': get it from a CacheManager that is a bean");
   }
 
-  private byte[] format(Object key, CheckedCache.Entry entry) {
+  private byte[] format(byte[] stateOfKey, CheckedCache.Entry entry) {
     var bytes = new ByteArrayOutputStream();
     try (var out = new EntryStream(bytes)) {
       Stream<Set<Ticket>> sources =
@@ -152,7 +154,7 @@ public final class ValkeyCache implements Cache {
       out.writeObject(
           sources.map(each -> Tickets.format(List.copyOf(each))).toArray(String[]::new));
       out.writeObject(entry.value());
-      out.writeObject(CacheKeys.stateOf(key));
+      out.writeObject(stateOfKey);
     } catch (IOException failure) {
       throw Objections.raise(
           new IllegalStateException(

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -354,8 +355,37 @@ class WardIT {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void aPartFlushesAContextOfTheApplicationsOwnAtBothEnds(Boot boot) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    String path = "/copy-in-own-context?to=" + bob.id() + "&from=";
+    site.app(boot).post(path + ann.id(), bob.ticket());
+    assertThat(isNamed(bob.id(), nameOf(bob))).as("a copy that is a guess").isTrue();
+    site.app(boot).post(path + "unused-" + ann.id(), bob.ticket());
+    assertThat(isNamed(bob.id(), "renamed")).as("a change before the part").isTrue();
+    assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anEffectDeletesAnotherGrantsEntityWithItsChildren(Boot boot) throws Exception {
+    Patient ann = person();
+    addStays(ann, ann.ticket());
+    site.app(boot)
+        .post("/discharge?id=" + ann.id() + "&ticket=" + site.reader(ann, "tidy"), ann.ticket());
+    assertThat(site.rows("person", ann.id())).isZero();
+  }
+
   private static String bodyOf(CompletableFuture<HttpResponse<String>> response) {
-    return response.thenApply(HttpResponse::body).exceptionally(reset -> "reset").join();
+    return response
+        .thenApply(HttpResponse::body)
+        .exceptionally(reset -> {
+          assertThat(reset.getCause()).isNotInstanceOf(HttpTimeoutException.class);
+          return "reset";
+        })
+        .join();
   }
 
   private static List<Cell> begin(App app, Patient source) throws Exception {

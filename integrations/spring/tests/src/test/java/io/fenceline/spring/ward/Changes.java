@@ -62,6 +62,41 @@ class Changes {
         });
   }
 
+  @PostMapping("/copy-in-own-context")
+  void copyInOwnContext(String from, String to) {
+    Work.current().readerAddsNothing();
+    try (EntityManager own = factory.createEntityManager()) {
+      own.getTransaction().begin();
+      try {
+        Person target = own.find(Person.class, to);
+        target.name = "renamed";
+        try (var part = Work.begin(guard)) {
+          if (from.startsWith("unused-")) {
+            own.find(Person.class, from.substring("unused-".length()));
+          } else {
+            target.name =
+                sql.queryForObject("SELECT name FROM person WHERE id = ?", String.class, from);
+          }
+        }
+        own.getTransaction().commit();
+      } finally {
+        if (own.getTransaction().isActive()) {
+          own.getTransaction().rollback();
+        }
+      }
+    }
+  }
+
+  @PostMapping("/discharge")
+  void discharge(String id, String ticket) throws Refused {
+    Work.current().readerAddsNothing();
+    guard.run(
+        Ticket.parse(ticket),
+        permit ->
+            transactions.executeWithoutResult(
+                status -> context.remove(context.find(Owner.class, id))));
+  }
+
   @PostMapping("/book")
   @Transactional
   void book(String id, String ticket) {

@@ -352,7 +352,13 @@ public final class FencelineClient implements AutoCloseable {
   /** The same, but it closes only the holds of these among {@link Hold#OF_CONNECTORS}. */
   public CompletableFuture<Granted> grantBatch(
       List<Grant> grants, boolean withTickets, Set<String> closedCases) {
-    return new GrantCalls(this, closedCases).batch(grants, withTickets);
+    return new GrantCalls(this, closedCases).batch(grants, withTickets, null);
+  }
+
+  /** The same, but the same grants under the same key move no end a second time. */
+  public CompletableFuture<Granted> grantBatch(
+      List<Grant> grants, boolean withTickets, Set<String> closedCases, String idempotencyKey) {
+    return new GrantCalls(this, closedCases).batch(grants, withTickets, idempotencyKey);
   }
 
   /** A grant's epoch and ticket. */

@@ -81,16 +81,18 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
         : new Item(item.grant(), hold.id());
   }
 
-  CompletableFuture<Granted> batch(List<Grant> grants, boolean withTickets) {
-    return send(grants.stream().map(grant -> new Item(grant, 0)).toList(), withTickets);
+  CompletableFuture<Granted> batch(List<Grant> grants, boolean withTickets, @Nullable String key) {
+    return send(grants.stream().map(grant -> new Item(grant, 0)).toList(), withTickets, key);
   }
 
-  private CompletableFuture<Granted> send(List<Item> items, boolean withTickets) {
+  private CompletableFuture<Granted> send(
+      List<Item> items, boolean withTickets, @Nullable String key) {
     Exchange request =
         Exchange.post("/v1/grants/batch?tickets=" + withTickets, Bodies.grants(items));
-    boolean keyed = items.stream().anyMatch(Item::needsKey);
-    CompletableFuture<Granted> answer =
-        client.bulk(FencelineClient.query(keyed ? request.once() : request, Granted.class));
+    if (items.stream().anyMatch(Item::needsKey)) {
+      request = key == null ? request.once() : request.withKey(key);
+    }
+    CompletableFuture<Granted> answer = client.bulk(FencelineClient.query(request, Granted.class));
     return followed(
         answer,
         answer,
@@ -99,7 +101,7 @@ record GrantCalls(FencelineClient client, Set<String> cases) {
           if (again.isEmpty()) {
             return answer;
           }
-          CompletableFuture<Granted> rest = send(List.copyOf(again.values()), withTickets);
+          CompletableFuture<Granted> rest = send(List.copyOf(again.values()), withTickets, null);
           return followed(
               rest,
               rest,

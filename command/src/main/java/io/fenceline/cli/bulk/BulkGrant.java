@@ -2,6 +2,8 @@ package io.fenceline.cli.bulk;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import io.fenceline.cli.bulk.GrantedBatches.Batch;
+import io.fenceline.cli.bulk.GrantedBatches.Stage;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
@@ -11,11 +13,14 @@ import io.fenceline.client.Hold;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +41,7 @@ public final class BulkGrant {
     }
   }
 
-  /** A row is no new consent, so it closes only the kind of hold that outlives its grant. */
+  /** A row is no new consent, so it closes no hold on a live grant. */
   private static final Set<String> CLOSED_HOLDS = Set.of(Hold.IN_DOUBT);
 
   private final FencelineClient client;
@@ -64,39 +69,62 @@ public final class BulkGrant {
 
   private CompletableFuture<List<Result>> start(long batch, List<Row> rows, boolean again) {
     if (!mayExtend && rows.stream().allMatch(row -> row.ends() == null)) {
-      return start(rows);
+      return start(rows, UUID.randomUUID().toString());
     }
     GrantedBatches batches = new GrantedBatches(client, file.digest(), mayExtend);
     return batches
         .read(batch)
         .thenCompose(known ->
-            !again && batches.isDone(known)
-                ? repeat(rows)
-                : start(rows).thenCompose(results -> batches.note(known).thenApply(_ -> results)));
+            BatchSplitter.call(Lists.transform(rows, Row::target), client::lookUpBatch)
+                .thenCompose(states -> start(rows, states, batches, again ? known.anew() : known)));
   }
 
-  /** Sends only the rows that are not live, as when a hold had refused them. */
-  private CompletableFuture<List<Result>> repeat(List<Row> rows) {
-    return BatchSplitter.call(Lists.transform(rows, Row::target), client::lookUpBatch)
-        .thenCompose(states -> {
-          List<Row> open =
-              IntStream.range(0, rows.size())
-                  .filter(i -> states.get(i).ticket() == null)
-                  .mapToObj(rows::get)
-                  .toList();
-          return start(open)
-              .thenApply(sent -> {
-                Iterator<Result> next = sent.iterator();
-                return Streams.zip(
-                        rows.stream(),
-                        states.stream(),
-                        (row, state) ->
-                            state.ticket() == null
-                                ? next.next()
-                                : asItStands(row, state).under(state.hold()))
-                    .toList();
-              });
+  private CompletableFuture<List<Result>> start(
+      List<Row> rows, List<GrantState> states, GrantedBatches batches, Batch known) {
+    if (known.isInDoubt(states)) {
+      return send(rows, states, _ -> false, UUID.randomUUID().toString());
+    }
+    IntPredicate owed =
+        i ->
+            known.stage() == Stage.UNSENT
+                || known.held().get(i)
+                || (known.stage() == Stage.GRANTED && wouldExtend(rows.get(i), states.get(i)));
+    return batches
+        .begin(known, states)
+        .thenCompose(begun ->
+            send(rows, states, owed, begun.key())
+                .thenCompose(results ->
+                    batches.finish(begun, heldIn(results, owed)).thenApply(_ -> results)));
+  }
+
+  private static BitSet heldIn(List<Result> results, IntPredicate owed) {
+    BitSet held = new BitSet();
+    IntStream.range(0, results.size())
+        .filter(i -> owed.test(i) && results.get(i).status() == RowStatus.HELD)
+        .forEach(held::set);
+    return held;
+  }
+
+  /** Sends the rows that are not live, and those of the others whose ends are still owed. */
+  private CompletableFuture<List<Result>> send(
+      List<Row> rows, List<GrantState> states, IntPredicate owed, String key) {
+    IntPredicate isSent = owed.or(i -> states.get(i).ticket() == null);
+    return start(IntStream.range(0, rows.size()).filter(isSent).mapToObj(rows::get).toList(), key)
+        .thenApply(sent -> {
+          Iterator<Result> next = sent.iterator();
+          return IntStream.range(0, rows.size())
+              .mapToObj(i ->
+                  isSent.test(i)
+                      ? next.next()
+                      : asItStands(rows.get(i), states.get(i)).under(states.get(i).hold()))
+              .toList();
         });
+  }
+
+  private boolean wouldExtend(Row row, GrantState live) {
+    return mayExtend
+        && live.ends() != null
+        && EndDate.isBefore(live.ends(), repeated.grant(row).ends());
   }
 
   private Result asItStands(Row row, GrantState live) {
@@ -105,8 +133,7 @@ public final class BulkGrant {
     if (anew.status() == RowStatus.OTHER_EPOCH || anew.status() == RowStatus.END_PASSED) {
       return anew;
     }
-    if ((asked != null && EndDate.isBefore(asked, live.ends()))
-        || (mayExtend && live.ends() != null && EndDate.isBefore(live.ends(), asked))) {
+    if ((asked != null && EndDate.isBefore(asked, live.ends())) || wouldExtend(row, live)) {
       return new Result(RowStatus.END_MOVED, Objects.toString(live.ends(), "never"));
     }
     return anew.status() == RowStatus.WOULD_GRANT
@@ -115,11 +142,11 @@ public final class BulkGrant {
   }
 
   /** A row whose end has passed is not sent, since the log would end the live grant with it. */
-  private CompletableFuture<List<Result>> start(List<Row> rows) {
+  private CompletableFuture<List<Result>> start(List<Row> rows, String key) {
     Instant now = Instant.now();
     List<Grant> grants =
         rows.stream().filter(row -> !row.isOver(now)).map(repeated::grant).toList();
-    return call(grants, mayExtend)
+    return call(grants, mayExtend, key)
         .thenApply(sent -> {
           Iterator<Result> next = sent.iterator();
           return rows.stream()
@@ -128,7 +155,7 @@ public final class BulkGrant {
         });
   }
 
-  private CompletableFuture<List<Result>> call(List<Grant> grants, boolean thenExtend) {
+  private CompletableFuture<List<Result>> call(List<Grant> grants, boolean thenExtend, String key) {
     if (grants.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -137,19 +164,42 @@ public final class BulkGrant {
             grants,
             part ->
                 client
-                    .grantBatch(part, rowReport.reportsEachRow(), CLOSED_HOLDS)
-                    .thenApply(granted -> results(granted, part)));
-    return thenExtend ? first.thenCompose(results -> extend(grants, results)) : first;
+                    .grantBatch(part, rowReport.reportsEachRow(), CLOSED_HOLDS, key)
+                    .thenCompose(granted -> pastStaleHolds(granted, part)));
+    return thenExtend ? first.thenCompose(results -> extend(grants, results, key)) : first;
   }
 
-  private CompletableFuture<List<Result>> extend(List<Grant> grants, List<Result> results) {
+  /** An unconfirmed grant has its ticket, so such a hold refuses a row only once it has ended. */
+  private CompletableFuture<List<Result>> pastStaleHolds(Granted first, List<Grant> grants) {
+    List<Result> results = results(first, grants);
+    List<Integer> places =
+        first.conflicts().stream()
+            .filter(
+                one -> one.hold() != null && one.hold().caseReference().equals(Hold.UNCONFIRMED))
+            .map(Granted.Conflict::index)
+            .filter(i -> results.get(i).status() == RowStatus.HELD)
+            .toList();
+    if (places.isEmpty()) {
+      return CompletableFuture.completedFuture(results);
+    }
+    List<Grant> again = Lists.transform(places, grants::get);
+    return client
+        .grantBatch(again, rowReport.reportsEachRow(), Set.of(Hold.IN_DOUBT, Hold.UNCONFIRMED))
+        .thenApply(second -> {
+          Streams.forEachPair(places.stream(), results(second, again).stream(), results::set);
+          return results;
+        });
+  }
+
+  private CompletableFuture<List<Result>> extend(
+      List<Grant> grants, List<Result> results, String key) {
     List<Grant> later = new ArrayList<>();
     for (int i = 0; i < grants.size(); i++) {
       if (results.get(i).status() == RowStatus.ENDS_EARLIER) {
         later.add(grants.get(i).extending((Instant) results.get(i).detail()));
       }
     }
-    return call(later, false)
+    return call(later, false, key)
         .thenApply(extended -> {
           Iterator<Result> next = extended.iterator();
           return results.stream()

@@ -1,49 +1,118 @@
 package io.fenceline.cli.bulk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Throwables;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.GrantState;
 import io.fenceline.client.Problem;
+import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The log's records of the batches of one file of grants that have set their ends. A repeat must
  * not set those again, since the patient may have moved one in between.
+ *
+ * <p>A run may die between a batch and its record. So it first notes how the batch's grants stand.
+ * A repeat sends that batch again only if they still stand so, and under the same idempotency key.
  */
 record GrantedBatches(FencelineClient client, String rows, boolean mayExtend) {
-  private static final String GRANTED = "1 granted";
-  private static final String EXTENDED = "1 extended";
+  private static final Pattern VALUE =
+      Pattern.compile("1 (UNSENT|GRANTED|EXTENDED) (\\p{XDigit}*) (\\S*) (\\S*)");
 
-  CompletableFuture<ConsentRecord> read(long batch) {
+  enum Stage {
+    UNSENT,
+    GRANTED,
+    EXTENDED
+  }
+
+  /**
+   * One batch's record.
+   *
+   * @param held the places of the rows that a hold has refused
+   * @param before empty, unless a run has begun to send it: a digest of its grants at that time
+   * @param key that run's idempotency key
+   */
+  record Batch(String name, long revision, Stage stage, BitSet held, String before, String key) {
+    /** Whether a run that may have sent it found its grants otherwise than they are now. */
+    boolean isInDoubt(List<GrantState> now) {
+      return !before.isEmpty() && !before.equals(digest(now));
+    }
+
+    Batch anew() {
+      return new Batch(name, revision, Stage.UNSENT, new BitSet(), "", "");
+    }
+  }
+
+  CompletableFuture<Batch> read(long batch) {
     return client
         .readConsentRecords(List.of(ConsentRecord.OF_BULK_GRANTS + rows + "/" + batch))
-        .thenApply(List::getFirst);
+        .thenApply(found -> parse(found.getFirst()));
   }
 
-  /** Whether an earlier run has done all that this one asks for. */
-  boolean isDone(ConsentRecord batch) {
-    if (!List.of("", GRANTED, EXTENDED).contains(batch.value())) {
+  private static Batch parse(ConsentRecord stored) {
+    if (stored.value().isEmpty() || stored.restored()) {
+      return new Batch(stored.key(), stored.revision(), Stage.UNSENT, new BitSet(), "", "");
+    }
+    Matcher parts = VALUE.matcher(stored.value());
+    if (!parts.matches()) {
       throw SentBatches.ofALaterRelease();
     }
-    return !batch.restored()
-        && (batch.value().equals(EXTENDED) || (!mayExtend && batch.value().equals(GRANTED)));
+    BitSet held = BitSet.valueOf(HexFormat.of().parseHex(parts.group(2)));
+    return new Batch(
+        stored.key(),
+        stored.revision(),
+        Stage.valueOf(parts.group(1)),
+        held,
+        parts.group(3),
+        parts.group(4));
   }
 
-  CompletableFuture<?> note(ConsentRecord batch) {
+  /** For one that is not in doubt. It yields the record as it then is. */
+  CompletableFuture<Batch> begin(Batch known, List<GrantState> now) {
+    return known.before.isEmpty()
+        ? write(known, known.stage, known.held, digest(now), UUID.randomUUID().toString())
+        : CompletableFuture.completedFuture(known);
+  }
+
+  CompletableFuture<Batch> finish(Batch begun, BitSet held) {
+    boolean extended = mayExtend || begun.stage == Stage.EXTENDED;
+    return write(begun, extended ? Stage.EXTENDED : Stage.GRANTED, held, "", "");
+  }
+
+  private static String digest(List<GrantState> states) {
+    Hasher digest = Hashing.sha256().newHasher();
+    states.forEach(
+        one -> digest.putString(one.epoch() + " " + one.ticket() + " " + one.ends() + "\n", UTF_8));
+    return digest.hash().toString();
+  }
+
+  private CompletableFuture<Batch> write(
+      Batch old, Stage stage, BitSet held, String before, String key) {
+    String value =
+        String.join(
+            " ", "1", stage.name(), HexFormat.of().formatHex(held.toByteArray()), before, key);
+    Batch next = new Batch(old.name, old.revision + 1, stage, held, before, key);
     var written =
-        client.writeConsentRecords(
-            List.of(
-                new ConsentRecord(
-                    batch.key(), batch.revision(), mayExtend ? EXTENDED : GRANTED, false)));
+        client
+            .writeConsentRecords(List.of(new ConsentRecord(old.name, old.revision, value, false)))
+            .thenApply(_ -> next);
     // Until it is upgraded, a node lets only the role revoke write.
     return written.exceptionallyCompose(failure ->
         Throwables.getCausalChain(failure).stream()
                 .anyMatch(cause ->
                     cause instanceof FencelineException refusal
                         && refusal.problem().is(Problem.Kind.FORBIDDEN))
-            ? CompletableFuture.completedFuture(List.of())
+            ? CompletableFuture.completedFuture(next)
             : written);
   }
 }

@@ -16,6 +16,13 @@
   </properties>
   <dependencies>
     <dependency>
+      <!-- First, since its log cannot run on the classes that the client has relocated. -->
+      <groupId>io.fenceline</groupId>
+      <artifactId>fenceline-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.fenceline</groupId>
       <artifactId>fenceline-client</artifactId>
       <version>${project.version}</version>

@@ -46,4 +46,28 @@
       <column name="USER_ID"/>
     </createIndex>
   </changeSet>
+  <changeSet author="fenceline" id="4">
+    <createTable tableName="FENCELINE_LOST">
+      <column name="ID" type="VARCHAR(36)"><constraints primaryKey="true" primaryKeyName="PK_FENCELINE_LOST" nullable="false"/></column>
+      <column name="REALM_ID" type="VARCHAR(36)"><constraints nullable="false"/></column>
+      <column name="USER_ID" type="VARCHAR(36)"><constraints nullable="false"/></column>
+      <column name="CLIENT_ID" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="SCOPE_ID" type="VARCHAR(255)"/>
+      <column name="PATIENT" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="APP" type="VARCHAR(255)"><constraints nullable="false"/></column>
+      <column name="SCOPE_NAME" type="VARCHAR(255)"/>
+      <column name="TICKET" type="VARCHAR(255)"/>
+      <column name="HELD" type="BOOLEAN"><constraints nullable="false"/></column>
+    </createTable>
+    <createIndex tableName="FENCELINE_LOST" indexName="IDX_FENCELINE_LOST_USER">
+      <column name="USER_ID"/>
+    </createIndex>
+    <createIndex tableName="FENCELINE_LOST" indexName="IDX_FENCELINE_LOST_PATIENT">
+      <column name="PATIENT"/>
+    </createIndex>
+    <createIndex tableName="FENCELINE_LOST" indexName="IDX_FENCELINE_LOST_HELD">
+      <column name="HELD"/>
+      <column name="ID"/>
+    </createIndex>
+  </changeSet>
 </databaseChangeLog>

@@ -145,4 +145,9 @@ public final class ApiProtocol {
       throw new UncheckedIOException("the reply is not a " + type.getSimpleName(), e);
     }
   }
+
+  /** As the {@code only} of a patient's revoke: it must end no grant that was made after this. */
+  public static String grantedBy(Instant listed) {
+    return "granted-by." + listed.toEpochMilli();
+  }
 }

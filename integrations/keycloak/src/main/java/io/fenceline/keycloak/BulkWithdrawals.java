@@ -19,6 +19,13 @@ final class BulkWithdrawals {
   private static final String SPARE_NEWER =
       "g.ticket = concat('%s', g.ticket)".formatted(GrantEntity.ONLY);
 
+  private static final String UNNOTED =
+      """
+      g.withdrawn = true AND g.clientId = :key AND g.id LIKE '%s%%'
+      AND NOT EXISTS (FROM LostEntity n WHERE n.id = g.id)
+      """
+          .formatted(GrantEntity.LOST);
+
   private final KeycloakSession session;
   private final EntityManager entities;
   private final Imports imports;
@@ -44,6 +51,7 @@ final class BulkWithdrawals {
   /** Withdraws the rows {@code g} that meet the condition, unless they are revoked already. */
   void withdrawWhere(String condition, String key) {
     entities.flush();
+    new LostGrants(entities).withdrawWhere(condition, key);
     entities
         .createQuery(
             "DELETE FROM GrantEntity g WHERE g.withdrawn = false AND g.ticket IS NULL AND "
@@ -64,6 +72,11 @@ final class BulkWithdrawals {
       entities.persist(grant.outdate().lost());
       entities.persist(grant);
     }
+    entities.flush();
+    entities
+        .createQuery(LostGrants.noting(UNNOTED))
+        .setParameter("key", client.getId())
+        .executeUpdate();
     outdateWhere("g.clientId = :key AND g.app <> :name", client.getId(), client.getClientId());
   }
 
@@ -105,6 +118,7 @@ final class BulkWithdrawals {
               g.patient, g.app, g.scope, g.ticket, true FROM GrantEntity g WHERE %s
             """
                 .formatted(GrantEntity.LOST, marked),
+            LostGrants.noting(marked),
             "UPDATE GrantEntity g SET g.ticket = NULL WHERE " + marked);
     entities.flush();
     for (String step : steps) {

@@ -122,7 +122,7 @@ final class ConsentProvider extends JpaUserProvider {
     UserModel leaving =
         stored != null ? stored : DirectoryUser.unlessStale(grants.entities, realm, user);
     boolean decided = isDecided(user);
-    for (UserConsentModel consent : grants.lockConsents(realm, user.getId())) {
+    for (UserConsentModel consent : grants.lockUser(realm, user.getId())) {
       if (decided) {
         withdraw(leaving, consent);
       } else {
@@ -236,6 +236,7 @@ final class ConsentProvider extends JpaUserProvider {
   private void withdraw(UserModel user, UserConsentModel consent) {
     ClientModel client = consent.getClient();
     super.revokeConsentForClient(client.getRealm(), user.getId(), client.getId());
+    grants.forgetTakenOut(user, consent);
     grants.withdrawAll(user, client, namingThePatient(consent));
   }
 

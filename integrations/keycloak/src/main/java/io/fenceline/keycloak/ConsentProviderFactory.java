@@ -46,6 +46,7 @@ public final class ConsentProviderFactory extends JpaUserProviderFactory {
     sessions.register(event -> {
       if (event instanceof PostMigrationEvent) {
         background.repeat("fenceline-outbox", 1, outbox::drain);
+        background.repeat("fenceline-unheld", 5, new UnheldGrants(holds)::pass);
         background.repeat("fenceline-unconfirmed", 1, new UnconfirmedGrants(holds)::sweep);
         background.repeat(
             "fenceline-missing-users", directorySeconds, new MissingUsers(holds)::pass);

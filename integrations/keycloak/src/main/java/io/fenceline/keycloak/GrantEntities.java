@@ -11,7 +11,7 @@ import org.keycloak.models.KeycloakSessionFactory;
 public final class GrantEntities implements JpaEntityProviderFactory, JpaEntityProvider {
   @Override
   public List<Class<?>> getEntities() {
-    return List.of(GrantEntity.class, ImportEntity.class, HoldEntity.class);
+    return List.of(GrantEntity.class, ImportEntity.class, HoldEntity.class, LostEntity.class);
   }
 
   @Override

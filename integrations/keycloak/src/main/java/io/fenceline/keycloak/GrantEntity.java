@@ -144,9 +144,7 @@ public class GrantEntity {
 
   /** Sends a withdrawn row's revoke: see {@link Outbox#settled}. */
   Revocation<Receipt> revoke(FencelineClient fenceline) {
-    return isLost()
-        ? new LostConsent(fenceline, this).holdOrElse(() -> end(fenceline))
-        : end(fenceline);
+    return isLost() ? new LostConsent(fenceline, this).holdInstead() : end(fenceline);
   }
 
   /** For a row that is not stored yet. */

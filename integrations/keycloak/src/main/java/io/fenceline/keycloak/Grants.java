@@ -59,6 +59,7 @@ final class Grants {
   final Withdrawals withdrawals;
   final Imports imports;
   final BulkWithdrawals bulk;
+  private final LostGrants lost;
 
   private final KeycloakSession session;
   final FencelineClient fenceline;
@@ -69,6 +70,7 @@ final class Grants {
     entities = Database.entities(session);
     withdrawals = new Withdrawals(session, fenceline);
     imports = new Imports(entities, fenceline);
+    lost = new LostGrants(entities);
     bulk = new BulkWithdrawals(session, entities, imports);
   }
 
@@ -88,6 +90,14 @@ final class Grants {
       scopes.forEach(entities::detach);
     }
     return new JpaUserProvider(session, entities).getConsentsStream(realm, userId).toList();
+  }
+
+  /** The same, and no consent can be added either. */
+  List<UserConsentModel> lockUser(RealmModel realm, String userId) {
+    // In the order in which a Yes locks them. A first consent shows only once that has committed.
+    lockConsents(realm, userId);
+    new NameLocks(entities).awaitGrantsOf(UserEntity.class, userId);
+    return lockConsents(realm, userId);
   }
 
   Optional<UserConsentModel> lockConsent(String userId, ClientModel client) {
@@ -182,6 +192,7 @@ final class Grants {
     row.ticket = await(Outbox.unless(Problem.Kind.HELD, fenceline.grant(grant))).orElse(null);
     if (row.ticket != null) {
       entities.persist(row);
+      lost.forget(row);
     }
     return row.ticket != null;
   }
@@ -218,7 +229,7 @@ final class Grants {
 
   /** False if the ticket's grant has ended. It throws while a hold hides whether it has. */
   private boolean mayIssue(GrantEntity grant, String ticket) {
-    GrantState state = answer(fenceline.lookUp(grant.target()), TOKEN_TIMEOUT);
+    GrantState state = answer(Lookups.of(fenceline, grant.target()), TOKEN_TIMEOUT);
     if (state == null) {
       return true;
     }
@@ -279,7 +290,7 @@ final class Grants {
     if (grant.isOutdated() || !grant.app.equals(client.getClientId())) {
       return false;
     }
-    GrantState state = await(fenceline.lookUp(grant.target()));
+    GrantState state = await(Lookups.of(fenceline, grant.target()));
     return Objects.equals(grant.ticket, state.ticket()) && state.hold() == null;
   }
 
@@ -339,12 +350,23 @@ final class Grants {
     }
   }
 
+  /**
+   * The row of a scope that a {@link Removal} took out may name a patient whom the user has lost.
+   */
+  void forgetTakenOut(UserModel user, UserConsentModel consent) {
+    settleTakenOut(user, consent, consent, false);
+  }
+
   /** Holds the consent's own grants: see {@link LostConsent}. */
   void lose(UserModel user, UserConsentModel consent) {
     for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
       rowOf(user, consent.getClient(), scope)
           .map(row -> entities.contains(row) ? row : imports.unused(row, consent.getCreatedDate()))
-          .ifPresent(row -> withdraw(row.outdate().lost()));
+          .map(row -> row.outdate().lost())
+          .ifPresent(row -> {
+            withdraw(row);
+            lost.note(row);
+          });
     }
     rows(user, consent.getClient(), false).forEach(entities::remove);
   }
@@ -391,15 +413,13 @@ final class Grants {
       String ticket = stored.get(0).ticket;
       return ticket == null
           ? CompletableFuture.completedFuture(true)
-          : fenceline
-              .lookUp(stored.get(0).target())
+          : Lookups.of(fenceline, stored.get(0).target())
               .thenApply(now -> !ticket.equals(now.ticket()) && !hidesItsTicket(now));
     }
     String patient = TicketMapper.patientOf(user, scope);
     return patient == null
         ? CompletableFuture.completedFuture(false)
-        : fenceline
-            .lookUp(Targets.grant(patient, client.getClientId(), scope.getName()))
+        : Lookups.of(fenceline, Targets.grant(patient, client.getClientId(), scope.getName()))
             .thenApply(Grants::isRevoked);
   }
 
@@ -423,6 +443,10 @@ final class Grants {
     stored.stream().filter(GrantEntity::isOutdated).forEach(entities::remove);
     List<GrantEntity> current = stored.stream().filter(row -> !row.isOutdated()).toList();
     current.forEach(row -> withdraw(row.decidedNow()));
+    if (!current.isEmpty()) {
+      List<String> patients = current.stream().map(row -> row.patient).toList();
+      withdrawLost(user, client, patients, row -> scope.getId().equals(row.scopeId));
+    }
     if (stored.isEmpty() && TicketMapper.isOn(scope)) {
       String patient = TicketMapper.provenPatientOf(session, requireKnown(user), scope);
       if (patient != null) {
@@ -457,6 +481,19 @@ final class Grants {
       }
     }
     revokes.values().forEach(row -> withdraw(row.decidedNow()));
+    withdrawLost(
+        user, client, revokes.keySet().stream().map(Target::patient).toList(), row -> true);
+  }
+
+  private void withdrawLost(
+      UserModel user, ClientModel client, List<String> patients, Predicate<LostEntity> which) {
+    lost.take(user.getId(), patients, which.and(row -> row.clientId.equals(client.getId())))
+        .forEach(this::withdraw);
+  }
+
+  /** For a user who is deleted, and may have no consent left to the apps concerned. */
+  void withdrawLost(UserModel user) {
+    lost.take(user.getId(), List.of(), row -> true).forEach(this::withdraw);
   }
 
   /**
@@ -481,6 +518,7 @@ final class Grants {
             || await(fenceline.preview(wholes)).ended() > 0)) {
       withdrawAll(user, client, scopes);
     }
+    withdrawLost(user, client, wholes.stream().map(Target::patient).toList(), row -> true);
   }
 
   /** Has this request's answer wait for the earlier withdrawals that it may be repeating. */
@@ -490,10 +528,7 @@ final class Grants {
 
   /** Ends the grants of the patients that the attribute had, and no longer has. */
   void relinked(RealmModel realm, UserModel user, String attribute, List<String> before) {
-    // In the order in which a Yes locks them. A first consent shows only once that has committed.
-    lockConsents(realm, user.getId());
-    new NameLocks(entities).awaitGrantsOf(UserEntity.class, user.getId());
-    for (UserConsentModel consent : lockConsents(realm, user.getId())) {
+    for (UserConsentModel consent : lockUser(realm, user.getId())) {
       for (ClientScopeModel scope : consent.getGrantedClientScopes()) {
         if (!TicketMapper.reads(scope, attribute)) {
           continue;
@@ -510,6 +545,16 @@ final class Grants {
             .forEach(row -> entities.persist(row.outdate()));
       }
     }
+    lost.take(
+            user.getId(),
+            List.of(),
+            row -> {
+              ClientScopeModel scope = realm.getClientScopeById(row.scopeId);
+              return scope != null
+                  && TicketMapper.reads(scope, attribute)
+                  && !TicketMapper.standsFor(user, scope, row.patient);
+            })
+        .forEach(entities::persist);
     entities.flush();
   }
 
@@ -563,7 +608,7 @@ final class Grants {
       revokes.add(Outbox.settled(row.revoke(fenceline).accepted()));
     }
     Target target = grant.target();
-    return all(revokes).thenCompose(done -> fenceline.lookUp(target));
+    return all(revokes).thenCompose(done -> Lookups.of(fenceline, target));
   }
 
   /** A withdrawal that is still only held would raise the epoch under the user's new consent. */
@@ -572,7 +617,7 @@ final class Grants {
         ? Outbox.settled(
                 fenceline.revokeHeld(
                     Objects.requireNonNull(state.hold()).id(), "the user has consented anew"))
-            .thenCompose(done -> fenceline.lookUp(grant))
+            .thenCompose(done -> Lookups.of(fenceline, grant))
         : CompletableFuture.completedFuture(state);
   }
 

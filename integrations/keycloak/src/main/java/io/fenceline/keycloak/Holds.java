@@ -22,7 +22,7 @@ record Holds(Database database, FencelineClient fenceline) {
   }
 
   /** Yields false if the log refuses. A hold that someone has closed has had its answer. */
-  static CompletableFuture<Boolean> isTaken(CompletableFuture<Long> call) {
+  static CompletableFuture<Boolean> isTaken(CompletableFuture<?> call) {
     return call.handle((id, failure) -> {
       try {
         FencelineClient.await(Outbox.settled(call));

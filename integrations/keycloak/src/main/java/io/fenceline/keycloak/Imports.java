@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.Problem;
 import jakarta.persistence.EntityManager;
 import java.time.Duration;
 import java.util.List;
@@ -50,11 +51,15 @@ record Imports(EntityManager entities, FencelineClient fenceline) {
       return null;
     }
     var grants = scopes.stream().map(GrantEntity::target).toList();
-    List<GrantState> states = Grants.answer(fenceline.lookUpBatch(grants), Grants.TIMEOUT);
-    if (states == null) {
+    // The log has not been silent if it refuses one user's patient id.
+    var answer =
+        Grants.answer(
+            Outbox.unless(Problem.Kind.INVALID, fenceline.lookUpBatch(grants)), Grants.TIMEOUT);
+    if (answer == null) {
       askAgainNanos = System.nanoTime() + PAUSE.toNanos();
+      return null;
     }
-    return states;
+    return answer.orElse(null);
   }
 
   /** No name has a line break. */

@@ -6,6 +6,7 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Hold;
 import io.fenceline.client.ListedGrant;
+import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.client.Targets;
 import io.fenceline.receipt.Receipt;
@@ -26,17 +27,55 @@ record LateWithdrawal(FencelineClient fenceline, Target target, Instant decided,
 
   /** If it holds a grant, it fails as {@link FencelineClient#revokeOnly} does. */
   Revocation<Receipt> revoke() {
-    return Outbox.once(
-        key,
-        fenceline
-            .grantsOf(Targets.patientAndApp(target.patient(), target.app()))
-            .thenCompose(all -> revoke(all.stream().filter(this::covers).toList())));
+    return Outbox.once(key, list().thenCompose(this::revoke));
   }
 
-  private CompletableFuture<Revocation<Receipt>> revoke(List<ListedGrant> covered) {
+  private CompletableFuture<List<ListedGrant>> list() {
+    return fenceline
+        .grantsOf(Targets.patientAndApp(target.patient(), target.app()))
+        .thenApply(all -> all.stream().filter(this::covers).toList());
+  }
+
+  /** The request can be held up for any time, so the log must check that it ends no later grant. */
+  private CompletableFuture<Revocation<Receipt>> revokeListed(List<ListedGrant> covered) {
+    Revocation<Receipt> whole = fenceline.revokeOnly(target, only(covered), key, null);
+    return Outbox.settled(whole.accepted())
+        .thenCompose(accepted ->
+            accepted.isPresent()
+                ? completedFuture(whole)
+                : list()
+                    .thenCompose(
+                        now -> only(now).equals(only(covered)) ? revokeEach(now) : revoke(now)));
+  }
+
+  private static String only(List<ListedGrant> covered) {
+    return covered.stream()
+        .filter(Lookups::hasTickets)
+        .map(grant -> Objects.requireNonNullElse(grant.granted(), Instant.EPOCH))
+        .max(Instant::compareTo)
+        .map(ApiProtocol::grantedBy)
+        .orElse(ApiProtocol.NO_TICKET);
+  }
+
+  /** For a log from before release 0.5.1, which can check only one ticket in a request. */
+  private CompletableFuture<Revocation<Receipt>> revokeEach(List<ListedGrant> covered) {
+    return Grants.all(covered.stream().map(grant -> end(grant, keyOf(grant))).toList())
+        .thenCompose(done -> {
+          Revocation<Receipt> whole =
+              fenceline.revokeOnly(target, ApiProtocol.NO_TICKET, key, null);
+          return Outbox.settled(whole.accepted())
+              .thenApply(accepted ->
+                  accepted
+                      .map(any -> whole)
+                      .orElseThrow(
+                          () -> Problem.Kind.UNAVAILABLE.because("its grants keep changing")));
+        });
+  }
+
+  CompletableFuture<Revocation<Receipt>> revoke(List<ListedGrant> covered) {
     if (Instant.now().isBefore(decided.plus(Grants.TIMEOUT))
         || covered.stream().noneMatch(this::isLater)) {
-      return completedFuture(fenceline.revoke(target, key));
+      return revokeListed(covered);
     }
     // This succeeds if the withdrawal was accepted earlier, and the later grants are then no doubt.
     Revocation<Receipt> whole = fenceline.revokeOnly(target, ApiProtocol.NO_TICKET, key, null);
@@ -56,18 +95,18 @@ record LateWithdrawal(FencelineClient fenceline, Target target, Instant decided,
     return grant.live() && grant.granted() != null && grant.granted().isAfter(decided);
   }
 
+  private String keyOf(ListedGrant grant) {
+    String name = key + grant.target().scope() + " " + grant.epoch();
+    return UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8)).toString();
+  }
+
   private CompletableFuture<Boolean> stop(ListedGrant grant) {
-    String own =
-        UUID.nameUUIDFromBytes(
-                (key + grant.target().scope() + " " + grant.epoch())
-                    .getBytes(StandardCharsets.UTF_8))
-            .toString();
-    // Only a new consent grants after a revoke, so the next request under that one may lift it.
-    String holdsCase = grant.epoch() > 0 ? Hold.UNCONFIRMED : Hold.IN_DOUBT;
+    String own = keyOf(grant);
     CompletableFuture<Boolean> held =
         isLater(grant)
             ? Holds.isTaken(
-                fenceline.beginHoldIn(grant.target(), grant.epoch(), holdsCase, WHY, "hold-" + own))
+                fenceline.beginHoldIn(
+                    grant.target(), grant.epoch(), Hold.IN_DOUBT, WHY, "hold-" + own))
             : completedFuture(false);
     return held.thenCompose(is -> is ? completedFuture(true) : end(grant, own));
   }

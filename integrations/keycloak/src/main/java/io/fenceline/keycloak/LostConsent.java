@@ -9,7 +9,6 @@ import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.receipt.Receipt;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /**
  * A consent that Keycloak has lost though nobody withdrew it, as by a rename or a directory's
@@ -19,24 +18,23 @@ record LostConsent(FencelineClient fenceline, GrantEntity row) {
   private static final String WHY = "Keycloak has lost the consent, which nobody withdrew";
 
   /**
-   * It fails as a revoke does that spares a newer grant, unless the log takes no hold. Access must
-   * stop all the same, so it revokes then.
+   * It fails as a revoke does that spares a newer grant. If the log takes no hold, that is left to
+   * {@link UnheldGrants}.
    */
-  Revocation<Receipt> holdOrElse(Supplier<Revocation<Receipt>> revoke) {
-    CompletableFuture<Revocation<Receipt>> sent =
-        fenceline
-            .lookUp(row.target())
-            .thenCompose(this::hold)
-            .thenApply(settled -> {
-              if (settled) {
-                throw Problem.Kind.NOT_DONE.because("the grant is held, or has ended");
-              }
-              return revoke.get();
-            });
-    return Outbox.once(row.id, sent);
+  Revocation<Receipt> holdInstead() {
+    return Outbox.once(
+        row.id,
+        hold()
+            .thenApply(held -> {
+              throw Problem.Kind.NOT_DONE.because("the grant is to be held, or has ended");
+            }));
   }
 
   /** Yields whether nothing more is owed, as it is not if the grant has ended already. */
+  CompletableFuture<Boolean> hold() {
+    return Lookups.of(fenceline, row.target()).thenCompose(this::hold);
+  }
+
   private CompletableFuture<Boolean> hold(GrantState state) {
     return Grants.hidesItsTicket(state) || row.mayHave(state)
         ? Holds.isTaken(

@@ -174,7 +174,11 @@ record MissingUsers(Holds holds) {
             entities.find(UserEntity.class, userId) == null
                 && entities
                     .createQuery(
-                        "SELECT g.id FROM GrantEntity g WHERE g.userId = :user", String.class)
+                        """
+                        SELECT g.id FROM GrantEntity g WHERE g.userId = :user
+                        UNION SELECT l.id FROM LostEntity l WHERE l.userId = :user AND l.held = false
+                        """,
+                        String.class)
                     .setParameter("user", userId)
                     .getResultList()
                     .isEmpty());

@@ -24,7 +24,8 @@ record UnlistedScopes(KeycloakSession session, Grants grants, UserModel user, Cl
     Map<ClientScopeModel, GrantEntity> listed = new LinkedHashMap<>();
     scopes.forEach(
         scope -> grants.rowOf(user, client, scope).ifPresent(row -> listed.put(scope, row)));
-    var asked = listed.values().stream().map(row -> grants.fenceline.lookUp(row.target())).toList();
+    var asked =
+        listed.values().stream().map(row -> Lookups.of(grants.fenceline, row.target())).toList();
     if (Grants.answer(Grants.all(asked), Grants.TOKEN_TIMEOUT) != null) {
       var states = asked.iterator();
       listed.forEach((scope, row) -> {

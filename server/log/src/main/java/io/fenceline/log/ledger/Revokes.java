@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Revoking. No limit on what is stored can stop it.
@@ -31,6 +33,8 @@ record Revokes(
     RecentRevokes recent,
     GrantNumbers numbers) {
 
+  private static final int FIRST_VERSION_OF_GRANTED_BY = 6;
+  private static final Pattern GRANTED_BY = Pattern.compile("granted-by\\.([0-9]{1,18})");
   private static final Tally ENDED_ONE = Tally.newBuilder().setEnded(1).build();
 
   /** Gives each target the next position. */
@@ -116,12 +120,17 @@ record Revokes(
     return counts;
   }
 
-  /** Whether these cover no live grant, other than one that they name and that has this ticket. */
+  /**
+   * Whether these cover no live grant, other than one that they name and that has this ticket. In
+   * place of a ticket, a time allows a patient's grants that were made by then.
+   */
   boolean endOnly(String ticket, List<Target> targets) {
     List<Integer> live = liveUnder(targets);
     Patients patients = new Patients(rows, targets);
     for (int i = 0; i < targets.size(); i++) {
-      if (live.get(i) > 0 && !names(targets.get(i), patients.of(i), ticket)) {
+      if (live.get(i) > 0
+          && !names(targets.get(i), patients.of(i), ticket)
+          && !wereGrantedBy(targets.get(i), patients.of(i), ticket)) {
         return false;
       }
     }
@@ -130,6 +139,17 @@ record Revokes(
 
   int epochOf(Target grant, Patient patient) {
     return epochs.of(patient, grant, epochs.find(patient, grant));
+  }
+
+  private boolean wereGrantedBy(Target target, Patient patient, String only) {
+    Matcher time = GRANTED_BY.matcher(only);
+    return RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_GRANTED_BY
+        && !target.getPatient().isEmpty()
+        && time.matches()
+        && epochs.find(patient, target).stream()
+            .map(patient::get)
+            .filter(epochs::isLive)
+            .allMatch(grant -> grant.getGrantedMillis() <= Long.parseLong(time.group(1)));
   }
 
   private boolean names(Target target, Patient patient, String ticket) {

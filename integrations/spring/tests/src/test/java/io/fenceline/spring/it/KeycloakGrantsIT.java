@@ -11,7 +11,9 @@ import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
+import io.fenceline.log.Limits;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.TestPostgres;
 import java.io.IOException;
@@ -30,6 +32,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -48,6 +51,7 @@ class KeycloakGrantsIT {
   private static final String APP = "app";
   private static final String DRUGS = "patient/MedicationRequest.rs";
   private static final String BOTH = LABS + " " + DRUGS;
+  private static final String NO_SCOPES = "{\"grantedScopes\":[]}";
   private static final String CONSENT = "/applications/" + APP + "/consent";
 
   /** The bearer tokens with which a patient's device answers CIBA's requests. */
@@ -366,6 +370,185 @@ class KeycloakGrantsIT {
     awaitHeld(APP, scope);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "app renamed,withdrawn,true",
+    "app renamed,withdrawn,false",
+    "app renamed,user deleted,true",
+    "app renamed,app deleted,true",
+    "app renamed,unlinked,true",
+    "scope renamed,scope deleted,true",
+    "scope renamed,unticked,true"
+  })
+  void whatWouldHaveRevokedAGrantDoesSoAfterARenameToo(String rename, String how, boolean used)
+      throws Exception {
+    String app = "app-" + patient;
+    String scope = "scope-" + patient;
+    keycloak.addApp(app, true);
+    keycloak.addScope(scope, app);
+    if (used) {
+      new Login(keycloak, patient, app, scope).accessToken();
+    } else {
+      await(client.grant(Grant.of(patient, app, scope)));
+      importConsent(app, scope);
+    }
+    endInTheBackground(rename, app, scope);
+    awaitHeld(app, scope);
+    String appNow = rename.startsWith("app") ? "new-" + app : app;
+    String scopeNow = rename.startsWith("app") ? scope : "new-" + scope;
+    String consent = "/applications/" + appNow + "/consent";
+    switch (how) {
+      case "withdrawn" -> keycloak.account(patient, "DELETE", consent, "");
+      case "user deleted" -> keycloak.admin("DELETE", "/users/" + patient, "");
+      case "unticked" -> {
+        for (String body : List.of(NO_SCOPES, only(scopeNow), NO_SCOPES)) {
+          assertThat(state(app, scope).ticket()).isNotNull();
+          assertThat(keycloak.account(patient, "PUT", consent, body).statusCode()).isEqualTo(200);
+        }
+      }
+      default -> endInTheBackground(how, appNow, scopeNow);
+    }
+    assertThat(state(app, scope).ticket()).isNull();
+  }
+
+  @Test
+  void aLostConsentsGrantThatCannotBeHeldKeepsItsTicketAndIsHeldLater() throws Exception {
+    String scope = "scope-" + patient;
+    keycloak.addScope(scope, APP);
+    login(scope).accessToken();
+    GrantState given = state(APP, scope);
+    List<Long> holds =
+        IntStream.range(0, Limits.HOLDS_PER_PATIENT)
+            .mapToObj(i ->
+                await(
+                    client.beginHold(
+                        Targets.grant(patient, APP, "s" + i), "full", "a doubt", patient + i)))
+            .toList();
+    endInTheBackground("scope renamed", APP, scope);
+    assertThat(state(APP, scope)).isEqualTo(given);
+    await(client.lift(holds.get(0), ""));
+    awaitHeld(APP, scope);
+  }
+
+  @Test
+  void anInvalidPatientIdInAnImportCostsTheNextUserNoNote() throws Exception {
+    String consent =
+        "\"clientConsents\":[{\"clientId\":\"app\",\"grantedClientScopes\":[\"" + LABS + "\"]}]";
+    keycloak.admin(
+        "POST",
+        "/partialImport",
+        "{\"users\":[{\"username\":\"bad-%s\",\"attributes\":{\"patient\":[\"a\\u0007b\"]},%s}]}"
+            .formatted(patient, consent));
+    Target labs = Targets.grant(patient, APP, LABS);
+    client.revoke(labs).await();
+    await(client.grant(new Grant(labs, 1)));
+    importConsent(APP, LABS);
+    endInTheBackground("unlinked", APP, LABS);
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void anAppsDeletionEndsTheUnusedConsentOfAUserWhomTheDirectoryHasLost() throws Exception {
+    String name = "ldap-" + patient;
+    String app = "app-" + patient;
+    keycloak.addApp(app, true);
+    try (LdapDirectory ldap = new LdapDirectory(keycloak)) {
+      ldap.add(name);
+      try {
+        new Login(keycloak, name, app, LABS).accessToken();
+        execute("DELETE FROM fenceline_grant WHERE app = '" + app + "'");
+        ldap.delete(name);
+        keycloak.admin("DELETE", "/clients/" + keycloak.clientId(app), "");
+        keycloak.child.await("an empty outbox", () -> !isRevokeOwed(name));
+        assertThat(await(client.lookUp(Targets.grant(name, app, LABS))).ticket()).isNull();
+      } finally {
+        keycloak.admin("DELETE", ldap.provider, "");
+      }
+    }
+  }
+
+  @Test
+  void aWithdrawalEndsNothingOfAPatientWhomOnlyAnEndedScopeNamed() throws Exception {
+    Login login = login(LABS);
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
+    assertThat(login.refresh().statusCode()).isEqualTo(400);
+    link("[\"right-" + patient + "\"]");
+    await(client.grant(new Grant(Targets.grant(patient, APP, LABS), 1)));
+    withdraw();
+    assertThat(live()).containsExactly(LABS);
+  }
+
+  @Test
+  void aWithdrawalsHoldThatHasOutlastedItsGrantLetsTheUserConsentAnew() throws Exception {
+    Login login = login(LABS);
+    await(client.hold(Targets.grant(patient, APP, LABS), Hold.WITHDRAWN, "a file"));
+    client.revoke(Targets.grant(patient, APP, LABS)).await();
+    assertThat(login.refresh().statusCode()).isEqualTo(400);
+    assertThat(login(LABS).askedForConsent).isTrue();
+    assertThat(live()).containsExactly(LABS);
+  }
+
+  @Test
+  void aUsersDeletionEndsTheGrantOfAFirstYesThatHasYetToCommit() throws Exception {
+    Login waiting = Login.begin(keycloak, patient, APP, LABS);
+    Future<?> deletion;
+    try (var database = DriverManager.getConnection(databaseUrl());
+        var statement = database.createStatement()) {
+      database.setAutoCommit(false);
+      statement.execute("LOCK fenceline_grant IN SHARE MODE");
+      var unused = Threads.submit(waiting::agree);
+      keycloak.child.await("the grant", () -> !live().isEmpty());
+      deletion = Threads.submit(() -> keycloak.admin("DELETE", "/users/" + patient, ""));
+      keycloak.child.await(
+          "the deletion to wait",
+          () ->
+              site.postgres.number(
+                      "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'")
+                  > 0);
+    }
+    deletion.get();
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void aYesDoesNotWaitForTheDeletionOfItsApp() throws Exception {
+    login(LABS);
+    try (var database = DriverManager.getConnection(databaseUrl());
+        var statement = database.createStatement()) {
+      database.setAutoCommit(false);
+      statement.execute("SELECT FROM client WHERE client_id = 'app' FOR NO KEY UPDATE");
+      var yes =
+          Threads.submit(() ->
+              keycloak.account(patient, "PUT", CONSENT, adding(DRUGS, only(LABS))).statusCode());
+      assertThat(yes).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(503);
+    }
+  }
+
+  @Test
+  void aUsernameCanBeThePatientsId() throws Exception {
+    String scope = "scope-" + patient;
+    keycloak.addScope(scope, APP);
+    String address = "/client-scopes/" + keycloak.scopeId(scope);
+    var mapper =
+        (ObjectNode) keycloak.admin("GET", address + "/protocol-mappers/models", "").get(0);
+    mapper.withObjectProperty("config").put("user.attribute", "username");
+    keycloak.admin(
+        "PUT",
+        address + "/protocol-mappers/models/" + mapper.get("id").asText(),
+        mapper.toString());
+    var profile = (ObjectNode) keycloak.admin("GET", "/users/profile", "");
+    ObjectNode fixedNames = profile.deepCopy();
+    fixedNames.withObject("/attributes/0/permissions").putArray("edit").add("admin");
+    keycloak.admin("PUT", "/users/profile", fixedNames.toString());
+    try {
+      assertThat(login(scope).answer.statusCode()).isEqualTo(200);
+      assertThat(live()).containsExactly(scope);
+    } finally {
+      keycloak.admin("DELETE", address, "");
+      keycloak.admin("PUT", "/users/profile", profile.toString());
+    }
+  }
+
   @Test
   void aRenameHoldsTheOldNamesGrantWithoutAnyRequest() throws Exception {
     keycloak.addApp("before", true);
@@ -529,6 +712,33 @@ class KeycloakGrantsIT {
         "a hold of the grant with no stored consent", () -> state(APP, LABS).hold() != null);
     assertThat(login(LABS).accessToken()).isNotEmpty();
     assertThat(state(APP, LABS)).returns(0, GrantState::epoch).returns(null, GrantState::hold);
+  }
+
+  @Test
+  @KnownBug(
+      name = "keycloak-restart-holds-confirmed-grant",
+      failsWith = "the hold of a portal's grant")
+  void aGrantThatAPortalHasGivenMeanwhileIsNotHeldForAFailedConsent() throws Exception {
+    execute(
+        "ALTER TABLE fenceline_grant ADD CONSTRAINT refused CHECK (patient <> '%s')"
+            .formatted(patient));
+    // It keeps the sweeps from this grant, as Keycloak's death would.
+    execute(
+        "ALTER TABLE fenceline_hold ADD CONSTRAINT down CHECK (patient <> '%s' OR cause = 'GRANTING')"
+            .formatted(patient));
+    try {
+      assertThat(login(LABS).answer.statusCode()).isGreaterThanOrEqualTo(400);
+      await(client.grant(Grant.of(patient, APP, LABS)));
+    } finally {
+      execute("ALTER TABLE fenceline_grant DROP CONSTRAINT refused");
+      execute("ALTER TABLE fenceline_hold DROP CONSTRAINT down");
+    }
+    keycloak.child.await(
+        "a sweep",
+        () ->
+            !hasRows(
+                "SELECT FROM fenceline_hold WHERE hold_id = 0 AND patient = '" + patient + "'"));
+    assertThat(state(APP, LABS).hold()).as("the hold of a portal's grant").isNull();
   }
 
   @Test
@@ -1009,10 +1219,13 @@ class KeycloakGrantsIT {
   }
 
   private static boolean isRevokeOwed(String patient) throws SQLException {
-    String owed = "SELECT FROM fenceline_grant WHERE withdrawn AND patient = '" + patient + "'";
+    return hasRows("SELECT FROM fenceline_grant WHERE withdrawn AND patient = '" + patient + "'");
+  }
+
+  private static boolean hasRows(String query) throws SQLException {
     try (var database = DriverManager.getConnection(databaseUrl());
         var statement = database.createStatement();
-        var rows = statement.executeQuery(owed)) {
+        var rows = statement.executeQuery(query)) {
       return rows.next();
     }
   }

@@ -26,8 +26,10 @@ class Earliest:
         return self._from_epoch[key][epoch] if epoch < len(self._from_epoch[key]) else NEVER
 
     def of_hold(self, ticket: str) -> int:
-        """The same time for the hold of its withdrawal, which no run lifts."""
-        return self._times.get(self._record.held.get(self._record.tickets[ticket], 0), NEVER)
+        """The same time for the hold of its withdrawal, if that was not lifted before the revoke."""
+        state = self._record.tickets[ticket]
+        hold = self._record.held.get(state, 0) or self._record.held_until_revoked.get(state, 0)
+        return self._times.get(hold, NEVER)
 
 
 def seen_complete(record: Record) -> dict[int, int]:

@@ -63,6 +63,7 @@ class Record:
         self.dated = {key_of(each["asked"]): each for each in self.events["dated"]}
         self.by_end_date = [i for i, each in self.receipts.items() if each["requester"] == END_DATE]
         self.held: dict[tuple[Key, int], int] = {}
+        self.held_until_revoked: dict[tuple[Key, int], int] = {}
         self.by_consent = self._time_consents()
         self._time_end_dates()
         self.reads = [
@@ -121,11 +122,24 @@ class Record:
             if step["decision"] == "withdraw" and after.get("hold", {}).get("id") in self.holds:
                 self.held[key, before["epoch"]] = after["hold"]["id"]
                 asked = [after["hold"]["id"]]
+            elif step["decision"] == "withdraw" and step["source"] == "hapi" and asked:
+                asked = asked + self._holds_of_write(step, asked[0])
             if step["decision"] == "withdraw" or (step["decision"] == "permit" and "hold" in before):
                 for i in (i for i in asked if self.receipts[i]["target"].get("app") == step["grant"]["app"]):
                     self.sent[i], self.accepted[i] = step["sent"], step["got"]
                     ids.add(i)
         return ids
+
+    def _holds_of_write(self, step: Json, revoke: int) -> list[int]:
+        """Each try of a server's withdrawal may hold its grant once before the revoke, and must lift that hold."""
+        key, epoch = key_of(step["grant"]), step["before"]["epoch"]
+        since = self.covering(key)[epoch - 1] if epoch else 0
+        lifts = {self.receipts[i]["hold"]["closes"]: i for i in self.lifts}
+        own = [i for i in sorted(self.holds & lifts.keys()) if key_of(self.receipts[i]["target"]) == key]
+        holds = [i for i in own if since < i < revoke][: step["failures"] + 1]
+        if lasting := [i for i in holds if lifts[i] > revoke]:
+            self.held_until_revoked[key, epoch] = lasting[0]
+        return holds + [lifts[i] for i in holds]
 
     def _time_end_dates(self) -> None:
         """Each counts as sent at its grant's end, and was accepted before any later revoke."""

@@ -9,9 +9,14 @@ import static java.util.stream.Collectors.toSet;
 
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
 import io.fenceline.client.HistoryGap;
+import io.fenceline.client.Problem;
 import io.fenceline.fhir.ConsentBatch;
+import io.fenceline.fhir.KeptDoubts;
 import io.fenceline.fhir.RestoreGap;
+import io.fenceline.fhir.SharedZone;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -20,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -83,8 +90,9 @@ public final class ConsentCommand extends ClientCommand {
       names = "--zone",
       paramLabel = "ZONE",
       order = 6,
-      description = "The time zone of dates without a time. Default: this machine's.")
-  ZoneId zone = ZoneId.systemDefault();
+      description =
+          "The time zone of dates without a time. Default: that of the cluster's first reader of Consents.")
+  @Nullable ZoneId zone;
 
   @Option(
       names = "--accept-gap",
@@ -103,6 +111,20 @@ public final class ConsentCommand extends ClientCommand {
           "--overrule and --release decide a doubt in opposite ways");
     }
     return acceptGap ? acceptGap() : load();
+  }
+
+  /** For a command whose token need not have a connector's roles. */
+  static void holdKeptDoubts(FencelineClient client, Consumer<Object> notes) {
+    try {
+      new KeptDoubts(client).hold(new ConsentReport(client, false, notes));
+    } catch (FencelineException refusal) {
+      if (!refusal.problem().is(Problem.Kind.FORBIDDEN)) {
+        throw refusal;
+      }
+      notes.accept(
+          "any grants that Consents have left in doubt STAY LIVE until the next load;"
+              + " to hold them now, repeat this with the roles grant, revoke and audit as well");
+    }
   }
 
   private Exit acceptGap() throws IOException {
@@ -128,7 +150,8 @@ public final class ConsentCommand extends ClientCommand {
 
   private Exit load() throws IOException {
     ConsentReport report = new ConsentReport(client(), dryRun, this::note);
-    ConsentBatch batch = new ConsentBatch(Clock.system(zone), report);
+    ZoneId used = zone == null ? SharedZone.of(client()) : zone;
+    ConsentBatch batch = new ConsentBatch(Clock.system(used), report);
     long resources = 0;
     for (Path file : files) {
       resources += ConsentFile.read(file, batch::add);
@@ -136,8 +159,15 @@ public final class ConsentCommand extends ClientCommand {
     if (resources == 0) {
       throw new IllegalArgumentException("the files hold no resource");
     }
+    if (zone == null && !dryRun && !SharedZone.settle(client()).equals(used)) {
+      throw new IllegalStateException(
+          "another reader has just given the cluster its time zone, so nothing was sent; run this again");
+    }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       batch.apply(client(), options(), threads);
+    }
+    if (!dryRun) {
+      new KeptDoubts(client()).hold(report);
     }
     ConsentReport.Result result = report.finish();
     print(result, result::describe);

@@ -179,6 +179,7 @@ public final class HoldCommands {
     @Override
     protected Exit run() throws IOException {
       await(client().declareFleetUpgraded());
+      ConsentCommand.holdKeptDoubts(client(), this::note);
       print(
           Map.of(), () -> "The log takes holds once older leases have run out, in a few seconds.");
       return Exit.DONE;

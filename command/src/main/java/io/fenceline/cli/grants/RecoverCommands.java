@@ -11,6 +11,7 @@ import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.SheetOptions;
 import io.fenceline.client.Recovered;
+import io.fenceline.fhir.SharedZone;
 import io.fenceline.receipt.Printable;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
@@ -174,8 +175,8 @@ public final class RecoverCommands {
     @Option(
         names = "--zone",
         paramLabel = "ZONE",
-        description = "The time zone of Consents' dates without a time. Default: this machine's.")
-    ZoneId zone = ZoneId.systemDefault();
+        description = "The time zone of Consents' dates without a time. Default: as for 'consent'.")
+    @Nullable ZoneId zone;
 
     @Option(
         names = "--exported",
@@ -213,7 +214,8 @@ public final class RecoverCommands {
       }
       Path rows = Files.createTempFile("fenceline-export", ".jsonl");
       try {
-        new ConsentExport(this::note).write(files, exported, zone, rows);
+        new ConsentExport(this::note)
+            .write(files, exported, zone == null ? SharedZone.of(client()) : zone, rows);
         return confirm(rows);
       } finally {
         Files.delete(rows);

@@ -17,4 +17,7 @@ public record ConsentRecord(String key, long revision, String value, boolean res
 
   /** The same for files of grants, and the role grant. */
   public static final String OF_BULK_GRANTS = "Grant/";
+
+  /** The time zone of Consents' dates. Whoever confirms a recovery's grants must read it too. */
+  public static final String ZONE = "Setting/zone";
 }

@@ -7,6 +7,7 @@ import io.fenceline.testkit.DocExamples;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,19 @@ class ConsentIT extends OnLocalCluster {
     assertThat(run(4, "", later.formatted(manuals.replace("2040", "2045"))).err())
         .contains("entry 1: the grant keeps its earlier end");
     assertThat(shell.ok("consent run.ndjson --extend --json").json().get("grants").asInt()).isOne();
+  }
+
+  @Test
+  void machinesInTwoZonesGiveADateTheSameEnd() throws Exception {
+    List<JsonNode> ends = new ArrayList<>();
+    for (String city : List.of("Auckland", "Honolulu")) {
+      Files.writeString(shell.file(city), permit(city));
+      shell
+          .run(List.of("env", "TZ=Pacific/" + city, shell.launcher().toString(), "consent", city))
+          .expect(0);
+      ends.add(shell.ok("grants --json --patient " + city).json().requiredAt("/grants/0/ends"));
+    }
+    assertThat(ends.getLast()).isEqualTo(ends.getFirst());
   }
 
   @Test

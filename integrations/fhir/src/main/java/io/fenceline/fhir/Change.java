@@ -41,10 +41,9 @@ record Change(
     Set<Consent> restamped = before.restamped(versions, standing);
     versions.removeAll(restamped);
     PatientRecord after =
-        before
-            .with(versions, standing, now)
-            .puttingOffLifts(arrivals.liftsPutOff)
-            .naming(given.stream().flatMap(one -> one.pastTheirEnds().stream()));
+        AppNames.noting(
+            before.with(versions, standing, now).puttingOffLifts(arrivals.liftsPutOff),
+            given.stream());
     return new Change(patient, before, after, arrivals, restamped, false, now);
   }
 

@@ -96,8 +96,14 @@ record Consent(
   }
 
   /** The exception at whose end it begins to deny the grant, if it spares it only until then. */
-  Optional<Permit> exceptionFor(Target grant) {
-    String app = References.versionless(grant.app());
+  Optional<Permit> exceptionFor(Target named) {
+    String app =
+        permits.stream()
+            .filter(permit -> permit.alias.equals(References.versionless(named.app())))
+            .map(permit -> permit.target.app())
+            .findFirst()
+            .orElse(References.versionless(named.app()));
+    Target grant = new Target(named.patient(), app, named.scope());
     Map<Instant, Permit> byEnd = new TreeMap<>();
     for (Permit permit : permits) {
       if (permit.ends != null && permit.target.app().equals(app)) {
@@ -110,9 +116,13 @@ record Consent(
         .findFirst();
   }
 
-  /** Its denials also cover the apps that these permits show to be the same under another name. */
+  /**
+   * Its denials also cover the apps that these permits show to be the same under another name. Its
+   * exceptions spare both names that it gives an app itself.
+   */
   Consent denyingAliases(List<Permit> known) {
-    Set<Denial> all = new LinkedHashSet<>(denials);
+    Set<Denial> all = new LinkedHashSet<>();
+    denials.forEach(denial -> all.add(exceptingAliases(denial)));
     for (Denial denial : denials) {
       for (Permit permit : known) {
         List<String> names = List.of(permit.target.app(), permit.alias);
@@ -123,6 +133,15 @@ record Consent(
     }
     return new Consent(
         id, patient, version, provisional, decided, permits, withdrawn, List.copyOf(all));
+  }
+
+  private Denial exceptingAliases(Denial denial) {
+    Stream<Target> others =
+        permits.stream()
+            .filter(one -> !one.alias.isEmpty() && denial.except().contains(one.target))
+            .map(one -> new Target(patient, one.alias, one.target.scope()));
+    return new Denial(
+        denial.app(), denial.type(), Stream.concat(denial.except().stream(), others).toList());
   }
 
   Consent as(Version other) {

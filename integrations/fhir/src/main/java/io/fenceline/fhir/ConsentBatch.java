@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.regex.Matcher;
@@ -177,16 +178,19 @@ public final class ConsentBatch {
       versions.add(reader.read(place, resource, envelope));
     } catch (UnsupportedConsentException unsupported) {
       refuse(place, String.valueOf(unsupported.getMessage()));
-      reader.refused(resource, envelope).ifPresent(rest -> versions.add(new Given(place, rest)));
+      Optional<Consent> rest = reader.refused(resource, envelope);
+      rest.ifPresent(left -> versions.add(new Given(place, left)));
       reader.mayWithdraw(resource, envelope).ifPresent(one -> refusedDenials.put(one, place));
       reader
           .mayDeny(resource, envelope)
           .ifPresent(denial -> {
             refusedDenials.put(denial, place);
             // By this, a deletion of the Consent finds the patient.
-            versions.add(
-                new Given(
-                    place, Consent.empty(denial.id(), denial.patient(), denial.version(), true)));
+            if (rest.stream().allMatch(left -> left.permits().isEmpty())) {
+              versions.add(
+                  new Given(
+                      place, Consent.empty(denial.id(), denial.patient(), denial.version(), true)));
+            }
           });
     }
   }

@@ -8,10 +8,12 @@ import ca.uhn.fhir.rest.api.server.RequestDetails;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
 import ca.uhn.fhir.rest.server.RestfulServerUtils;
+import ca.uhn.fhir.rest.server.exceptions.BaseServerResponseException;
 import ca.uhn.fhir.rest.server.exceptions.UnprocessableEntityException;
+import ca.uhn.fhir.rest.server.servlet.ServletSubRequestDetails;
 import io.fenceline.client.FencelineClient;
 import jakarta.persistence.EntityManagerFactory;
-import java.util.List;
+import java.time.ZoneId;
 import java.util.function.Supplier;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
@@ -23,16 +25,20 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  * grant is made only afterwards. So a failure anywhere leaves less access, never more.
  *
  * <p>On a server with transactions, the hooks only note each write: see {@link PendingWrites}. On
- * one without, the hook before a write withdraws, and the one after it grants.
+ * one without, see {@link HookedWrites}.
  */
 // Last, so that a write which authorization or validation turns down revokes nothing. HAPI sorts by
 // subtracting, so the largest number would come before any negative one.
 @Interceptor(order = 1_000_000)
 public final class ConsentInterceptor {
-  private final FencelineClient client;
+  private final WriteReader reader;
   private final Supplier<@Nullable Outbox> outbox;
   private final Runnable onAccess;
-  private final OwedWrites owed;
+  private final PlainWrites plain;
+
+  /** The writes of requests whose ends it will not see. */
+  @SuppressWarnings("ThreadLocalUsage") // They belong to this interceptor's client.
+  private final ThreadLocal<HookedWrites> unfollowed = new ThreadLocal<>();
 
   /**
    * On JPA storage, it finds HAPI's database when anything is first read or written.
@@ -40,8 +46,8 @@ public final class ConsentInterceptor {
    * @param client whose token has the roles grant, revoke and audit
    */
   public ConsentInterceptor(FencelineClient client) {
-    this.client = client;
-    owed = new OwedWrites(client);
+    reader = new WriteReader(client);
+    plain = new PlainWrites(client);
     OutboxFinder finder = new OutboxFinder(client);
     outbox = finder::find;
     onAccess = finder::look;
@@ -54,11 +60,17 @@ public final class ConsentInterceptor {
    * @param database HAPI's own, in which it creates the table {@code FENCELINE_OUTBOX}
    */
   public ConsentInterceptor(FencelineClient client, EntityManagerFactory database) {
-    this.client = client;
-    owed = new OwedWrites(client);
+    reader = new WriteReader(client);
+    plain = new PlainWrites(client);
     Outbox started = Outbox.start(client, database);
     outbox = () -> started;
     onAccess = () -> {};
+  }
+
+  /** Takes dates without a time in this zone, and not in that of the cluster's first reader. */
+  public ConsentInterceptor inZone(ZoneId zone) {
+    reader.use(zone);
+    return this;
   }
 
   @Hook(Pointcut.STORAGE_PREACCESS_RESOURCES)
@@ -94,48 +106,74 @@ public final class ConsentInterceptor {
   public void updated(
       @Nullable IBaseResource stored, IBaseResource resource, @Nullable RequestDetails request) {
     if (Write.isConsent(resource) && !inTransaction()) {
-      stored(new Write(stored, resource, null), request);
+      writesOf(request).committing(new Write(stored, resource, null));
     }
   }
 
   @Hook(Pointcut.STORAGE_PRECOMMIT_RESOURCE_DELETED)
   public void deleted(IBaseResource resource, @Nullable RequestDetails request) {
     if (Write.isConsent(resource) && inTransaction()) {
-      PendingWrites.of(client, outbox, owed).deletionAllowed(resource);
+      PendingWrites.of(reader, outbox, plain).deletionAllowed(resource);
     } else if (Write.isConsent(resource)) {
-      stored(new Write(resource, null, null), request);
+      writesOf(request).committing(new Write(resource, null, null));
+    }
+  }
+
+  @Hook(Pointcut.SERVER_INCOMING_REQUEST_PRE_HANDLED)
+  public void handling(RequestDetails request) {
+    // HAPI's storage calls this hook too, for a transaction's entries, which get no answers of
+    // their own.
+    if (!(request instanceof SystemRequestDetails || request instanceof ServletSubRequestDetails)
+        && request.getServer() != null
+        && request
+            .getServer()
+            .getInterceptorService()
+            .getAllRegisteredInterceptors()
+            .contains(this)) {
+      var unused = plain.meet(request);
+      request.getUserData().putIfAbsent(this, new HookedWrites(plain, reader, true));
     }
   }
 
   @Hook(Pointcut.SERVER_OUTGOING_RESPONSE)
   public void answering(RequestDetails request) {
-    if (request.getUserData().remove(this) instanceof RuntimeException failure) {
-      throw failure;
+    if (request.getUserData().get(this) instanceof HookedWrites writes) {
+      writes.succeeded();
     }
   }
 
-  /**
-   * A provider may keep or undo a write whose hook throws, and nothing shows which. So a failure is
-   * kept from the provider, and thrown when the server is about to answer.
-   */
-  private void stored(Write write, @Nullable RequestDetails request) {
-    WriteSet stored = new WriteSet(client, List.of(write), false);
-    if (request == null
-        || request instanceof SystemRequestDetails
-        || request.getServer() == null
-        || !request
-            .getServer()
-            .getInterceptorService()
-            .getAllRegisteredInterceptors()
-            .contains(this)) {
-      stored.apply();
-      return;
+  /** For an operation that writes its own response. */
+  @Hook(Pointcut.SERVER_PROCESSING_COMPLETED_NORMALLY)
+  public void answered(RequestDetails request) {
+    answering(request);
+  }
+
+  /** It returns null, which leaves the exception as it is. */
+  @Hook(Pointcut.SERVER_PRE_PROCESS_OUTGOING_EXCEPTION)
+  public @Nullable BaseServerResponseException failing(RequestDetails request) {
+    completed(request);
+    return null;
+  }
+
+  @Hook(Pointcut.SERVER_PROCESSING_COMPLETED)
+  public void completed(RequestDetails request) {
+    if (request.getUserData().remove(this) instanceof HookedWrites writes) {
+      writes.failed();
     }
-    try {
-      owed.apply(stored);
-    } catch (RuntimeException failure) {
-      request.getUserData().put(this, failure);
+  }
+
+  private HookedWrites writesOf(@Nullable RequestDetails request) {
+    if (request != null
+        && !(request instanceof SystemRequestDetails)
+        && request.getUserData().get(this) instanceof HookedWrites writes) {
+      return writes;
     }
+    HookedWrites writes = unfollowed.get();
+    if (writes == null) {
+      writes = new HookedWrites(plain, reader, false);
+      unfollowed.set(writes);
+    }
+    return writes;
   }
 
   /** This kind of delete is a batch job that calls no other hook, so its grants would live on. */
@@ -174,13 +212,13 @@ public final class ConsentInterceptor {
     }
     Write write = new Write(stored, resource, request);
     if (inTransaction()) {
-      PendingWrites.of(client, outbox, owed).add(write, details);
+      PendingWrites.of(reader, outbox, plain).add(write, details);
     } else {
-      new WriteSet(client, List.of(write), false).withdraw();
+      writesOf(request).storing(write);
     }
   }
 
-  private static boolean inTransaction() {
+  static boolean inTransaction() {
     return TransactionSynchronizationManager.isSynchronizationActive();
   }
 }

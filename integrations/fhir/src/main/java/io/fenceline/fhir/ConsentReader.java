@@ -196,6 +196,10 @@ final class ConsentReader {
                   grant,
                   new Permit(grant, ends, rule.aliases().getOrDefault(grant.app(), "")),
                   (a, b) -> a.endsBefore(b.ends()) ? b : a);
+        } else if (consent.get("status").text().equals("entered-in-error")) {
+          pastTheirEnds.put(
+              grant,
+              new Permit(grant, Given.IN_ERROR, rule.aliases().getOrDefault(grant.app(), "")));
         } else if (rule.aliases().containsKey(grant.app())) {
           pastTheirEnds.put(
               grant, new Permit(grant, Instant.EPOCH, rule.aliases().get(grant.app())));

@@ -22,7 +22,7 @@ final class Decisions {
 
   Decisions(PatientRecord record, Instant now) {
     inEffect = record.inEffect(now);
-    twiceNamed = record.twiceNamed();
+    twiceNamed = AppNames.of(record);
     optOuts = record.versions().filter(Consent::hasExceptions).toList();
   }
 
@@ -51,6 +51,15 @@ final class Decisions {
   Stream<Wanted> exceptionsFor(Target grant) {
     return optOuts.stream()
         .flatMap(one -> one.exceptionFor(grant).stream().map(permit -> new Wanted(one, permit)));
+  }
+
+  /** Whether a later opt-out spares the grant too, and so says for how long. */
+  boolean isExceptedAnew(Consent optOut, Target grant) {
+    return inEffect.stream()
+        .filter(later -> later.decided().first().isAfter(optOut.decided().last()))
+        .filter(later -> !later.provisional() && !later.denies(grant))
+        .flatMap(later -> later.denials().stream())
+        .anyMatch(denial -> new Denial(denial.app(), denial.type(), List.of()).touches(grant));
   }
 
   static Optional<Permit> shortest(Stream<Wanted> permits) {

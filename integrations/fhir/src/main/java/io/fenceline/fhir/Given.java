@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 
@@ -10,14 +11,21 @@ import java.util.List;
  * @param pastTheirEnds the permits of an active Consent that was written after their ends. It has
  *     them as withdrawn, since only an earlier version can show that they have merely run out. A
  *     Consent that is not active has here the permits that give an app two names, as having always
- *     been over.
+ *     been over. One that was entered in error has all of them, ending at {@link #IN_ERROR}.
  */
 record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) {
   static final Comparator<Given> OLDEST_FIRST =
       Comparator.comparing(given -> given.consent.version(), Version.ORDER);
 
+  /** Earlier releases take it as they take any other time long ago. */
+  static final Instant IN_ERROR = Instant.EPOCH.minusMillis(1);
+
   Given(String place, Consent consent) {
     this(place, consent, List.of());
+  }
+
+  boolean isInError() {
+    return pastTheirEnds.stream().anyMatch(permit -> IN_ERROR.equals(permit.ends()));
   }
 
   Given with(Consent other) {

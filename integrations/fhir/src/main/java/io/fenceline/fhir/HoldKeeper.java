@@ -63,6 +63,10 @@ final class HoldKeeper {
   private final Standing standing;
   private final Outcome outcome;
   private final Set<Target> refused = ConcurrentHashMap.newKeySet();
+
+  /** By patient, the doubts for which the latest plan can place no hold. */
+  private final Map<String, KeptDoubts.Kept> unheld = new ConcurrentHashMap<>();
+
   private volatile boolean holdsAreOff;
 
   HoldKeeper(FencelineClient client, Standing standing, Outcome outcome) {
@@ -83,6 +87,7 @@ final class HoldKeeper {
     Map<String, String> refusedAt = new HashMap<>();
     denials.forEach((denial, place) -> refusedAt.put(denial.id(), place));
     Pauses pauses = new Pauses(plan, doubts, standing.source(), refusedAt);
+    unheld.remove(plan.change.patient());
     if (doubts.equals(Doubts.NONE)
         && pauses.all.isEmpty()
         && !expectsHolds
@@ -93,6 +98,7 @@ final class HoldKeeper {
     if (open == null) {
       pauses.all.forEach((pause, place) -> place.ifPresent(at -> reportUnheld(plan, pause, at)));
       revokeUnheld(plan, grant -> true);
+      noteUnheld(plan, pauses, doubts.denials(), grant -> true);
       return Work.none(record.doubts());
     }
     List<Pause> kept = new ArrayList<>();
@@ -111,6 +117,7 @@ final class HoldKeeper {
       }
     });
     revokeUnheld(plan, refused::contains);
+    noteUnheld(plan, pauses, Map.of(), refused::contains);
     for (Target grant : pauses.givenAnew) {
       plan.revokes.put(grant, plan.held.isLive(grant) ? 1 : 0);
     }
@@ -129,11 +136,44 @@ final class HoldKeeper {
     }
   }
 
+  private void noteUnheld(
+      Plan plan, Pauses pauses, Map<String, RefusedDenial> denials, Predicate<Target> cannotHold) {
+    List<Pause> left = new ArrayList<>();
+    pauses.all.forEach((pause, place) -> {
+      if ((pause.kind().awaitsAPerson() || pause.kind() == Kind.LACKS_PAGE)
+          && cannotHold.test(pause.grant())
+          && !plan.ends(pause.grant())) {
+        left.add(advanced(pause, false, place.isPresent()));
+      }
+    });
+    if (!left.isEmpty() || !denials.isEmpty()) {
+      unheld.put(plan.change.patient(), KeptDoubts.Kept.of(left, denials, plan.change.after()));
+    }
+  }
+
+  /** Call before the plan's record is written, since a repeat may not see the same doubts. */
+  void keepUnheld(Plan plan) {
+    KeptDoubts.Kept doubts = unheld.get(plan.change.patient());
+    if (doubts != null && !new KeptDoubts(client).keep(plan.change.patient(), doubts)) {
+      String why = "the log has no room for more doubts, so load this again once it takes holds";
+      plan.findings.unmet.add(
+          new Outcome.Unmet(plan.change.firstPlace(), Outcome.Kind.DOUBTFUL, null, why));
+    }
+  }
+
+  boolean leavesUnheld(String patient) {
+    return unheld.containsKey(patient);
+  }
+
+  boolean takesHolds() {
+    return list("(any patient)") != null;
+  }
+
   /** A plan names the other doubts by itself. */
   private void reportUnheld(Plan plan, Pause pause, String place) {
     if ((pause.kind() == Kind.REFUSED || pause.kind() == Kind.RESTAMPED)
         && advanced(pause, false, true).stands()) {
-      String why = NO_HOLDS_YET + pause.kind().why + "; revoke it, or declare that and repeat this";
+      String why = NO_HOLDS_YET + pause.kind().why + "; revoke it, or declare that to hold it";
       plan.findings.unmet.add(new Outcome.Unmet(place, Outcome.Kind.DOUBTFUL, null, why));
     }
   }
@@ -227,9 +267,12 @@ final class HoldKeeper {
     return reached;
   }
 
-  /** A withdrawal's hold becomes a revoke by itself, so it must never meet a newer grant. */
+  /**
+   * A withdrawal's hold becomes a revoke by itself, and a failed write's may come after its lift.
+   * So neither may meet a newer grant.
+   */
   private CompletableFuture<Long> begin(Pause one) {
-    return one.kind() == Kind.WITHDRAWN
+    return one.kind() == Kind.WITHDRAWN || one.kind() == Kind.UNCOMMITTED
         ? client.beginHoldIn(one.grant(), one.epoch(), one.caseReference(), one.reason(), one.key())
         : client.beginHold(one.grant(), one.caseReference(), one.reason(), one.key());
   }

@@ -29,7 +29,7 @@ record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
 
   private static final Logger LOG = LoggerFactory.getLogger(ConsentInterceptor.class);
 
-  private static final class Logged implements Outcome {
+  static final class Logged implements Outcome {
     private boolean awaitsALift;
 
     @Override
@@ -57,8 +57,17 @@ record LateWrites(List<Given> versions, @Nullable List<Extension> extensions) {
                 .anyMatch(
                     one -> one.id.equals(id) && one.grant.equals(grant) && one.stands(client));
     Logged outcome = new Logged();
-    new Reconciler(client, Mode.APPLY, late(mayExtend), outcome, name).run(versions, Runnable::run);
+    new Reconciler(client, Mode.APPLY, late(mayExtend), outcome, name, none -> {})
+        .run(versions, Runnable::run);
     return !outcome.awaitsALift;
+  }
+
+  List<String> patients() {
+    return versions.stream()
+        .map(given -> given.consent().patient())
+        .filter(patient -> !patient.isEmpty())
+        .distinct()
+        .toList();
   }
 
   /** For writes that were rolled back or refused. */

@@ -5,15 +5,12 @@ import static io.fenceline.fhir.Sweeps.attempt;
 import io.fenceline.client.FencelineClient;
 import jakarta.persistence.EntityManager;
 import jakarta.persistence.EntityManagerFactory;
-import java.time.Duration;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -23,25 +20,17 @@ import java.util.function.BooleanSupplier;
  * Consents, which exists if and only if it has committed. The entry stays until the log has taken
  * it. Its own request sends it first. If that fails, or its server stops, any server on the
  * database does. A transaction that has ended without its entry has its {@linkplain HeldWrites
- * holds lifted}. If it could place none, it is {@linkplain Retraction retracted}.
+ * holds lifted}. If it could place none, it is {@linkplain RevokingWrites retracted}.
  */
 final class Outbox {
-
-  /** A write that lies over a failed one for longer is a draft, or its server has stopped. */
-  private static final Duration HIDDEN_AT_MOST = Duration.ofMinutes(10);
-
-  /** A transaction of this server that did not report a commit. */
-  private record Failed(String id, List<Retraction> retractions, long atNanos) {}
 
   private final FencelineClient client;
   private final OutboxTable table;
   private final HeldWrites held;
+  private final RevokingWrites revoking;
 
   /** The entries that the log has taken, until they are removed. */
   private final Set<String> sent = ConcurrentHashMap.newKeySet();
-
-  /** Newest first, since each may have written over the one before it. */
-  private final Deque<Failed> failed = new ConcurrentLinkedDeque<>();
 
   /** The entries that the sweeping thread last saw. */
   private Set<String> lastSwept = Set.of();
@@ -50,6 +39,7 @@ final class Outbox {
     this.client = client;
     this.table = table;
     held = new HeldWrites(client, table);
+    revoking = new RevokingWrites(client, table);
   }
 
   /** It works until the client or the database is closed. */
@@ -59,6 +49,7 @@ final class Outbox {
     Sweeps.start("fenceline-consent-outbox", open, outbox::sendAll);
     // It waits for transactions that the database still has open, which no grant must do.
     Sweeps.start("fenceline-consent-retractions", open, outbox::retractAll);
+    Sweeps.startHoldingKeptDoubts(client, open);
     return outbox;
   }
 
@@ -91,10 +82,7 @@ final class Outbox {
   /** A commit that is reported as failed may have landed, or may yet. */
   void retractUnlessCommitted(String id, WriteSet writes) {
     held.failed(writes.patients());
-    List<Retraction> retractions = writes.retractions();
-    if (!retractions.isEmpty()) {
-      failed.push(new Failed(id, retractions, System.nanoTime()));
-    }
+    revoking.failed(id, writes);
   }
 
   private void sendAll() {
@@ -104,7 +92,7 @@ final class Outbox {
 
   private void retractAll() {
     held.sweep();
-    failed.forEach(one -> attempt("take back a write that failed", () -> retract(one)));
+    revoking.sweep();
   }
 
   /** An entry is left to its own request until the next sweep. */
@@ -131,17 +119,5 @@ final class Outbox {
       table.remove(ids);
       ids.forEach(sent::remove);
     }
-  }
-
-  /** An entry that was committed and is gone has been sent, which leaves nothing to retract. */
-  private void retract(Failed one) {
-    if (!table.read().containsKey(one.id)) {
-      table.requireSettledAndAbsent(one.id);
-      if (!LateWrites.reconciler(client).retract(one.retractions)
-          && System.nanoTime() - one.atNanos < HIDDEN_AT_MOST.toNanos()) {
-        return;
-      }
-    }
-    failed.remove(one);
   }
 }

@@ -26,10 +26,13 @@ final class Pages {
       boolean isWhole,
       int digest) {}
 
-  /** The path of one Consent's history, of a compartment or of an operation. */
+  /**
+   * The path of one Consent's history, of a compartment, of an operation, or of a search whose
+   * filters may be in a body.
+   */
   private static final Pattern NARROW_PATH =
       Pattern.compile(
-          "(^|/)(Consent|Device|Encounter|Group|Patient|Practitioner|RelatedPerson)/[^/_]|\\$|%24");
+          "(^|/)(Consent|Device|Encounter|Group|Patient|Practitioner|RelatedPerson)/[^/_]|\\$|%24|/_search");
 
   /** A parameter that leaves out none of a patient's Consents. Any other may be a filter. */
   private static final Pattern KEEPS_ALL =

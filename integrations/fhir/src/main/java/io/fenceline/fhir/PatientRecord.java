@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What the log remembers of one patient's Consents.
  *
- * @param consents the newest version of each, by id, and perhaps {@link #NAMES}
+ * @param consents the newest version of each, by id, and perhaps the {@link AppNames}
  * @param provisional for some, a still newer version that can only take away, and the {@link
  *     SavedEnds}
  * @param claims one for each grant that any version has named or denied
@@ -37,12 +36,6 @@ record PatientRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Doubts inDoubt) {
   static final PatientRecord EMPTY =
       new PatientRecord(Map.of(), Map.of(), List.of(), new TreeSet<>(), null);
-
-  /**
-   * The id of a Consent whose permits have always been over, and only keep each app's two names. A
-   * denial must go on covering both after the permit that showed them is gone.
-   */
-  private static final String NAMES = "(names)";
 
   PatientRecord {
     inDoubt = Doubts.NONE.equals(inDoubt) ? null : inDoubt;
@@ -146,9 +139,9 @@ record PatientRecord(
     notReadAgain()
         .filter(one -> !limits.containsKey(one.id()))
         .forEach(one -> allSaid.remove(restored(one)));
-    return new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid, inDoubt)
-        .naming(
-            Stream.concat(versions(), versions.stream()).flatMap(one -> one.permits().stream()));
+    return AppNames.noting(
+        new PatientRecord(firm, limits, List.copyOf(claimed.values()), allSaid, inDoubt),
+        Stream.concat(versions(), versions.stream()).map(one -> new Given("", one)));
   }
 
   /** With its versions as they would be read now, so that one which is read again is not new. */
@@ -207,37 +200,6 @@ record PatientRecord(
       }
     });
     return new PatientRecord(consents, provisional, List.copyOf(all.values()), said, inDoubt);
-  }
-
-  /** The record once it knows the two names that any of these permits gives its app. */
-  PatientRecord naming(Stream<Consent.Permit> permits) {
-    List<Consent.Permit> names = namesIn(Stream.concat(twiceNamed().stream(), permits));
-    Map<String, Consent> firm = new TreeMap<>(consents);
-    if (!names.isEmpty()) {
-      Version none = new Version(0, null, Span.ALWAYS);
-      String patient = names.get(0).target().patient();
-      firm.put(
-          NAMES,
-          new Consent(NAMES, patient, none, false, Span.ALWAYS, names, List.of(), List.of()));
-    }
-    return new PatientRecord(firm, provisional, claims, said, inDoubt);
-  }
-
-  List<Consent.Permit> twiceNamed() {
-    return namesIn(consents.values().stream().flatMap(consent -> consent.permits().stream()));
-  }
-
-  private static List<Consent.Permit> namesIn(Stream<Consent.Permit> permits) {
-    return permits
-        .filter(permit -> !permit.alias().isEmpty())
-        .map(permit -> {
-          Target grant = permit.target();
-          Target ofApp = new Target(grant.patient(), grant.app(), SmartScopes.reading(""));
-          return new Consent.Permit(ofApp, Instant.EPOCH, permit.alias());
-        })
-        .distinct()
-        .sorted(Comparator.comparing(permit -> permit.target().app() + " " + permit.alias()))
-        .toList();
   }
 
   /**
@@ -320,7 +282,7 @@ record PatientRecord(
       all.add(limit == null ? consent : consent.limitedBy(limit, now));
     }
     provisional.values().forEach(limit -> all.add(limit.withoutPermits()));
-    List<Consent.Permit> twiceNamed = twiceNamed();
+    List<Consent.Permit> twiceNamed = AppNames.of(this);
     return all.stream().map(consent -> consent.denyingAliases(twiceNamed)).toList();
   }
 

@@ -198,6 +198,9 @@ final class Pauses {
         held.liveGrants().stream()
             .filter(this::staysUnwanted)
             .filter(grant ->
+                !denial.onlyWithdraws()
+                    || !held.isMadeAgainSince(grant, denial.version().updated()))
+            .filter(grant ->
                 held.isOlderThan(
                     grant, denial.loaded().plusSeconds(ConsentReader.CLOCK_SLACK_SECONDS)));
     Stream<Target> permittedEarlier =

@@ -4,11 +4,16 @@ import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.rest.api.server.storage.TransactionDetails;
 import ca.uhn.fhir.rest.server.exceptions.InternalErrorException;
 import io.fenceline.client.FencelineClient;
+import io.fenceline.client.GrantState;
+import io.fenceline.fhir.Providers.Found;
+import io.fenceline.receipt.Target;
 import jakarta.persistence.EntityManager;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.hl7.fhir.instance.model.api.IBaseResource;
@@ -25,8 +30,9 @@ import org.springframework.transaction.support.TransactionSynchronizationManager
  */
 final class PendingWrites implements TransactionSynchronization {
   private final FencelineClient client;
+  private final WriteReader reader;
   private final @Nullable Outbox outbox;
-  private final OwedWrites owed;
+  private final PlainWrites plain;
   private final List<Write> writes = new ArrayList<>();
   private final Set<IBaseResource> subjects = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -34,22 +40,25 @@ final class PendingWrites implements TransactionSynchronization {
   private final IdentityHashMap<IBaseResource, @Nullable TransactionDetails> unconfirmed =
       new IdentityHashMap<>();
 
+  private final Map<Target, GrantState> endsBefore = new HashMap<>();
   private boolean committing;
   private boolean withdrawn;
 
-  private PendingWrites(FencelineClient client, @Nullable Outbox outbox, OwedWrites owed) {
-    this.owed = owed;
-    this.client = client;
+  private PendingWrites(WriteReader reader, @Nullable Outbox outbox, PlainWrites plain) {
+    this.plain = plain;
+    this.reader = reader;
+    client = reader.client;
     this.outbox = outbox;
   }
 
   /** Those of this thread's transaction. */
   static PendingWrites of(
-      FencelineClient client, Supplier<@Nullable Outbox> outbox, OwedWrites owed) {
-    if (TransactionSynchronizationManager.getResource(client) instanceof PendingWrites pending) {
+      WriteReader reader, Supplier<@Nullable Outbox> outbox, PlainWrites plain) {
+    if (TransactionSynchronizationManager.getResource(reader.client)
+        instanceof PendingWrites pending) {
       return pending;
     }
-    PendingWrites pending = new PendingWrites(client, outbox.get(), owed);
+    PendingWrites pending = new PendingWrites(reader, outbox.get(), plain);
     TransactionSynchronizationManager.registerSynchronization(pending);
     pending.resume();
     return pending;
@@ -62,6 +71,27 @@ final class PendingWrites implements TransactionSynchronization {
     }
     if (write.deletes || subjects.add(write.subject)) {
       writes.add(write);
+      noteEnds(write);
+    }
+  }
+
+  /**
+   * A write from another callback of the commit gets no {@link #beforeCommit}, and nothing shows
+   * that now. If it is then sent late, only these say which ends it may move.
+   */
+  private void noteEnds(Write write) {
+    if (write.deletes
+        || write.stored == null
+        || write.stored.path("provision").equals(write.written().path("provision"))) {
+      return;
+    }
+    try {
+      String patient = References.patient(new Element("Consent", write.stored).get("patient"));
+      WriteSet.asking(() -> FencelineClient.await(client.grantsOf(new Target(patient, "", ""))))
+          .forEach(
+              one -> endsBefore.put(one.target(), new GrantState(one.epoch(), null, one.ends())));
+    } catch (UnsupportedConsentException gaveNothing) {
+      // It names no patient, so it moves no end.
     }
   }
 
@@ -90,15 +120,15 @@ final class PendingWrites implements TransactionSynchronization {
     if (withdrawn) {
       return;
     }
-    WriteSet all = new WriteSet(client, writes, true);
+    WriteSet all = reader.read(writes, true);
     if (outbox == null) {
-      owed.apply(all);
+      plain.committed(writes, all, all.late(endsBefore::get));
       return;
     }
     try {
       all.apply();
     } catch (RuntimeException failure) {
-      outbox.addCommitted(all.late());
+      outbox.addCommitted(all.late(endsBefore::get));
       throw failure;
     }
   }
@@ -128,7 +158,7 @@ final class PendingWrites implements TransactionSynchronization {
         holder.getEntityManager().flush();
       }
     }
-    WriteSet all = new WriteSet(client, writes, true);
+    WriteSet all = reader.read(writes, true);
 
     // A callback that is registered now comes after HAPI's own, which a failure would otherwise
     // skip.
@@ -141,14 +171,28 @@ final class PendingWrites implements TransactionSynchronization {
   }
 
   private void withdraw(WriteSet all) {
+    PlainWrites.Open open = plain.begin(writes, all, true);
     TransactionSynchronizationManager.registerSynchronization(
         new TransactionSynchronization() {
+          private boolean applied;
+
           @Override
           public void afterCommit() {
-            owed.apply(all);
+            applied = true;
+            open.stored(all);
+          }
+
+          @Override
+          public void afterCompletion(int status) {
+            // Even after a rollback, a provider's store may be outside the transaction.
+            if (!applied) {
+              open.failed(
+                  status == STATUS_UNKNOWN
+                      ? Found.UNKNOWN
+                      : status == STATUS_COMMITTED ? Found.STORED : Found.NOT_STORED);
+            }
           }
         });
-    all.withdraw();
   }
 
   private static void withdrawThrough(Outbox outbox, WriteSet all) {
@@ -174,6 +218,7 @@ final class PendingWrites implements TransactionSynchronization {
             }
           }
         });
-    all.withdrawAs(entry, id -> outbox.sendIfCommitted(transaction, id));
+    all.check(id -> outbox.sendIfCommitted(transaction, id));
+    all.withdrawAs(entry);
   }
 }

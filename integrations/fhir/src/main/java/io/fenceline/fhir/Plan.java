@@ -340,7 +340,8 @@ final class Plan {
     boolean anew =
         findings.isOfThisRun(optOut)
             && (change.endsAnew(optOut, exception.permit)
-                || optOut.denials().stream().anyMatch(denial -> isNew(optOut, denial)));
+                || optOut.denyingAliases(List.of()).denials().stream()
+                    .anyMatch(denial -> isNew(optOut, denial)));
     if ((!anew && !held.isOpen(live)) || held.isMadeAgainSince(live, optOut.version().updated())) {
       return false;
     }
@@ -536,12 +537,15 @@ final class Plan {
 
   /** A file's permit that is provisional was refused only for a stamp that is ahead. */
   private boolean isGivenOnceItsTimeHasCome(Target grant) {
-    return inEffect.stream().noneMatch(one -> one.denies(grant))
+    return inEffect.stream()
+            .noneMatch(one ->
+                one.denials().stream()
+                    .anyMatch(denial -> denial.touches(grant) && isNew(one, denial)))
         && change.given().stream()
             .map(Given::consent)
             .anyMatch(one ->
                 one.provisional()
-                    && one.gives(grant, now)
+                    && decisions.underEachName(grant).anyMatch(named -> one.gives(named, now))
                     && !overrules(one)
                     && !change.after().consents().containsKey(one.id()));
   }

@@ -15,7 +15,6 @@ import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -57,10 +57,15 @@ final class Reconciler {
   /**
    * One attempt for one patient.
    *
+   * @param next the record as it is to be
    * @param update null if the record stays as it is
    */
   private record Step(
-      Stored<PatientRecord> stored, Plan plan, HoldKeeper.Work holds, @Nullable Update update) {
+      Stored<PatientRecord> stored,
+      Plan plan,
+      HoldKeeper.Work holds,
+      PatientRecord next,
+      @Nullable Update update) {
     String patient() {
       return stored.name();
     }
@@ -90,8 +95,11 @@ final class Reconciler {
   /** By patient, the ids that are {@linkplain PatientRecord#isUnfinished marked} until the end. */
   private final Map<String, Set<String>> unfinished = new ConcurrentHashMap<>();
 
-  /** Oldest first, what it has tried to write in {@link Mode#WITHDRAW}. */
-  final List<Retraction> retractions = Collections.synchronizedList(new ArrayList<>());
+  /** Is told what it is about to write in {@link Mode#WITHDRAW}. */
+  private final Consumer<List<Retraction>> withdrawing;
+
+  /** By patient, the doubts that it adds to records. */
+  private final Map<String, KeptDoubts.Kept> keptDoubts = new HashMap<>();
 
   /** The ids of the open writes that it has seen on records. */
   final Set<String> openWrites = ConcurrentHashMap.newKeySet();
@@ -109,7 +117,7 @@ final class Reconciler {
   private final Set<String> forgotten = new HashSet<>();
 
   Reconciler(FencelineClient client, Mode mode, Standing standing, Outcome outcome) {
-    this(client, mode, standing, outcome, null);
+    this(client, mode, standing, outcome, null, retractions -> {});
   }
 
   /** For the versions of one transaction, unless its name is null. */
@@ -118,7 +126,9 @@ final class Reconciler {
       Mode mode,
       Standing standing,
       Outcome outcome,
-      OpenWrite.@Nullable Name write) {
+      OpenWrite.@Nullable Name write,
+      Consumer<List<Retraction>> withdrawing) {
+    this.withdrawing = withdrawing;
     this.write = write;
     keeper = new HoldKeeper(client, standing, outcome);
     this.client = client;
@@ -181,6 +191,13 @@ final class Reconciler {
     forgotten.addAll(rolledBack);
     mayHaveHolds.add(patient);
     untilDone(List.of(patient), Runnable::run, some -> reconcile(some, Map.of()));
+  }
+
+  /** Puts kept doubts on a record, and returns whether the log holds all that still stand. */
+  boolean hold(String patient, KeptDoubts.Kept kept) {
+    keptDoubts.put(patient, kept);
+    untilDone(List.of(patient), Runnable::run, some -> reconcile(some, Map.of()));
+    return !keeper.leavesUnheld(patient);
   }
 
   private Set<String> takeBack(
@@ -285,6 +302,14 @@ final class Reconciler {
       steps.forEach(this::preview);
       return Set.of();
     }
+    if (mode == Mode.WITHDRAW) {
+      withdrawing.accept(
+          steps.stream()
+              .map(step -> Retraction.of(step.patient(), step.plan.change.before(), step.next))
+              .toList());
+    } else if (mode == Mode.APPLY) {
+      steps.forEach(step -> keeper.keepUnheld(step.plan));
+    }
     Set<String> again =
         patients.write(
             steps.stream()
@@ -302,6 +327,7 @@ final class Reconciler {
             step.stored,
             step.plan,
             keeper.afterWriting(step.plan.change, step.holds),
+            step.next,
             step.update));
     steps.stream()
         .filter(step -> !step.holds.toPlace().isEmpty())
@@ -368,6 +394,8 @@ final class Reconciler {
     for (Stored<PatientRecord> stored : records) {
       List<Given> given = byPatient.getOrDefault(stored.name(), List.of());
       PatientRecord before = stored.restored() ? stored.value().afterRestore(now) : stored.value();
+      KeptDoubts.Kept kept = keptDoubts.get(stored.name());
+      before = kept == null ? before : kept.addedTo(before);
       openWrites.addAll(before.doubts().writes().keySet());
       Change change = Change.of(stored.name(), settled(before), given, standing, now);
       boolean commits =
@@ -415,6 +443,7 @@ final class Reconciler {
             stored,
             plan,
             holds,
+            next,
             next.equals(change.before()) ? null : RecordStore.update(stored, next));
     if (step.isTooLarge()) {
       throw new HoldKeeper.CannotHold();
@@ -465,11 +494,8 @@ final class Reconciler {
             List.copyOf(plan.held.claims.values()),
             kept.said(),
             holds.doubts());
-    if (mode == Mode.WITHDRAW) {
-      retractions.add(new Retraction(stored.name(), change.before(), next));
-    }
     boolean same = next.equals(stored.value()) && !stored.restored();
-    Step step = new Step(stored, plan, holds, same ? null : RecordStore.update(stored, next));
+    Step step = new Step(stored, plan, holds, next, same ? null : RecordStore.update(stored, next));
     if (step.isTooLarge()) {
       plan.grants.clear();
       String why = "the patient has more Consents than the log can record, so nothing is granted";

@@ -83,6 +83,10 @@ record RecordStore<T>(FencelineClient client, String prefix, Class<T> type, T em
         + Base64.getEncoder().encodeToString(bytes.toByteArray());
   }
 
+  static <V> V convert(Object value, Class<V> type) {
+    return JSON.convertValue(value, type);
+  }
+
   static int digest(Object value) {
     CRC32C digest = new CRC32C();
     try {

@@ -66,6 +66,7 @@ final class SparedGrants {
     List<Wanted> earlier =
         plan.decisions
             .exceptionsFor(grant)
+            .filter(one -> !plan.decisions.isExceptedAnew(one.consent(), grant))
             .filter(one -> one.permit().endsBefore(own.ends()))
             .filter(one -> plan.exceptionPrevails(one, grant, met))
             .toList();

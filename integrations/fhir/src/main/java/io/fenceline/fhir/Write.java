@@ -7,10 +7,12 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,7 +38,7 @@ final class Write {
   private final boolean isStoredCopy;
 
   private final String storedNumber;
-  private final @Nullable RequestDetails request;
+  final @Nullable RequestDetails request;
 
   Write(
       @Nullable IBaseResource stored,
@@ -115,6 +117,24 @@ final class Write {
   /** The new version as it stands now. */
   ObjectNode written() {
     return toJson(subject);
+  }
+
+  Intent.Expected expected() {
+    return new Intent.Expected(
+        id(), stored == null ? "" : digest(stored), deletes ? "" : digest(subject));
+  }
+
+  /** Of what a Consent decides, so that a provider may add to the rest as it stores it. */
+  static String digest(IBaseResource consent) {
+    return digest(toJson(consent));
+  }
+
+  private static String digest(ObjectNode consent) {
+    ObjectNode decisive =
+        consent
+            .deepCopy()
+            .retain("status", "scope", "patient", "dateTime", "policyRule", "provision");
+    return UUID.nameUUIDFromBytes(decisive.toString().getBytes(StandardCharsets.UTF_8)).toString();
   }
 
   String id() {

@@ -10,9 +10,7 @@ import io.fenceline.fhir.ConsentReader.Envelope;
 import io.fenceline.fhir.Outcome.Unmet;
 import io.fenceline.fhir.Reconciler.Mode;
 import io.fenceline.receipt.Target;
-import java.time.Clock;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -24,8 +22,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +37,9 @@ final class WriteSet {
   private record Asked(String id, @Nullable Target grant) {}
 
   private final FencelineClient client;
-  private final ConsentReader reader = new ConsentReader(Clock.system(ZoneId.systemDefault()));
+  private final ConsentReader reader;
   private final List<Given> versions = new ArrayList<>();
-  private final List<Retraction> retractions = new ArrayList<>();
+  private final List<Retraction> retractions = new CopyOnWriteArrayList<>();
   private final Map<String, Write> byId = new HashMap<>();
 
   /** The withdrawals that are stored though they cannot be read, and why they cannot. */
@@ -46,8 +47,14 @@ final class WriteSet {
 
   private final Map<RefusedDenial, String> mayWithdraw = new LinkedHashMap<>();
 
-  /** Null unless the writes have an entry in an outbox. */
+  /** Null unless the log has been told that the writes are open. */
   private OpenWrite.@Nullable Name entry;
+
+  /** What {@link #check} has found. */
+  private final List<Outcome.Unmet> found = new ArrayList<>();
+
+  private boolean takesAway;
+  private volatile boolean mayBeSending;
 
   /** Only a write that asks for more of a grant may move the end that someone else has set. */
   private final Set<Asked> askedForLonger = new HashSet<>();
@@ -67,7 +74,9 @@ final class WriteSet {
    * @param numbered whether the server's version numbers can be relied on
    * @throws UnprocessableEntityException if one is active, and cannot be represented
    */
-  WriteSet(FencelineClient client, Collection<Write> writes, boolean numbered) {
+  WriteSet(
+      FencelineClient client, ConsentReader reader, Collection<Write> writes, boolean numbered) {
+    this.reader = reader;
     this.client = client;
     Instant now = Instant.now();
     Map<Write, String> refused = new LinkedHashMap<>();
@@ -99,26 +108,19 @@ final class WriteSet {
     }
   }
 
-  /** Refuses the writes, or else has the log accept all that they take away. */
-  void withdraw() {
-    withdrawAs(null, id -> false);
-  }
-
   /**
-   * The same, by holds if they have an entry and the log takes holds.
+   * Refuses the writes if they would not get their grants.
    *
    * @param sendIfCommitted applies another transaction's entry. A withdrawal that is stored must
    *     have ended its tickets before these writes are weighed, or a new permit would keep them.
    */
-  void withdrawAs(OpenWrite.@Nullable Name name, Predicate<String> sendIfCommitted) {
-    entry = name;
-    List<Outcome.Unmet> found = new ArrayList<>();
+  void check(Predicate<String> sendIfCommitted) {
     Set<String> tried = new HashSet<>();
     for (boolean sentAny = true; sentAny; ) {
       found.clear();
       sentAny = false;
       for (String other : run(Mode.DRY_RUN, found::add).openWrites) {
-        sentAny |= tried.add(other) && sendEarlier(other, sendIfCommitted);
+        sentAny |= tried.add(other) && asking(() -> sendIfCommitted.test(other));
       }
     }
     found.removeIf(unmet -> unmet.place().equals(REPLACED));
@@ -129,16 +131,23 @@ final class WriteSet {
       }
     }
     found.forEach(this::refuse);
+  }
+
+  /** Has the log hold all that the checked writes take away, or revoke it if it takes no hold. */
+  void withdrawAs(OpenWrite.Name name) {
+    entry = name;
     Set<String> held = hold(mayWithdraw);
     unreadable.forEach((write, why) -> {
       write.warn(why + ", so it ends only the grants that its earlier versions gave");
       held.forEach(write::warn);
     });
+    mayBeSending = true;
     try {
-      run(name == null ? Mode.WITHDRAW : Mode.HOLD, unmet -> {});
+      run(Mode.HOLD, unmet -> {});
     } catch (HoldKeeper.CannotHold refused) {
       run(Mode.WITHDRAW, unmet -> {});
     }
+    mayBeSending = false;
     for (Outcome.Unmet unmet : found) {
       Write write = byId.get(unmet.place());
       if (write != null && unmet.kind().leavesAccessLive()) {
@@ -147,19 +156,31 @@ final class WriteSet {
     }
   }
 
-  private static boolean sendEarlier(String id, Predicate<String> sendIfCommitted) {
+  /** Whether {@link #withdrawAs} failed, so that one of its calls may yet arrive. */
+  boolean mayBeSending() {
+    return mayBeSending;
+  }
+
+  /** Turns a failure of the log into the answer that a server's caller gets. */
+  static <T> T asking(Supplier<T> calls) {
     try {
-      return sendIfCommitted.test(id);
+      return calls.get();
     } catch (FencelineException failure) {
       throw unavailable(failure.getMessage());
     }
   }
 
+  /** As {@link #apply}, if an earlier reading of the same writes has withdrawn under that name. */
+  void applyAs(OpenWrite.Name name) {
+    entry = name;
+    apply();
+  }
+
   /** Records the writes, which have been stored. A grant that fails stops none of their revokes. */
   void apply() {
-    List<Outcome.Unmet> found = new ArrayList<>();
-    run(Mode.APPLY, found::add);
-    for (Outcome.Unmet unmet : found) {
+    List<Outcome.Unmet> left = new ArrayList<>();
+    run(Mode.APPLY, left::add);
+    for (Outcome.Unmet unmet : left) {
       if (unmet.kind() == Outcome.Kind.FAILED
           && !askedBefore.contains(new Asked(unmet.place(), unmet.grant()))) {
         throw unavailable(unmet.why());
@@ -167,39 +188,37 @@ final class WriteSet {
     }
   }
 
+  List<Given> versions() {
+    return versions;
+  }
+
   List<String> patients() {
-    return versions.stream()
-        .map(given -> given.consent().patient())
-        .filter(patient -> !patient.isEmpty())
-        .distinct()
-        .toList();
+    return new LateWrites(versions, null).patients();
   }
 
-  /** For when the log has failed to answer. They move no end that others have set. */
-  LateWrites late() {
-    return new LateWrites(versions, null);
-  }
-
-  /** The same, with the ends that the writes may move later as long as those stand. */
+  /**
+   * For when the request is gone, with the ends that they may move later as long as those stand.
+   */
   LateWrites lateWithEnds() {
+    return asking(() -> late(grant -> FencelineClient.await(client.lookUp(grant))));
+  }
+
+  /** The same, by the states that grants had before the commit, as far as those are known. */
+  LateWrites late(Function<Target, @Nullable GrantState> before) {
     List<LateWrites.Extension> extensions = new ArrayList<>();
-    try {
-      for (Asked asked : askedForLonger) {
-        Target grant = Objects.requireNonNull(asked.grant);
-        GrantState state = FencelineClient.await(client.lookUp(grant));
-        if (state.ends() != null) {
-          extensions.add(new LateWrites.Extension(asked.id, grant, state.epoch(), state.ends()));
-        }
+    for (Asked asked : askedForLonger) {
+      Target grant = Objects.requireNonNull(asked.grant);
+      GrantState state = before.apply(grant);
+      if (state != null && state.ends() != null) {
+        extensions.add(new LateWrites.Extension(asked.id, grant, state.epoch(), state.ends()));
       }
-    } catch (FencelineException failure) {
-      throw unavailable(failure.getMessage());
     }
     return new LateWrites(versions, extensions);
   }
 
   /**
-   * What undoes {@link #withdraw}, as far as a revoke can be undone. There is nothing for a draft,
-   * which leaves the same on record whether it was committed or not.
+   * What undoes {@link #withdrawAs}, as far as a revoke can be undone. There is nothing for a
+   * draft, which leaves the same on record whether it was committed or not.
    */
   List<Retraction> retractions() {
     return versions.stream().anyMatch(given -> given.consent().provisional())
@@ -330,7 +349,9 @@ final class WriteSet {
   }
 
   private void refuse(Outcome.Unmet unmet) {
-    if (unmet.kind() == Outcome.Kind.DOUBTFUL) {
+    // A hold on one app must not keep the patient's No from the others.
+    if (unmet.kind() == Outcome.Kind.DOUBTFUL
+        || (unmet.kind() == Outcome.Kind.FAILED && takesAway)) {
       return;
     }
     if (unmet.kind() == Outcome.Kind.DISPUTED) {
@@ -362,6 +383,16 @@ final class WriteSet {
           }
 
           @Override
+          public void revoked(Target target, int liveGrants) {
+            takesAway |= liveGrants > 0;
+          }
+
+          @Override
+          public void shortened(Target grant, @Nullable Instant ends) {
+            takesAway = true;
+          }
+
+          @Override
           public void held(Held held) {
             String place =
                 byId.containsKey(held.place()) ? held.place() : byId.keySet().iterator().next();
@@ -374,7 +405,14 @@ final class WriteSet {
             changed::contains,
             Standing.Source.WRITES,
             false);
-    return run(new Reconciler(client, mode, standing, outcome, entry), versions);
+    return run(new Reconciler(client, mode, standing, outcome, entry, this::note), versions);
+  }
+
+  private void note(List<Retraction> more) {
+    retractions.addAll(more);
+    if (!retractions().isEmpty()) {
+      new Retractions(client).note(Objects.requireNonNull(entry), List.copyOf(retractions));
+    }
   }
 
   private Reconciler run(Reconciler reconciler, List<Given> given) {
@@ -383,12 +421,10 @@ final class WriteSet {
       return reconciler;
     } catch (FencelineException failure) {
       throw unavailable(failure.getMessage());
-    } finally {
-      retractions.addAll(reconciler.retractions);
     }
   }
 
-  private static RuntimeException unavailable(@Nullable String why) {
+  static RuntimeException unavailable(@Nullable String why) {
     return new UnclassifiedServerFailureException(
         503, "Fenceline did not take the change; send the Consent again: " + why);
   }

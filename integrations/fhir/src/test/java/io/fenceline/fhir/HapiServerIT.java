@@ -8,6 +8,7 @@ import ca.uhn.fhir.interceptor.api.IAnonymousInterceptor;
 import ca.uhn.fhir.interceptor.api.IInterceptorService;
 import ca.uhn.fhir.interceptor.api.Pointcut;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
+import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.server.RestfulServer;
 import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
 import ca.uhn.fhir.rest.server.interceptor.auth.IAuthRule;
@@ -20,7 +21,6 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -33,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.catalina.startup.Tomcat;
 import org.awaitility.Awaitility;
 import org.hl7.fhir.instance.model.api.IBaseResource;
@@ -42,13 +43,20 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test writes one patient's Consent to a HAPI FHIR server, over HTTP. */
 @Tag("java17")
 class HapiServerIT {
   private static final FhirContext R4 = FhirContext.forR4Cached();
   private static final HttpClient HTTP = HttpClient.newHttpClient();
+  private static final int AFTER_FENCELINE = 2_000_000;
+  private static final String DENIAL = "/provision={'type':'deny'}";
   private static final String CONDITION = "/provision/class/0/code='Condition'";
+
+  /** A try that was under way gives up after 5 s, two sweeps take 2 s, and the next try has 5 s. */
+  private static final Duration RETRY_LIMIT = Duration.ofSeconds(12);
 
   private static TestCluster cluster;
   private static FaultProxy proxy;
@@ -181,6 +189,8 @@ class HapiServerIT {
     assertThat(put(422, "/provision/type='deny'")).contains("Consent.provision.period", "HELD");
     assertThat(state(observations).hold()).isNotNull();
     put(200, "/language='en'");
+    assertThat(state(observations).hold()).as("after a save that decides nothing").isNotNull();
+    put(200, "/dateTime='" + Instant.now() + "'");
     assertThat(state(observations)).isEqualTo(before);
   }
 
@@ -239,14 +249,11 @@ class HapiServerIT {
     }
     send(request().GET(), 200);
     Awaitility.await("the grant of a stored Consent")
-        .atMost(Duration.ofMinutes(1))
+        .atMost(RETRY_LIMIT)
         .until(() -> state(observations).ticket() != null);
   }
 
   @Test
-  @KnownBug(
-      name = "stored-consent-lacks-grant",
-      failsWith = "the grant of a Consent that is served")
   void aConsentWhoseServerStoppedAfterStoringItGetsItsGrant() throws Exception {
     IAnonymousInterceptor stop =
         (pointcut, parameters) -> {
@@ -265,6 +272,99 @@ class HapiServerIT {
     assertThat(state(observations).ticket())
         .as("the grant of a Consent that is served")
         .isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "withdrawal,PRESTORAGE",
+    "withdrawal,PRECOMMIT",
+    "deletion,PRECOMMIT",
+    "denial,PRECOMMIT"
+  })
+  void aWriteThatTheProviderFailsToStoreCostsNoTicket(String how, String lastHook)
+      throws Exception {
+    put(201);
+    GrantState before = state(observations);
+    List<GrantState> meanwhile = new CopyOnWriteArrayList<>();
+    IAnonymousInterceptor fail =
+        (pointcut, parameters) -> {
+          meanwhile.add(state(observations));
+          throw new IllegalStateException("the store fails");
+        };
+    String change = how.equals("deletion") ? "DELETED" : "UPDATED";
+    IInterceptorService hooks = server.getInterceptorService();
+    hooks.registerAnonymousInterceptor(
+        Pointcut.valueOf("STORAGE_" + lastHook + "_RESOURCE_" + change), AFTER_FENCELINE, fail);
+    try {
+      switch (how) {
+        case "deletion" -> send(request().DELETE(), 500);
+        case "denial" -> put(500, DENIAL);
+        default -> put(500, "/status='inactive'");
+      }
+    } finally {
+      hooks.unregisterInterceptor(fail);
+    }
+    assertThat(state(observations)).isEqualTo(before);
+    assertThat(meanwhile).singleElement().extracting(GrantState::hold).isNotNull();
+  }
+
+  @Test
+  void aHoldOnWhatAWriteAddsKeepsNothingLiveThatItTakesAway() throws Exception {
+    put(201);
+    Target conditions = Targets.grant(patient, "diary", "patient/Condition.read");
+    long hold = await(client.hold(conditions, "case-7", "a doubt")).id();
+    put(503, CONDITION);
+    assertThat(state(observations).ticket()).isNull();
+    await(client.lift(hold, ""));
+    Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(conditions).ticket() != null);
+  }
+
+  @Test
+  void anotherServerGivesTheGrantOfOneThatDiedAfterStoringItsConsent() throws Exception {
+    provider.store(dieWhileCreating(consent()));
+    Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(observations).ticket() != null);
+  }
+
+  @Test
+  void aDenialWhoseServerDiedOnlyHoldsUntilItIsFoundToBeStored() throws Exception {
+    put(201);
+    GrantState before = state(observations);
+    var denial =
+        dieWhileCreating(
+            consent(DENIAL, "/dateTime='" + Instant.now() + "'").put("id", "no" + patient));
+    assertThat(state(observations).ticket()).isEqualTo(before.ticket());
+    put(200, "/language='en'");
+    Awaitility.await("the lift, which takes 30 sweeps")
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> state(observations), before::equals);
+
+    provider.store(denial);
+    Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(observations).ticket() == null);
+  }
+
+  @Test
+  void aStoredWithdrawalWhoseServerDiedIsNotUndoneByTheNextPermit() throws Exception {
+    put(201);
+    String old = state(observations).ticket();
+    var withdrawal = dieWhileCreating(consent("/status='inactive'"));
+    assertThat(state(observations).hold()).isNotNull();
+    provider.store(withdrawal);
+    Thread.sleep(100);
+    put(200, "/dateTime='" + Instant.now() + "'");
+    assertThat(state(observations).ticket()).isNotNull().isNotEqualTo(old);
+  }
+
+  /** Another server on the same store gets as far as its first hook. */
+  private static org.hl7.fhir.r4.model.Consent dieWhileCreating(ObjectNode json) throws Exception {
+    var consent =
+        R4.newJsonParser().parseResource(org.hl7.fhir.r4.model.Consent.class, json.toString());
+    try (FencelineClient mortal = FencelineClient.open(cluster.profile())) {
+      var request = new SystemRequestDetails();
+      request.setServer(server);
+      request.setFhirServerBase("http://127.0.0.1:" + tomcat.getConnector().getLocalPort());
+      new ConsentInterceptor(mortal).creating(consent, request);
+    }
+    return consent;
   }
 
   private ObjectNode consent(String... changes) {

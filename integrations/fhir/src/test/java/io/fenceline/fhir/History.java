@@ -119,7 +119,14 @@ final class History {
 
   /** The end that these versions give a grant by other means, if they do not take it away. */
   static Instant leaveUntil(Collection<Entry> loaded, Entry outside) {
-    return sparedUntil(newestRead(loaded), outside.with(0, 0));
+    Collection<Entry> newest = newestRead(loaded);
+    int latest =
+        newest.stream()
+            .filter(one -> one.kind == Kind.DENY_ALL_BUT && one.patient.equals(outside.patient))
+            .mapToInt(Entry::day)
+            .max()
+            .orElse(0);
+    return sparedUntil(newest, outside.with(0, latest));
   }
 
   /** An opt-out denies what it excepts once that exception has ended. */

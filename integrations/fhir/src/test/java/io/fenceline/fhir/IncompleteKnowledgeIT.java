@@ -181,6 +181,36 @@ class IncompleteKnowledgeIT extends OnePatient {
     assertThat(await(client.lookUp(other))).isEqualTo(made);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"withdrawal", "denial", "withdrawal, out of order"})
+  void aConsentThatWasEnteredInErrorLinksNoTwoApps(String how) {
+    Target other = new Target(patient, "Organization/7", diary.scope());
+    GrantState made = grant(other);
+    JsonNode mistake = consent("a", written(1), now(), Samples.BOTH_NAMES);
+    JsonNode struck = consent("a", written(2), Samples.BOTH_NAMES, "/status='entered-in-error'");
+    (how.endsWith("order") ? List.of(struck, mistake) : List.of(mistake, struck))
+        .forEach(OnePatient::load);
+    load(consent("b", written(1), now()));
+    assertThat(usable()).contains(diary);
+    load(
+        how.equals("denial")
+            ? consent("b", written(2), now(), "/provision/type='deny'", OPEN, "/provision/class")
+            : consent("b", written(2), INACTIVE));
+    assertThat(live()).containsExactly(other);
+    assertThat(await(client.lookUp(other))).isEqualTo(made);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "another"})
+  void namesThatAValidVersionGivesTooStayLinked(String id) {
+    grant(new Target(patient, "Organization/7", "labs"));
+    load(
+        consent("a", written(2), Samples.BOTH_NAMES, "/status='entered-in-error'"),
+        consent(id, written(3), Samples.BOTH_NAMES, INACTIVE));
+    load(consent("no", written(1), now(), "/provision/type='deny'", OPEN, "/provision/class"));
+    assertThat(live()).isEmpty();
+  }
+
   @Test
   void aRefusedDenialHoldsItsAppUnderBothNames() {
     load(consent("yes", V1, Samples.BOTH_NAMES));
@@ -202,7 +232,7 @@ class IncompleteKnowledgeIT extends OnePatient {
   void aConsentThatARecoveryRemembersKeepsNoWithdrawnGrantUsable(boolean stands) {
     load(consent("one", V1), consent("two", V1));
     GrantState before = state();
-    recover();
+    recover(client, patient);
     JsonNode narrowed = consent("two", written(2), GOALS);
     loadPart(narrowed);
     assertThat(usable()).doesNotContain(diary);
@@ -214,7 +244,7 @@ class IncompleteKnowledgeIT extends OnePatient {
   void aConsentThatARecoveryRemembersKeepsItsEndUntilAWholeExportLacksIt() {
     load(consent("standing", V1, OPEN));
     GrantState before = state();
-    recover();
+    recover(client, patient);
     JsonNode visit = consent("visit", now(), written(1), until(END));
     assertThat(loadPart(visit).notes).hasSize(1);
     assertThat(state()).isEqualTo(before);
@@ -234,10 +264,61 @@ class IncompleteKnowledgeIT extends OnePatient {
         .contains("STAYS LIVE");
   }
 
-  private void recover() {
-    var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
-    var stored = records.read(List.of(patient)).get(0);
-    records.write(List.of(RecordStore.update(stored, stored.value().afterRestore(Instant.now()))));
+  @Test
+  void anOptOutThatIsStampedAheadKeepsItsExceptionsTicket() {
+    load(consent("a", written(1), Samples.OPT_OUT));
+    String ticket = state().ticket();
+    load(consent("a", aheadAs(2), Samples.OPT_OUT));
+    assertThat(state().ticket()).isNotNull().isEqualTo(ticket);
+  }
+
+  @Test
+  void aReplacementThatIsStampedAheadKeepsTheTicketUnderTheOtherName() {
+    Target other = new Target(patient, "Organization/7", diary.scope());
+    String ticket = grant(other).ticket();
+    load(consent("a", written(1), Samples.BOTH_NAMES));
+    load(
+        consent("a", written(2), Samples.BOTH_NAMES, INACTIVE),
+        consent("b", aheadAs(1), Samples.BOTH_NAMES));
+    assertThat(await(client.lookUp(other)).ticket()).isEqualTo(ticket);
+    assertThat(usable()).isEmpty();
+  }
+
+  @Test
+  void aSearchByPostIsNoWholeExport() {
+    load(consent("a", V1));
+    loadPart(Samples.page("Consent/_search", 1, consent("a", written(2), INACTIVE)));
+    assertThat(state().epoch()).isZero();
+    assertThat(usable()).isEmpty();
+  }
+
+  @Test
+  void theLatestOptOutSaysHowLongAGrantIsSpared() {
+    Target spared = new Target(patient, diary.app(), "patient/Observation.rs");
+    grant(spared);
+    for (String year : List.of("2045", "2047")) {
+      Instant end = Instant.parse(year + "-01-01T00:00:00Z");
+      load(consent(year, now(), written(1), Samples.OPT_OUT, until(end)));
+      assertThat(await(client.lookUp(spared)).ends()).isEqualTo(end);
+    }
+  }
+
+  @Test
+  void aRefusedWithdrawalHoldsNoGrantThatWasRevokedAndMadeAgainSince() {
+    client.revoke(diary).await();
+    grant(diary);
+    load(
+        consent(
+            "a",
+            "/meta={'versionId':'2','lastUpdated':'2020-02-01T00:00:00Z'}",
+            INACTIVE,
+            PURPOSE));
+    assertThat(usable()).containsExactly(diary);
+  }
+
+  private static String aheadAs(int number) {
+    return "/meta={'versionId':'%d','lastUpdated':'%s'}"
+        .formatted(number, Instant.now().plusSeconds(3_600));
   }
 
   private static JsonNode firstOfTwoPages(JsonNode resource) {

@@ -83,6 +83,13 @@ abstract class OnePatient {
     return await(client.grantState(new Grant(grant, await(client.lookUp(grant)).epoch())));
   }
 
+  /** Leaves the patient's record as a recovery does. */
+  static void recover(FencelineClient client, String patient) {
+    var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+    var stored = records.read(List.of(patient)).get(0);
+    records.write(List.of(RecordStore.update(stored, stored.value().afterRestore(Instant.now()))));
+  }
+
   static String written(int number) {
     return "/meta={'versionId':'" + number + "','lastUpdated':'" + Instant.now() + "'}";
   }

@@ -244,8 +244,8 @@ paths:
     post:
       operationId: readConsentRecords
       summary: What fenceline-fhir remembers of Consents, and revoke --file of its batches. Other programs have no use for it
-      description: The role revoke alone reaches only the keys that begin with `Revoke/`.
-      security: [token: [grant], token: [revoke]]
+      description: The role revoke alone reaches only the keys that begin with `Revoke/`. Any of the roles reaches `Setting/zone`.
+      security: [token: [grant], token: [revoke], token: [admin]]
       requestBody:
         required: true
         content:

@@ -30,7 +30,11 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
     Set<Role> roles = Set.of(Role.GRANT, Role.REVOKE);
 
     return List.of(
-        Endpoint.of("POST /v1/consent-records/read", roles, RequestKind.RECORDS, this::read),
+        Endpoint.of(
+            "POST /v1/consent-records/read",
+            Set.of(Role.GRANT, Role.REVOKE, Role.ADMIN),
+            RequestKind.RECORDS,
+            this::read),
         Endpoint.of("POST /v1/consent-records/write", roles, RequestKind.RECORDS, this::write));
   }
 
@@ -50,7 +54,9 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
   }
 
   private static Request.Builder reading(ApiCall call, List<String> keys) {
-    keys.forEach(key -> checkReach(call, key));
+    keys.stream()
+        .filter(key -> !key.equals(ConsentRecord.ZONE))
+        .forEach(key -> checkReach(call, key));
     ConsentRows.Builder rows = ConsentRows.newBuilder();
     keys.forEach(key -> rows.addRowsBuilder().setKey(key));
     return Request.newBuilder().setReadConsents(rows);
@@ -79,7 +85,8 @@ public record ConsentRecordEndpoints(LogClient log, Executor workers) {
   }
 
   private static void checkReach(ApiCall call, String key) {
-    if (!key.startsWith(ConsentRecord.OF_BULK_REVOKES)
+    if (!(key.startsWith(ConsentRecord.OF_BULK_REVOKES)
+            && call.token().roles().contains(Role.REVOKE))
         && !call.token().roles().contains(Role.GRANT)) {
       throw FORBIDDEN.because("the records of Consents need the role grant");
     }

@@ -321,6 +321,27 @@ abstract class CommitFaults extends OnJpaStorage {
   }
 
   @Test
+  void aLaterEndThatIsWrittenAsItsTransactionCommitsIsSetLater() throws Exception {
+    put(endingIn("2037"));
+    grantByOtherMeans(Instant.parse("2036-01-01T00:00:00Z"));
+    TransactionSynchronization writing =
+        new TransactionSynchronization() {
+          @Override
+          public void beforeCommit(boolean readOnly) {
+            put(endingIn("2039"));
+            proxy.hold();
+          }
+        };
+    try {
+      assertRefused(503, () -> inTransaction(() -> {}, writing));
+    } finally {
+      proxy.heal();
+    }
+    awaitEmptyOutbox();
+    assertThat(state().ends()).isAfter("2039-12-30T00:00:00Z");
+  }
+
+  @Test
   void aGrantThatIsMadeLateUndoesNoRevoke() throws Exception {
     try {
       Consent wide = permit("b", APP).setProvision(permit("b", APP).getProvision().setClass_(null));

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fenceline.client.Targets;
+import io.fenceline.fhir.KeptDoubts;
+import io.fenceline.fhir.Outcome;
 import io.fenceline.harness.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.AbstractThrowableAssert;
+import org.awaitility.Awaitility;
 import org.hl7.fhir.r4.model.Consent;
 import org.hl7.fhir.r4.model.Consent.ConsentState;
 import org.junit.jupiter.api.Tag;
@@ -51,7 +55,6 @@ class HapiWithoutHoldsIT extends CommitFaults {
   }
 
   @Test
-  @KnownBug(name = "killed-denial-stays", failsWith = "a permit that no stored Consent denies")
   void aKilledDenialBarsNoPermit() {
     dieBeforeCommitting(() -> takeAway("new denial"));
     awaitRetractions();
@@ -70,6 +73,29 @@ class HapiWithoutHoldsIT extends CommitFaults {
   @Test
   void aRefusedDenialSaysThatItsGrantStaysLive() {
     refuseADenial().hasMessageContainingAll("STAYS LIVE", "fleet-upgraded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefusedDenialIsHeldOnceItCanBeUnlessItWasReplaced(boolean replaced) {
+    refuseADenial();
+    String ticket = state().ticket();
+    if (replaced) {
+      put(denial("b", APP).setStatus(ConsentState.INACTIVE));
+    }
+    new KeptDoubts(cluster.client()).hold(new Outcome() {});
+    assertThat(usableApps()).hasSize(replaced ? 1 : 0);
+    assertThat(state().ticket()).isEqualTo(ticket);
+  }
+
+  @Test
+  void aRevokeThatArrivesAfterItsWriteWasTakenBackLeavesTheStoredConsentAGrant() {
+    put(permit("a", APP));
+    dieBeforeCommitting(() -> put(withdrawal("a")));
+    Awaitility.await().atMost(PATIENCE).until(() -> !liveApps().isEmpty());
+    var grant = Targets.grant(patient, APP, "patient/Observation.read");
+    cluster.client().revoke(grant, patient, "(FHIR Consent)").await();
+    Awaitility.await().atMost(PATIENCE).until(() -> !liveApps().isEmpty());
   }
 
   private AbstractThrowableAssert<?, ?> refuseADenial() {

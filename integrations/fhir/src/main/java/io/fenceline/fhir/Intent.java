@@ -1,0 +1,45 @@
+package io.fenceline.fhir;
+
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a plain server is about to store. It is among the log's {@link Notes} as it stands here, so
+ * a change to its parts is a new format of {@link RecordStore}.
+ *
+ * @param base the server's address, or empty if that is not known
+ */
+record Intent(
+    String base,
+    @Nullable String tenant,
+    Instant begun,
+    List<Expected> consents,
+    LateWrites writes) {
+  /**
+   * Digests of what one Consent says before and after. One that does not exist has an empty one.
+   */
+  record Expected(String id, String before, String after) {}
+
+  /** The writes of one Consent share it. */
+  String topic() {
+    return consents.get(0).id;
+  }
+
+  /** Whether the versions that it replaces are the other's, which was therefore stored. */
+  boolean followsOn(Intent other) {
+    return other.consents.stream()
+        .allMatch(theirs ->
+            consents.stream()
+                .anyMatch(own -> own.id.equals(theirs.id) && own.before.equals(theirs.after)));
+  }
+
+  /** Whether it writes again all that an earlier one may have. */
+  boolean replaces(Intent other) {
+    return begun.isAfter(other.begun)
+        && other.consents.stream()
+            .allMatch(theirs ->
+                !theirs.id.isEmpty()
+                    && consents.stream().anyMatch(own -> own.id.equals(theirs.id)));
+  }
+}

@@ -1,0 +1,276 @@
+package io.fenceline.fhir;
+
+import ca.uhn.fhir.rest.api.server.RequestDetails;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.FencelineException;
+import io.fenceline.fhir.Providers.Found;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the grants follow what became of each write on a plain server, which has no {@link Outbox}.
+ *
+ * <p>The log gets a write's {@link Intent} and its holds before the provider stores it. The write's
+ * own request applies it once it is stored. If that request fails, or its server stops, any server
+ * reads the Consent from its provider, and applies the write or lifts its holds. No provider can
+ * say that a write is over, so one that was not stored is looked for again for a while.
+ */
+final class PlainWrites {
+  /** In place of a database's id. */
+  private static final String PLAIN = "(plain)";
+
+  /** For so long, a write whose end this process has not seen counts as still under way. */
+  private static final int SWEEPS_TO_STORE = 30;
+
+  /** For a write of which no server can tell. Its holds stay. */
+  private static final Duration KEPT_AT_MOST = Duration.ofDays(30);
+
+  /** A write of this process. */
+  final class Open {
+    private final OpenWrite.Name name = new OpenWrite.Name(UUID.randomUUID().toString(), PLAIN);
+    private final WriteSet begun;
+    private final boolean isFollowed;
+    private volatile Intent intent;
+
+    /** Null while it is under way. */
+    private volatile @Nullable Found end;
+
+    private Open(WriteSet begun, Intent intent, boolean isFollowed) {
+      this.begun = begun;
+      this.intent = intent;
+      this.isFollowed = isFollowed;
+    }
+
+    /** The provider may have given a Consent its id since the write began. */
+    void committing(List<Write> writes, WriteSet read) {
+      Intent first = intent;
+      var late = new LateWrites(read.versions(), first.writes().extensions());
+      intent = new Intent(first.base(), first.tenant(), first.begun(), expected(writes), late);
+      if (!intent.consents().equals(first.consents())) {
+        Sweeps.attempt(
+            "note a Consent's id",
+            () -> {
+              if (note() && !intent.topic().equals(first.topic())) {
+                var unused =
+                    intents.change(
+                        first.topic(), name.id(), old -> intent.equals(old) ? old : null);
+              }
+            });
+      }
+    }
+
+    private boolean note() {
+      return intents.change(intent.topic(), name.id(), old -> intent);
+    }
+
+    /** Applies it. If that throws, it is done later. */
+    void stored(WriteSet read) {
+      try {
+        read.applyAs(name);
+        settleReplacedBy(intent);
+        Sweeps.attempt("tidy up after a write", () -> drop(name.id(), intent));
+      } catch (FencelineException failure) {
+        throw WriteSet.unavailable(failure.getMessage());
+      } finally {
+        end = Found.STORED;
+      }
+    }
+
+    /** Takes what counts if the provider cannot tell. */
+    void failed(Found likely) {
+      end = likely;
+    }
+
+    /** Does at once what the next sweep would. */
+    void settle() {
+      Sweeps.attempt(
+          "tell what became of a write", () -> PlainWrites.this.settle(name.id(), intent, 0));
+    }
+  }
+
+  private final FencelineClient client;
+  private final Notes<Intent> intents;
+  private final Retractions retractions;
+  private final Providers providers = new Providers();
+  private final Map<String, Open> own = new ConcurrentHashMap<>();
+  private final AtomicBoolean started = new AtomicBoolean();
+
+  /** How many sweeps have seen each write. */
+  private Map<String, Integer> ages = Map.of();
+
+  PlainWrites(FencelineClient client) {
+    this.client = client;
+    intents = new Notes<>(client, "Writes/", Intent.class);
+    retractions = new Retractions(client);
+  }
+
+  /** Begins to look for the writes that others have left, and returns the server's address. */
+  String meet(@Nullable RequestDetails request) {
+    String base = providers.meet(request);
+    if (!started.get() && !started.getAndSet(true)) {
+      Sweeps.start(
+          "fenceline-consent-writes",
+          () -> !client.isClosed(),
+          () -> Sweeps.attempt("look for unfinished writes", this::sweep));
+      Sweeps.startHoldingKeptDoubts(client, () -> !client.isClosed());
+    }
+    return base;
+  }
+
+  /**
+   * Refuses the writes, or else has the log hold all that they take away.
+   *
+   * @param isFollowed whether the caller is sure to say how they end
+   */
+  Open begin(List<Write> writes, WriteSet read, boolean isFollowed) {
+    // Inside a transaction, the provider would show what that has yet to commit.
+    boolean mayRead = !ConsentInterceptor.inTransaction();
+    read.check(id -> sendIfStored(id, mayRead));
+    Open open = open(writes, read, read.lateWithEnds(), isFollowed);
+    try {
+      // If there is no room, only this process can finish the write.
+      var unused = WriteSet.asking(open::note);
+      read.withdrawAs(open.name);
+    } catch (RuntimeException failure) {
+      open.failed(Found.NOT_STORED);
+      throw failure;
+    }
+    return open;
+  }
+
+  /** Applies writes that were stored unannounced. If that throws, this process does it later. */
+  void committed(List<Write> writes, WriteSet read, LateWrites late) {
+    open(writes, read, late, true).stored(read);
+  }
+
+  private Open open(List<Write> writes, WriteSet read, LateWrites late, boolean isFollowed) {
+    RequestDetails request = writes.get(0).request;
+    String tenant = request == null ? null : request.getTenantId();
+    Open open =
+        new Open(
+            read,
+            new Intent(meet(request), tenant, Instant.now(), expected(writes), late),
+            isFollowed);
+    own.put(open.name.id(), open);
+    return open;
+  }
+
+  private static List<Intent.Expected> expected(List<Write> writes) {
+    return writes.stream().map(Write::expected).toList();
+  }
+
+  private boolean sendIfStored(String id, boolean mayRead) {
+    Open open = own.get(id);
+    Intent intent = open == null ? intents.all().get(id) : open.intent;
+    if (intent == null
+        || !((open != null && open.end == Found.STORED)
+            || (mayRead && find(intent) == Found.STORED))) {
+      return false;
+    }
+    send(id, intent);
+    return true;
+  }
+
+  private Found find(Intent intent) {
+    return Sweeps.attempt(
+        "read a Consent from its provider", () -> providers.find(intent), Found.UNKNOWN);
+  }
+
+  private void sweep() {
+    Map<String, Intent> all = intents.all();
+    own.forEach((id, open) -> all.put(id, open.intent));
+    Map<String, Integer> earlier = ages;
+    Map<String, Integer> now = new HashMap<>();
+    ages = now;
+    all.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.comparing(Intent::begun)))
+        .forEach(one -> {
+          String id = one.getKey();
+          Open open = own.get(id);
+          if (isUnderWay(id)) {
+            return;
+          }
+          int age = earlier.getOrDefault(id, -1) + 1;
+          now.put(id, age);
+          // A write is left to its own request until the next sweep.
+          if ((age > 0 || (open != null && open.end != null)) && Sweeps.isDue(age)) {
+            Sweeps.attempt("tell what became of a write", () -> settle(id, one.getValue(), age));
+          }
+        });
+  }
+
+  private void settle(String id, Intent intent, int age) {
+    Open open = own.get(id);
+    Found end = open == null ? null : open.end;
+    Found found = end == Found.STORED ? end : find(intent);
+    if (found == Found.UNKNOWN && end != null) {
+      found = end;
+    }
+    if (found == Found.STORED) {
+      send(id, intent);
+    } else if (found == Found.NOT_STORED && (end != null || age >= SWEEPS_TO_STORE)) {
+      takeBack(id, intent);
+      if (age >= Sweeps.TO_WATCH) {
+        drop(id, intent);
+      }
+    } else if (age >= SWEEPS_TO_STORE
+        && intent.begun().plus(KEPT_AT_MOST).isBefore(Instant.now())) {
+      drop(id, intent);
+    }
+  }
+
+  private void send(String id, Intent intent) {
+    if (intent.writes().send(client, new OpenWrite.Name(id, PLAIN))) {
+      settleReplacedBy(intent);
+      drop(id, intent);
+    }
+  }
+
+  /** Settles the earlier writes of the same Consents, whatever became of them. */
+  private void settleReplacedBy(Intent applied) {
+    Map<String, Intent> earlier = intents.near(applied.topic());
+    own.forEach((id, open) -> earlier.put(id, open.intent));
+    earlier
+        .entrySet()
+        .removeIf(one -> !applied.replaces(one.getValue()) || isUnderWay(one.getKey()));
+    earlier.forEach((id, intent) -> {
+      if (applied.followsOn(intent)) {
+        send(id, intent);
+      } else {
+        takeBack(id, intent);
+        drop(id, intent);
+      }
+    });
+  }
+
+  private boolean isUnderWay(String id) {
+    Open open = own.get(id);
+    return open != null && open.isFollowed && open.end == null;
+  }
+
+  private void takeBack(String id, Intent intent) {
+    Open open = own.get(id);
+    Reconciler reconciler = LateWrites.reconciler(client);
+    var unused =
+        reconciler.retract(
+            open == null || open.end == null ? retractions.of(id) : open.begun.retractions());
+    intent.writes().patients().forEach(patient -> reconciler.forget(patient, List.of(id)));
+  }
+
+  private void drop(String id, Intent intent) {
+    Open open = own.get(id);
+    if (open == null || !open.begun.retractions().isEmpty()) {
+      retractions.drop(id);
+    }
+    intents.remove(intent.topic(), id);
+    own.remove(id);
+  }
+}

@@ -8,6 +8,7 @@ import jakarta.persistence.Column;
 import jakarta.persistence.MappedSuperclass;
 import jakarta.persistence.PrePersist;
 import jakarta.persistence.PreUpdate;
+import jakarta.persistence.Transient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -30,24 +31,24 @@ import org.jspecify.annotations.Nullable;
 public abstract class GuardedEntity {
   private static final String REMEDY = "call carry(tickets) or deriveFrom(entities) on it";
 
-  private transient List<Ticket> carried = List.of();
+  @Transient private transient List<Ticket> carried = List.of();
 
   /** What it carried before Hibernate last filled it. */
-  private transient List<Ticket> overwritten = List.of();
+  @Transient private transient List<Ticket> overwritten = List.of();
 
   /** Whether the application has said what it carries. */
-  private transient boolean said;
+  @Transient private transient boolean said;
 
   /** The work that first wrote what was said. The word does not cover what other work adds. */
-  private transient @Nullable Object saidFor;
+  @Transient private transient @Nullable Object saidFor;
 
   /** The managed entity that it was last merged into, which gains tickets in its place. */
-  private transient @Nullable GuardedEntity managed;
+  @Transient private transient @Nullable GuardedEntity managed;
 
-  private transient boolean loaded;
+  @Transient private transient boolean loaded;
 
   /** Whether its first tickets came from Hibernate, with or without an event. */
-  private transient boolean hasStoredTickets;
+  @Transient private transient boolean hasStoredTickets;
 
   /** The tickets of the grants that its data came under. */
   public List<Ticket> tickets() {

@@ -124,7 +124,7 @@ class Tasks {
   @KafkaListener(id = "${topic}-hides", topics = "${topic}-hides", autoStartup = "false")
   @KafkaListener(id = "${topic}-buries", topics = "${topic}-buries", autoStartup = "false")
   @KafkaListener(id = "${topic}-defers", topics = "${topic}-defers", autoStartup = "false")
-  @KafkaListener(id = "${topic}-follows", topics = "${topic}-follows", autoStartup = "false")
+  @KafkaListener(id = "${topic}-postpones", topics = "${topic}-postpones", autoStartup = "false")
   void queueWrapped(ConsumerRecord<String, String> job) {
     if (job.value() == null) {
       queue(job);
@@ -151,7 +151,7 @@ class Tasks {
       return;
     }
     List<Runnable> later = new ArrayList<>();
-    boolean isStage = job.topic().endsWith("follows");
+    boolean isStage = job.topic().endsWith("postpones");
     Executor first = isStage || job.topic().endsWith("defers") ? later::add : outer;
     Runnable code = () -> Clinic.say("ran " + job.key());
     var unused =

@@ -423,7 +423,7 @@ class OffsetsIT extends ClinicWithBroker {
   @Test
   @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
   void orAnExecutorPassesAStagesTaskOnLater() throws Exception {
-    assertRefusedFutureCompletes(Boot.BOOT4, "follows");
+    assertRefusedFutureCompletes(Boot.BOOT4, "postpones");
   }
 
   private static void assertRefusedFutureCompletes(Boot boot, String name) throws Exception {

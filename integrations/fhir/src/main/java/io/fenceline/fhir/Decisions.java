@@ -5,6 +5,7 @@ import io.fenceline.fhir.Plan.Wanted;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -64,6 +65,29 @@ final class Decisions {
 
   static Optional<Permit> shortest(Stream<Wanted> permits) {
     return permits.map(Wanted::permit).reduce((a, b) -> b.endsBefore(a.ends()) ? b : a);
+  }
+
+  boolean withdrawsByAnyName(Consent consent, Target grant) {
+    return consent.withdrawn().contains(grant)
+        || underEachName(grant).anyMatch(consent.withdrawn()::contains);
+  }
+
+  /**
+   * Whether the grant was withdrawn only under another name, which a permit that is dated no later
+   * gives all the same.
+   */
+  boolean isReplacedUnderOtherName(Target grant, Map<Target, List<Wanted>> givers) {
+    return inEffect.stream()
+            .noneMatch(one -> one.withdrawn().contains(grant) || one.permit(grant).isPresent())
+        && underEachName(grant)
+            .flatMap(named -> givers.getOrDefault(named, List.of()).stream())
+            .anyMatch(this::isAReplacement);
+  }
+
+  private boolean isAReplacement(Wanted giver) {
+    return inEffect.stream()
+        .filter(one -> one.withdrawn().contains(giver.permit().target()))
+        .anyMatch(one -> !giver.consent().decided().first().isAfter(one.version().changedAt()));
   }
 
   /** The grant itself, and the same under each other name that the Consents give its app. */

@@ -43,6 +43,10 @@ final class Holdings {
     claims.put(grant, claim(grant).in(state(grant).epoch(), how));
   }
 
+  void disclaim(Target grant) {
+    claims.put(grant, claim(grant).in(Claim.none(grant).epoch(), Hold.OWN));
+  }
+
   /** Has that end count as one that the Consents set. */
   void noteEnd(Target grant, Consent.Permit permit) {
     claims.put(grant, claim(grant).with(permit));
@@ -123,6 +127,13 @@ final class Holdings {
                 ? one.granted().isBefore(until)
                 // Release 0.2.0 granted from Consents too, and kept no record of it.
                 : shared || (one.grantedBefore() != null && one.grantedBefore().isBefore(until)));
+  }
+
+  /** It goes for a grant whose ticket a hold hides, too. */
+  boolean wasMadeAfter(Target grant, Instant time) {
+    return listed().stream()
+        .anyMatch(one ->
+            one.target().equals(grant) && one.granted() != null && one.granted().isAfter(time));
   }
 
   List<Target> liveGrants() {

@@ -105,12 +105,13 @@ final class Pauses {
 
   /** A denial has no replacement, since only a later permit wins over it. */
   private void ofWithdrawal(Target grant, Standing.Source source) {
-    if (grant.scope().isEmpty() || plan.inEffect.stream().anyMatch(one -> one.denies(grant))) {
+    if (grant.scope().isEmpty() || plan.isDeniedAnew(grant)) {
       return;
     }
     Optional<Consent> by =
         plan.inEffect.stream()
-            .filter(one -> one.withdrawn().contains(grant) && plan.findings.isOfThisRun(one))
+            .filter(one ->
+                plan.decisions.withdrawsByAnyName(one, grant) && plan.findings.isOfThisRun(one))
             .max(Comparator.comparing(one -> plan.change.withdrawal(one, grant).decided()));
     Optional<Pause> known = onRecord(Kind.WITHDRAWN, grant).findAny();
     if (known.isPresent()) {

@@ -143,6 +143,13 @@ final class Plan {
             known.decided().last().equals(consent.decided().last()) && known.implies(denial));
   }
 
+  /** A live grant has outlasted every other denial of it. */
+  boolean isDeniedAnew(Target grant) {
+    return inEffect.stream()
+        .anyMatch(one ->
+            one.denials().stream().anyMatch(denial -> denial.touches(grant) && isNew(one, denial)));
+  }
+
   /** The provisional versions as this plan leaves them. */
   Map<String, Consent> settle(Map<String, Consent> provisional) {
     return spared.savedIn(unread.settledIn(provisional, wanted.keySet()));
@@ -405,15 +412,9 @@ final class Plan {
     return decisions.underEachName(grant).anyMatch(wanted::containsKey);
   }
 
-  /**
-   * A replacement would not give the grant under this name back, so a part of an export only holds
-   * it.
-   */
   private void contestOtherName(Consent consent, Target named, Target live, boolean isNew) {
     Change.Withdrawal withdrawal = change.withdrawal(consent, named);
-    boolean certain =
-        standing.source() == Standing.Source.WHOLE || standing.source() == Standing.Source.WRITES;
-    contest(consent, withdrawal.by(), certain ? withdrawal.decided() : Instant.EPOCH, live, isNew);
+    contest(consent, withdrawal.by(), withdrawal.decided(), live, isNew);
   }
 
   private void planDenial(Consent consent, Denial denial) {
@@ -469,6 +470,13 @@ final class Plan {
     if (!held.isClaimed(target) || wanted.containsKey(target) || isRevoked(target)) {
       return;
     }
+    if (decisions.isReplacedUnderOtherName(target, givers)
+        && inEffect.stream()
+            .filter(one -> one.denies(target))
+            .allMatch(one -> held.wasMadeAfter(target, denialTime(one)))) {
+      held.disclaim(target);
+      return;
+    }
     if (held.isLive(target) && awaitsAnotherConsent(target)) {
       return;
     }
@@ -497,7 +505,7 @@ final class Plan {
         atHand.stream()
             .anyMatch(one ->
                 overrules(one)
-                    || one.withdrawn().contains(grant)
+                    || decisions.withdrawsByAnyName(one, grant)
                     || one.denies(grant)
                     || one.permit(grant).isPresent());
     boolean waits = waiting && !named;
@@ -537,10 +545,7 @@ final class Plan {
 
   /** A file's permit that is provisional was refused only for a stamp that is ahead. */
   private boolean isGivenOnceItsTimeHasCome(Target grant) {
-    return inEffect.stream()
-            .noneMatch(one ->
-                one.denials().stream()
-                    .anyMatch(denial -> denial.touches(grant) && isNew(one, denial)))
+    return !isDeniedAnew(grant)
         && change.given().stream()
             .map(Given::consent)
             .anyMatch(one ->

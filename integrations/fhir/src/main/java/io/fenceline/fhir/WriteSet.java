@@ -264,7 +264,7 @@ final class WriteSet {
     if (!denials.isEmpty()) {
       // The answer speaks for the whole transaction, whose other denials are refused with these.
       versions.stream()
-          .filter(one -> !one.consent().denials().isEmpty() && !one.consent().hasExceptions())
+          .filter(one -> !one.consent().denials().isEmpty())
           .flatMap(one -> Stream.ofNullable(byId.get(one.place())))
           .filter(write -> write.stored == null || changed.contains(write.id()))
           .forEach(write -> noteDenial(write, denials));

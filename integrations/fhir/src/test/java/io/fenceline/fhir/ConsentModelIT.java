@@ -44,6 +44,7 @@ class ConsentModelIT {
 
   private final Random random = new Random(Long.getLong("seed", 1));
   private final List<Entry> all = new ArrayList<>();
+  private final Set<Target> madeByOthers = new HashSet<>();
 
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
@@ -180,8 +181,14 @@ class ConsentModelIT {
     assertThat(takenFrom)
         .hasSizeGreaterThan(HISTORIES / 10)
         .allMatch(id -> disputed.contains(historyOf(id)));
+    List<Target> taken =
+        outside.stream().filter(one -> History.takesAway(all, one)).map(Entry::grant).toList();
+    assertThat(held(taken))
+        .containsAll(taken.stream().filter(grant -> !History.ranOut(all, grant)).toList());
+
     Load.overruling(client, History.bundle(all));
     assertLive(overruled);
+    assertThat(held(overruled.keySet())).isEmpty();
   }
 
   @Test
@@ -331,6 +338,7 @@ class ConsentModelIT {
         .forEach(one -> chosen.put(one.grant(), one));
     await(
         client.grantBatch(chosen.keySet().stream().map(one -> new Grant(one, 0)).toList(), false));
+    madeByOthers.addAll(chosen.keySet());
     return List.copyOf(chosen.values());
   }
 
@@ -376,6 +384,17 @@ class ConsentModelIT {
   private void assertLive(Map<Target, Instant> expected) {
     assertThat(expected).hasSizeGreaterThan(HISTORIES / 10);
     assertThat(live()).containsExactlyInAnyOrderEntriesOf(expected);
+    assertThat(held(expected.keySet()))
+        .allMatch(grant -> History.mayBeInDoubt(all, grant, madeByOthers.contains(grant)));
+  }
+
+  private static List<Target> held(Collection<Target> grants) {
+    List<Target> targets = List.copyOf(grants);
+    List<GrantState> found = await(client.lookUpBatch(targets));
+    return IntStream.range(0, targets.size())
+        .filter(i -> found.get(i).hold() != null)
+        .mapToObj(targets::get)
+        .toList();
   }
 
   private Map<Target, Instant> live() {

@@ -129,6 +129,27 @@ final class History {
     return sparedUntil(newest, outside.with(0, latest));
   }
 
+  /**
+   * Whether a live grant may be held. A Consent's own may only if a permit with no time of writing
+   * gives it against some version. Any other may if some version would take it away.
+   */
+  static boolean mayBeInDoubt(Collection<Entry> all, Target grant, boolean madeByOthers) {
+    List<Entry> naming = all.stream().filter(one -> one.grant().equals(grant)).toList();
+    Entry undated = naming.get(0).with(0, 0);
+    boolean denied = all.stream().anyMatch(one -> one.denies(undated));
+    if (madeByOthers) {
+      return denied || naming.stream().anyMatch(one -> one.names(grant));
+    }
+    return naming.stream()
+        .anyMatch(one -> one.permits() && (one.meta == 3 || (one.meta == 0 && denied)));
+  }
+
+  /** Closing such a permit names a grant that was made since, and does not hold it. */
+  static boolean ranOut(Collection<Entry> all, Target grant) {
+    return all.stream()
+        .anyMatch(one -> one.grant().equals(grant) && one.ends.isBefore(Instant.now()));
+  }
+
   /** An opt-out denies what it excepts once that exception has ended. */
   private static Instant sparedUntil(Collection<Entry> newestRead, Entry permit) {
     return newestRead.stream()

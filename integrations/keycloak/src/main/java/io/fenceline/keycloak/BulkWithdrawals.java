@@ -52,12 +52,7 @@ final class BulkWithdrawals {
   void withdrawWhere(String condition, String key) {
     entities.flush();
     new LostGrants(entities).withdrawWhere(condition, key);
-    entities
-        .createQuery(
-            "DELETE FROM GrantEntity g WHERE g.withdrawn = false AND g.ticket IS NULL AND "
-                + condition)
-        .setParameter("key", key)
-        .executeUpdate();
+    dropOutdatedWhere(condition, key);
     entities
         .createQuery(
             "UPDATE GrantEntity g SET g.withdrawn = true, %s WHERE g.withdrawn = false AND %s"
@@ -66,7 +61,26 @@ final class BulkWithdrawals {
         .executeUpdate();
   }
 
+  private void dropOutdatedWhere(String condition, String key) {
+    entities
+        .createQuery(
+            "DELETE FROM GrantEntity g WHERE g.withdrawn = false AND g.ticket IS NULL AND "
+                + condition)
+        .setParameter("key", key)
+        .executeUpdate();
+  }
+
   void renamed(ClientModel client, String oldName) {
+    lose(client, oldName, client.getClientId());
+  }
+
+  /** An import deletes a client in order to make it again, which is nobody's withdrawal. */
+  void overwritten(ClientModel client) {
+    lose(client, client.getClientId(), " ");
+    dropOutdatedWhere("g.clientId = :key", client.getId());
+  }
+
+  private void lose(ClientModel client, String oldName, String keptName) {
     for (GrantEntity grant : unusedWhere(client.getRealm(), "c.clientId = :key", client.getId())) {
       grant.app = oldName;
       entities.persist(grant.outdate().lost());
@@ -77,7 +91,7 @@ final class BulkWithdrawals {
         .createQuery(LostGrants.noting(UNNOTED))
         .setParameter("key", client.getId())
         .executeUpdate();
-    outdateWhere("g.clientId = :key AND g.app <> :name", client.getId(), client.getClientId());
+    outdateWhere("g.clientId = :key AND g.app <> :name", client.getId(), keptName);
   }
 
   /** One of the realm's scopes may have been renamed. */

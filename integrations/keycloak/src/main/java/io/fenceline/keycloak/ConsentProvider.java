@@ -180,6 +180,10 @@ final class ConsentProvider extends JpaUserProvider {
   @Override
   public void preRemove(RealmModel realm, ClientModel client) {
     new NameLocks(grants.entities).awaitGrantsOf(ClientEntity.class, client.getId());
+    if (isImporting()) {
+      grants.bulk.overwritten(client);
+      return;
+    }
     grants.bulk.withdrawUnusedWhere(realm, "c.clientId = :key", client.getId());
     grants.bulk.withdrawWhere("g.clientId = :key", client.getId());
     super.preRemove(realm, client);

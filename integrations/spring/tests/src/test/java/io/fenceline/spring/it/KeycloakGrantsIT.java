@@ -550,6 +550,17 @@ class KeycloakGrantsIT {
   }
 
   @Test
+  void anImportThatOverwritesAnAppOnlyHoldsItsGrants() throws Exception {
+    String app = "app-" + patient;
+    keycloak.addApp(app, true);
+    new Login(keycloak, patient, app, LABS).accessToken();
+    keycloak.admin("POST", "/partialImport", "{\"ifResourceExists\":\"OVERWRITE\",\"clients\":[{\"clientId\":\"" + app + "\"}]}");
+    keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
+    assertThat(state(app, LABS).epoch()).isZero();
+    assertThat(state(app, LABS).hold()).isNotNull();
+  }
+
+  @Test
   void aRenameHoldsTheOldNamesGrantWithoutAnyRequest() throws Exception {
     keycloak.addApp("before", true);
     keycloak.addScope("old-scope", "before");

@@ -12,20 +12,29 @@ import io.fenceline.api.GrantModel.OpenHold;
 import io.fenceline.api.GrantModel.Scope;
 import io.fenceline.api.GrantModel.State;
 import io.fenceline.client.Hold;
+import io.fenceline.client.Targets;
+import java.net.http.HttpClient;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Delays, repeats and reorders requests, with and without keys, and holds the real nodes' answers
- * and states against a {@link GrantModel}. Each request is made from the state that its caller saw.
+ * Delays, repeats and reorders requests, with and without keys, and holds a real node's answers and
+ * states against a {@link GrantModel}. Each request is made from the state that its caller saw.
  */
-class LateCallsTest extends OnThreeNodes {
+class LateCallsTest {
   private static final int STEPS = 250;
   private static final Instant FAR_OFF = Instant.parse("2090-01-01T00:00:00Z");
+
+  private static Cluster cluster;
+  private static Http http;
 
   private final List<Call> made = new ArrayList<>();
   private final List<String> trace = new ArrayList<>();
@@ -34,6 +43,20 @@ class LateCallsTest extends OnThreeNodes {
   private String app;
   private List<String> patients;
   private GrantModel model;
+
+  /** With one node there is no election, so every request has a known outcome. */
+  @BeforeAll
+  static void start(@TempDir Path directory) throws Exception {
+    cluster = Cluster.start(directory, 1);
+    http = Http.to(cluster.files, "n1", HttpClient.Version.HTTP_2);
+    // The client waits until the log takes holds.
+    cluster.client(cluster.files.profile()).hold(Targets.patient("first"), "case", "why").join();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    cluster.close();
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})

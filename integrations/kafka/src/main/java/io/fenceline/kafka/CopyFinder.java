@@ -44,6 +44,7 @@ final class CopyFinder implements AutoCloseable {
     /** Whether the owner chose where to read, so that no hole is due to the group's offset. */
     boolean isRewound;
 
+    long firstInherited = Long.MAX_VALUE;
     boolean hadNoOffset;
     @Nullable CopyShelf index;
     long indexedUntilNanos;
@@ -120,8 +121,13 @@ final class CopyFinder implements AutoCloseable {
     }
   }
 
-  void rewound(TopicPartition partition) {
-    trailOf(partition).isRewound = true;
+  void inherits(TopicPartition partition, long firstKept) {
+    trailOf(partition).firstInherited = firstKept;
+  }
+
+  /** An owner that stores its own offsets seeks to where it left off, and needs its kept jobs. */
+  void rewound(TopicPartition partition, long offset) {
+    trailOf(partition).isRewound = offset < trailOf(partition).firstInherited;
   }
 
   /** Kafka may reset a position in a stretch that proved empty, and to any later offset. */

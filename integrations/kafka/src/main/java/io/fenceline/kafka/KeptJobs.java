@@ -72,11 +72,6 @@ public final class KeptJobs<K, V> {
    */
   public record Deserializers<K, V>(Deserializer<K> keys, Deserializer<V> values) {}
 
-  /** Shows a record to interceptors, and returns what they make of it, if anything. */
-  public interface Interception {
-    @Nullable ConsumerRecord<?, ?> apply(ConsumerRecord<?, ?> record);
-  }
-
   private final Guard guard;
   private final Surroundings around;
   private final Consumer<K, V> consumer;
@@ -188,15 +183,6 @@ public final class KeptJobs<K, V> {
    */
   public @Nullable Object originalOf(@Nullable Object part) {
     return originals == null ? part : originals.of(part);
-  }
-
-  /**
-   * For an owner's interceptor, which is about to get these records of the last poll. Give its
-   * results to the returned step, so that {@link #originalOf} can make those again too.
-   */
-  public java.util.function.Consumer<Iterable<? extends ConsumerRecord<?, ?>>> beforeInterceptor(
-      List<ConsumerRecord<?, ?>> shown, Interception again) {
-    return originals == null ? results -> {} : originals.beforeInterceptors(shown, again);
   }
 
   /** Whether a job of the last poll has been kept, or waits behind one that has. */
@@ -435,7 +421,7 @@ public final class KeptJobs<K, V> {
     backlog.ownerSeeks(offset);
     finder.seeks(partition);
     if (offset == Backlog.BEGINNING || !backlog.hasGiven()) {
-      finder.rewound(partition);
+      finder.rewound(partition, offset);
     }
   }
 
@@ -517,6 +503,7 @@ public final class KeptJobs<K, V> {
     backlog.startAt(committed.offset());
     if (summary != null) {
       backlog.inherit(summary);
+      finder.inherits(partition, committed.offset());
       copier.follow(partition);
     }
   }

@@ -17,6 +17,11 @@ final class Originals {
   private final IdentityHashMap<Object, Supplier<@Nullable Object>> makers =
       new IdentityHashMap<>();
 
+  /** Shows a record to interceptors, and returns what they make of it, if anything. */
+  interface Interception {
+    @Nullable ConsumerRecord<?, ?> apply(ConsumerRecord<?, ?> record);
+  }
+
   void note(Object part, Supplier<@Nullable Object> maker) {
     makers.put(part, maker);
   }
@@ -26,7 +31,7 @@ final class Originals {
    * them. A key or value of theirs is made again by showing them the original record once more.
    */
   Consumer<Iterable<? extends ConsumerRecord<?, ?>>> beforeInterceptors(
-      Iterable<? extends ConsumerRecord<?, ?>> shown, KeptJobs.Interception again) {
+      Iterable<? extends ConsumerRecord<?, ?>> shown, Interception again) {
     List<ConsumerRecord<?, ?>> saved = new ArrayList<>();
     shown.forEach(record -> saved.add(with(record, record.key(), record.value())));
     return results -> {
@@ -48,7 +53,7 @@ final class Originals {
   private void noteMade(
       ConsumerRecord<?, ?> result,
       @Nullable ConsumerRecord<?, ?> source,
-      KeptJobs.Interception again,
+      Interception again,
       Function<ConsumerRecord<?, ?>, @Nullable Object> partOf) {
     Object part = partOf.apply(result);
     if (part != null && isUnknown(part)) {

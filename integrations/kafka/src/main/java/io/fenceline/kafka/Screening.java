@@ -52,7 +52,7 @@ public final class Screening {
   /** Null unless the consumer's owner needs them. */
   private final @Nullable Originals originals;
 
-  private final KeptJobs.Interception again;
+  private final Originals.Interception again;
   private java.util.function.Consumer<Iterable<? extends ConsumerRecord<?, ?>>> afterInterceptors =
       results -> {};
 
@@ -74,7 +74,7 @@ public final class Screening {
     public void close() {}
   }
 
-  Screening(Admission admit, @Nullable Originals originals, KeptJobs.Interception again) {
+  Screening(Admission admit, @Nullable Originals originals, Originals.Interception again) {
     this.again = again;
     this.originals = originals;
     this.admit = admit;

@@ -41,7 +41,9 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -251,6 +253,62 @@ class SpareCopiesIT {
       consumer.close();
     }
     assertThat(ran).containsSubsequence(held);
+  }
+
+  @Test
+  void evenForANewOwnerThatSeeksToAnOffsetOfItsOwn() throws Exception {
+    var unused = send("first", 0, 1);
+    List<String> held = send("ann", 0, 3);
+    List<String> free = send("bob", 0, 1);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> ran.containsAll(free) && copies("ann") >= held.size());
+    }
+    compact();
+    lift(hold);
+    try (var owner = assignedOwner()) {
+      owner.committed(owner.assignment()).forEach((each, at) -> owner.seek(each, at.offset()));
+      Wait.until(
+          "the last job",
+          MINUTE,
+          () -> {
+            owner.poll(Duration.ofMillis(20)).forEach(job -> ran.add(job.value()));
+            return ran.contains("ann2");
+          });
+    }
+    assertThat(ran).containsSubsequence(held);
+  }
+
+  @Test
+  void anOwnerCommitsTheFirstJobThatItKeeps() throws Exception {
+    var unused = send("ann", 0, 1);
+    hold("ann");
+    var partition = new TopicPartition(topic, 0);
+    try (var owner = assignedOwner()) {
+      owner.seek(partition, 0);
+      Wait.until(
+          "the commit",
+          MINUTE,
+          () ->
+              owner.poll(Duration.ofMillis(20)).isEmpty()
+                  && owner.committed(Set.of(partition)).get(partition) != null);
+      assertThat(owner.committed(Set.of(partition))).containsValue(new OffsetAndMetadata(0));
+    }
+  }
+
+  /** A framework's consumer that names its partition, and commits nothing by itself. */
+  private Consumer<String, String> assignedOwner() {
+    Map<String, Object> settings = new HashMap<>(config);
+    settings.putAll(Map.of("group.id", topic, "enable.auto.commit", false));
+    var text = new StringDeserializer();
+    var opening =
+        new KeptJobs.Deserializers<>(
+            new Decrypting<>(guard, settings, text, true, Set.of()),
+            new Decrypting<>(guard, settings, text, false, Set.of()));
+    var plain = new KafkaConsumer<>(settings, opening.keys(), opening.values());
+    var owner = new KeptJobs<>(guard, plain, settings, opening, job -> false).consumer();
+    owner.assign(List.of(new TopicPartition(topic, 0)));
+    return owner;
   }
 
   /** The copier stalls just after each check that finds the job unrevoked, in turn. */

@@ -1,7 +1,6 @@
 package io.fenceline.spring;
 
 import io.fenceline.kafka.EncryptedRecords;
-import io.fenceline.kafka.KeptJobs;
 import io.fenceline.kafka.Screening;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,15 +8,13 @@ import org.aopalliance.intercept.MethodInterceptor;
 import org.aopalliance.intercept.MethodInvocation;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
-import org.springframework.aop.ProxyMethodInvocation;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.kafka.listener.AbstractMessageListenerContainer;
 
 /**
  * Keeps revoked records of encrypted topics from a container's interceptors: they look like
- * deletions. It also notes how to make the keys and values that they return again.
+ * deletions.
  */
 final class Interceptors implements MethodInterceptor {
   static void guard(AbstractMessageListenerContainer<?, ?> container) {
@@ -47,39 +44,9 @@ final class Interceptors implements MethodInterceptor {
     if (isAllUnopened) {
       return passesOn ? given : null;
     }
-    Object result = passesOn ? intercept(call) : call.proceed();
+    Object result = call.proceed();
     return result instanceof ConsumerRecords<?, ?> rest
         ? Screening.withUnopened(rest, unopened)
         : result;
-  }
-
-  private static @Nullable Object intercept(MethodInvocation call) throws Throwable {
-    KeptJobs<?, ?> kept = HeldOffsets.keptOfThisThread();
-    if (kept == null) {
-      return call.proceed();
-    }
-    var unstarted = (ProxyMethodInvocation) ((ProxyMethodInvocation) call).invocableClone();
-    var note =
-        kept.beforeInterceptor(
-            ListenerCall.recordsIn(call.getArguments()[0]), record -> again(unstarted, record));
-    Object result = call.proceed();
-    if (result != null) {
-      note.accept(ListenerCall.recordsIn(result));
-    }
-    return result;
-  }
-
-  private static @Nullable ConsumerRecord<?, ?> again(
-      ProxyMethodInvocation call, ConsumerRecord<?, ?> record) {
-    Object[] arguments = call.getArguments().clone();
-    arguments[0] =
-        arguments[0] instanceof ConsumerRecord ? record : Screening.asPoll(List.of(record));
-    Object result;
-    try {
-      result = call.invocableClone(arguments).proceed();
-    } catch (Throwable failure) {
-      throw new KafkaException("an interceptor failed", failure);
-    }
-    return result == null ? null : ListenerCall.recordsIn(result).stream().findFirst().orElse(null);
   }
 }

@@ -3,6 +3,7 @@ package io.fenceline.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.zaxxer.hikari.HikariDataSource;
+import java.lang.reflect.Proxy;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
@@ -39,6 +40,18 @@ class RoutesTest {
     routes.follow(lazy);
     assertThat(routes.targets).containsOnly(pool, other);
     assertThat(routes.unlisted).isEmpty();
+  }
+
+  @Test
+  void soAreThoseOfOneBehindADecorator() {
+    var router = new Router();
+    routes.follow(
+        (DataSource)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DataSource.class},
+                (proxy, method, arguments) -> method.invoke(router, arguments)));
+    assertThat(routes.targets).containsOnly(pool, other);
   }
 
   @Test

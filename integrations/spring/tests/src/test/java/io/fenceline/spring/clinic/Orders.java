@@ -72,14 +72,6 @@ public class Orders {
   }
 
   @Bean
-  static ConcurrentKafkaListenerContainerFactory<Object, Object> markingRecords(
-      ConsumerFactory<Object, Object> consumers) {
-    var factory = showingRecords(consumers);
-    factory.setRecordInterceptor((job, consumer) -> marked(job));
-    return factory;
-  }
-
-  @Bean
   static ConcurrentKafkaListenerContainerFactory<Object, Object> showingRecords(
       ConsumerFactory<Object, Object> consumers) {
     ConsumerRecordRecoverer show =
@@ -103,7 +95,7 @@ public class Orders {
       id = "${topic}-fills-marked",
       topics = "${topic}-fills-marked",
       autoStartup = "false",
-      containerFactory = "markingRecords",
+      containerFactory = "showingRecords",
       properties = {
         "value.deserializer=io.fenceline.spring.clinic.Orders$Forms",
         "interceptor.classes=io.fenceline.spring.clinic.Orders$Marks"

@@ -514,8 +514,7 @@ class JobsIT extends ClinicWithBroker {
     broker.send(topic, patient.id(), "job", site.reader(patient, "importer").toString());
     listen(boot, topic);
     awaitCommitted(boot, topic, 1);
-    assertThat(site.app(boot).child.output())
-        .containsPattern("recovered " + topic + ": job\\++, null");
+    assertThat(site.app(boot).child.output()).contains("recovered " + topic + ": job+, null");
   }
 
   @ParameterizedTest

@@ -75,6 +75,8 @@ public record Receipt(
   /** Lower, since a cut-off completes thousands of receipts at once that all name every host. */
   public static final int HOST_LIMIT = 32;
 
+  private static final String WITHHELD = "(withheld)";
+
   /** A receipt is complete once a seal has accounted for every component. */
   public enum State {
     @JsonProperty("pending")
@@ -245,5 +247,36 @@ public record Receipt(
         registryVersion,
         hold,
         recovery);
+  }
+
+  /** The compact form for a reader who may know that it was done, but not to whom or why. */
+  public Receipt withoutNames() {
+    return new Receipt(
+        format,
+        cluster,
+        id,
+        state,
+        new Target(WITHHELD, WITHHELD, WITHHELD),
+        epoch,
+        known,
+        ended,
+        WITHHELD,
+        hold,
+        recovery,
+        requester,
+        requested,
+        accepted,
+        boundMillis,
+        lastStale,
+        completed,
+        restored,
+        registryVersion,
+        counts,
+        fenced,
+        expiredHosts,
+        openWork,
+        absent,
+        null,
+        null);
   }
 }

@@ -177,7 +177,13 @@ public final class FencelineClient implements AutoCloseable {
    */
   public Revocation<Accepted> revokeBatchUnlessLive(
       List<Target> targets, String idempotencyKey, @Nullable String caseReference) {
-    String only = Exchange.parameter("only", ApiProtocol.NO_TICKET);
+    return revokeBatchOnly(targets, ApiProtocol.NO_TICKET, idempotencyKey, caseReference);
+  }
+
+  /** A batch that the log refuses whole if {@link #revokeOnly} would refuse any of its targets. */
+  public Revocation<Accepted> revokeBatchOnly(
+      List<Target> targets, String ticket, String idempotencyKey, @Nullable String caseReference) {
+    String only = Exchange.parameter("only", requireTicket(ticket));
     return revokeBatch(targets, only, idempotencyKey, caseReference);
   }
 

@@ -1,10 +1,15 @@
 package io.fenceline.cli.bulk;
 
+import com.google.common.collect.Range;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Recovered;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +20,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record BulkConfirm(
     FencelineClient client, BulkFile file, RowReport report, Instant exported, boolean dryRun) {
-  public BulkSummary run() throws IOException {
+  /**
+   * What a run did.
+   *
+   * @param contradicted grants that were confirmed earlier, with the later start that this export
+   *     gives
+   */
+  public record Result(BulkSummary summary, Map<Target, Instant> contradicted) {}
+
+  /**
+   * A grant that has stood only since one of these times had a break that the log may have lost.
+   */
+  public Result run(Range<Instant> doubtful) throws IOException {
+    Map<Target, Instant> contradicted = new LinkedHashMap<>();
     RepeatedGrants repeated = new RepeatedGrants(file);
     BatchPipeline.run(
         file,
@@ -26,10 +43,33 @@ public record BulkConfirm(
                 part -> client.confirm(part, exported, dryRun)),
         (rows, outcomes) -> {
           for (int i = 0; i < rows.size(); i++) {
-            report.add(rows.get(i), status(outcomes.get(i)), "");
+            Row row = rows.get(i);
+            report.add(row, status(outcomes.get(i)), "");
+            if (outcomes.get(i) == Recovered.Outcome.CONFIRMED_EARLIER
+                && row.since() != null
+                && doubtful.contains(row.since())) {
+              contradicted.put(row.target(), row.since());
+            }
           }
         });
-    return report.outcome(dryRun, null, null);
+    if (!contradicted.isEmpty()) {
+      forEachStanding(doubtful.lowerEndpoint(), contradicted::remove);
+    }
+    return new Result(report.outcome(dryRun, null, null), contradicted);
+  }
+
+  /** A grant may have several rows, and one that has stood since then is enough. */
+  private void forEachStanding(Instant since, Consumer<Target> action) throws IOException {
+    BatchPipeline.run(
+        file,
+        BatchPipeline.USUAL_WINDOW,
+        (_, rows) -> CompletableFuture.completedFuture(rows),
+        (rows, _) ->
+            rows.stream()
+                .filter(row ->
+                    row.since() != null && !row.since().isAfter(since) && !row.isOver(exported))
+                .map(Row::target)
+                .forEach(action));
   }
 
   /**

@@ -60,6 +60,7 @@ final class GapTables {
   private static final int MOST_HOLDS_OF_A_PATIENT = 200;
 
   private final RecoveredGrants grants;
+  private final EarlierRuns earlierRuns;
   private final List<LostTable> tables = new ArrayList<>();
   private final List<Long> lost;
   private final boolean dryRun;
@@ -77,6 +78,7 @@ final class GapTables {
       Consumer<Object> notes)
       throws IOException {
     this.grants = new RecoveredGrants(client, state);
+    this.earlierRuns = grants.earlierHolds();
     this.dryRun = dryRun;
     this.notes = notes;
     lost = state.lostClusters().stream().map(HexFormat::fromHexDigitsToLong).toList();
@@ -206,7 +208,7 @@ final class GapTables {
 
   /** Returns the targets that are held, and names the others. */
   private Set<Target> hold(List<Shown> shown, String reason) {
-    List<Shown> open = dryRun ? shown : grants.hold(shown, reason);
+    List<Shown> open = dryRun ? shown : grants.hold(shown, reason, earlierRuns);
     Set<Target> held = new LinkedHashSet<>(Lists.transform(open, Shown::target));
     shown.stream()
         .map(Shown::target)

@@ -2,6 +2,7 @@ package io.fenceline.cli.grants;
 
 import static io.fenceline.client.FencelineClient.await;
 
+import com.google.common.collect.Range;
 import io.fenceline.cli.bulk.BulkConfirm;
 import io.fenceline.cli.bulk.BulkFile;
 import io.fenceline.cli.bulk.BulkSummary;
@@ -10,9 +11,11 @@ import io.fenceline.cli.cluster.RecoverStartCommand;
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
 import io.fenceline.cli.common.SheetOptions;
+import io.fenceline.cli.grants.RecoveredGrants.Shown;
 import io.fenceline.client.Recovered;
 import io.fenceline.fhir.SharedZone;
 import io.fenceline.receipt.Printable;
+import io.fenceline.receipt.Recovery;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +24,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -224,15 +228,49 @@ public final class RecoverCommands {
 
     private Exit confirm(Path file) throws IOException {
       BulkFile rows = reading.checkExport(file, this::note);
-      BulkSummary summary;
+      Recovered state = state();
+      Recovery gap = state.recovery();
+      // A Consent counts from its last write, and an ordinary write after the gap is no break.
+      Range<Instant> doubtful =
+          consents ? Range.openClosed(gap.from(), gap.until()) : Range.greaterThan(gap.from());
+      BulkConfirm.Result result;
       try (RowReport rowReport = new RowReport(rows.rows(), report, this::note)) {
-        summary = new BulkConfirm(client(), rows, rowReport, exported, dryRun).run();
+        result = new BulkConfirm(client(), rows, rowReport, exported, dryRun).run(doubtful);
       }
+      boolean held = !result.contradicted().isEmpty() && holdAgain(state, result.contradicted());
+      BulkSummary summary = result.summary();
       int left = state().unconfirmed();
       print(
           summary,
           () -> summary.describe() + "The recovery still holds %,d grants.".formatted(left));
-      return summary.needsAttention() ? Exit.LOOK_AGAIN : Exit.DONE;
+      return held || summary.needsAttention() ? Exit.LOOK_AGAIN : Exit.DONE;
+    }
+
+    /** Returns whether any is held. A hold that the operator has lifted is not placed again. */
+    private boolean holdAgain(Recovered state, Map<Target, Instant> starts) throws IOException {
+      RecoveredGrants grants = new RecoveredGrants(client(), state);
+      List<Shown> shown =
+          starts.entrySet().stream()
+              .map(each -> new Shown(each.getKey(), "since-" + each.getValue().toEpochMilli()))
+              .toList();
+      List<Shown> held =
+          dryRun
+              ? shown
+              : grants.hold(shown, "a later export shows a break", grants.earlierHolds());
+      for (Shown one : held) {
+        Target target = one.target();
+        note(
+            Printable.of(
+                "patient '%s', app '%s', scope '%s' was confirmed, but has stood only since %s, so it %s HELD in case %s; revoke that hold and grant it anew, or lift it"
+                    .formatted(
+                        target.patient(),
+                        target.app(),
+                        target.scope(),
+                        starts.get(target),
+                        dryRun ? "would be" : "is",
+                        grants.caseReference())));
+      }
+      return !held.isEmpty();
     }
   }
 

@@ -5,12 +5,14 @@ import static io.fenceline.client.FencelineClient.await;
 import com.google.common.collect.AbstractIterator;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import io.fenceline.base.CarriedCells;
 import io.fenceline.cli.bulk.SheetCheck;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Recovered;
+import io.fenceline.client.Search;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
 import java.util.ArrayList;
@@ -67,6 +69,27 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
   }
 
   private int revokeIn(String caseReference, List<Recovered.Item> grants) {
+    return Lists.partition(grants, ApiProtocol.MAX_BATCH).stream()
+        .mapToInt(some -> revokeTogether(caseReference, some))
+        .sum();
+  }
+
+  private int revokeTogether(String caseReference, List<Recovered.Item> grants) {
+    List<Target> targets = grants.stream().map(Recovered.Item::target).toList();
+    try {
+      String key = key(caseReference + "-ends", targets);
+      client.revokeBatchOnly(targets, CarriedCells.ANY_TICKET, key, caseReference).await();
+      return targets.size();
+    } catch (FencelineException refusal) {
+      Problem problem = refusal.problem();
+      if (!problem.is(Problem.Kind.NOT_DONE) && !problem.is(Problem.Kind.TOO_LARGE)) {
+        throw refusal;
+      }
+      return revokeEach(caseReference, grants);
+    }
+  }
+
+  private int revokeEach(String caseReference, List<Recovered.Item> grants) {
     return done(
             grants,
             grant -> {
@@ -110,20 +133,41 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
    * Returns those whose holds are open. A hold that an earlier run placed on the same evidence, and
    * that has been closed since, is not placed again.
    */
-  List<Shown> hold(List<Shown> shown, String reason) {
-    return done(
-        shown,
-        one ->
-            client.hold(
-                one.target, caseReference(), reason, key(one.evidence + "-hold", one.target)));
+  List<Shown> hold(List<Shown> shown, String why, EarlierRuns earlier) {
+    Function<Shown, String> reason = one -> why + " (" + one.evidence + ")";
+    List<Shown> open = new ArrayList<>();
+    List<Shown> fresh = new ArrayList<>();
+    for (Shown one : shown) {
+      switch (earlier.hold(one.target, caseReference(), reason.apply(one))) {
+        case NEVER -> fresh.add(one);
+        case OPEN -> open.add(one);
+        case CLOSED -> {}
+      }
+    }
+    open.addAll(
+        done(
+            fresh,
+            one ->
+                client.hold(
+                    one.target,
+                    caseReference(),
+                    reason.apply(one),
+                    key(one.evidence + "-hold", one.target))));
+    return open;
+  }
+
+  /** The holds of this recovery's case. */
+  EarlierRuns earlierHolds() {
+    Search search = Search.ALL.withCase(caseReference()).withAfter(state.recovery().id());
+    return new EarlierRuns(client, Set.of(search), receipt -> receipt.hold() != null);
   }
 
   String caseReference() {
     return "recovery-" + state.recovery().id();
   }
 
-  private static String key(String prefix, Target target) {
-    return prefix + "-" + Hashing.sha256().hashBytes(ApiProtocol.encode(target));
+  private static String key(String prefix, Object targets) {
+    return prefix + "-" + Hashing.sha256().hashBytes(ApiProtocol.encode(targets));
   }
 
   /** The items whose calls stand. A key that has another case was used in an earlier recovery. */

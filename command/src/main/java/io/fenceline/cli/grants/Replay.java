@@ -12,6 +12,7 @@ import io.fenceline.client.Preview;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Recovered;
 import io.fenceline.client.Revocation;
+import io.fenceline.client.Search;
 import io.fenceline.fhir.RestoreGap;
 import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.BundleVerifier;
@@ -29,16 +30,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +51,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Replay {
   private static final int AT_ONCE = 500;
+
+  /** For more targets, it is quicker to read every receipt since the gap. */
+  private static final int MOST_SEARCHES = 200;
 
   /**
    * The summary.
@@ -79,6 +85,10 @@ final class Replay {
       return new Proven(one.cluster(), one.id(), one.target(), filed);
     }
 
+    String reason() {
+      return "receipt " + id + " was lost with its log";
+    }
+
     String key() {
       return "again-" + cluster + "-" + id;
     }
@@ -90,7 +100,7 @@ final class Replay {
   /** Each with the latest time at which it can have been accepted. */
   private final Map<Proven, Instant> proven = new LinkedHashMap<>();
 
-  private final Set<Proven> holds = new LinkedHashSet<>();
+  private final Map<Proven, Instant> holds = new LinkedHashMap<>();
   private final Set<Long> closed = new HashSet<>();
 
   /** Verifies every file before anything is sent. */
@@ -117,7 +127,12 @@ final class Replay {
     Lists.partition(List.copyOf(proven.keySet()), AT_ONCE)
         .forEach(some -> dropped.addAll(dropped(some)));
     long lacking = dropped.size();
-    long sent = 0;
+    List<Proven> droppedHolds = droppedHolds();
+    EarlierRuns earlier =
+        earlierRuns(Stream.concat(dropped.stream(), droppedHolds.stream()).toList());
+    Predicate<Proven> isRepeated =
+        one -> earlier.revokedAfter(requireNonNull(proven.get(one)), one.target, one.caseReference);
+    long sent = dropped.stream().filter(isRepeated).count();
     Recovered recovery = await(client.recovery()).orElse(null);
     if (recovery != null) {
       Predicate<Proven> isOfGap =
@@ -134,14 +149,34 @@ final class Replay {
         new RecoveredGrants(client, recovery).revokeUnder(byGrant);
       }
       if (dryRun || !recovery.open()) {
-        sent += dryRun ? ofGap.size() : sendWhole(ofGap);
+        List<Proven> left = ofGap.stream().filter(isRepeated.negate()).toList();
+        sent += dryRun ? left.size() : sendWhole(left);
         dropped.removeIf(isOfGap);
       }
     }
+    dropped.removeIf(isRepeated);
     for (List<Proven> some : Lists.partition(dropped, AT_ONCE)) {
       sent += dryRun ? endingNothing(some).size() : send(some);
     }
-    return new Result(dryRun, proven.size(), sent, lacking - sent, holdAgain(dryRun));
+    long held = droppedHolds.stream().filter(hold -> holdAgain(hold, earlier, dryRun)).count();
+    return new Result(dryRun, proven.size(), sent, lacking - sent, held);
+  }
+
+  private EarlierRuns earlierRuns(List<Proven> dropped) {
+    Set<Target> targets = dropped.stream().map(Proven::target).collect(Collectors.toSet());
+    Instant firstAccepted =
+        dropped.stream()
+            .map(one -> requireNonNull(proven.getOrDefault(one, holds.get(one))))
+            .min(Comparator.naturalOrder())
+            .orElse(null);
+    Set<Search> searches =
+        (targets.size() > MOST_SEARCHES
+                ? Stream.of(Search.ALL)
+                : dropped.stream().map(one -> Search.of(one.target).withCase(one.caseReference)))
+            .map(search ->
+                new Search(search.target(), firstAccepted, null, 0, 1, search.caseReference()))
+            .collect(Collectors.toSet());
+    return new EarlierRuns(client, searches, receipt -> targets.contains(receipt.target()));
   }
 
   /** For a recovery that is not open yet. Every live grant is then older than its gap's revokes. */
@@ -174,23 +209,36 @@ final class Replay {
       proven.put(Proven.of(one), one.accepted().latest());
     }
     if (one.action() == HoldStep.Action.HOLD || one.action() == HoldStep.Action.REVOKE_AND_BAR) {
-      holds.add(new Proven(one.cluster(), one.id(), one.target(), one.caseReference()));
+      holds.put(
+          new Proven(one.cluster(), one.id(), one.target(), one.caseReference()),
+          one.accepted().latest());
     }
     if (one.hold() != null) {
       closed.add(one.hold().closes());
     }
   }
 
+  private List<Proven> droppedHolds() {
+    return holds.keySet().stream()
+        // A recovery's own hold names nobody.
+        .filter(hold -> !hold.target.patient().isEmpty() || !hold.target.app().isEmpty())
+        .filter(hold -> !closed.contains(hold.id) && !isKept(hold, client.receipt(hold.id)))
+        .toList();
+  }
+
   /** A bar becomes a hold of its app, which refuses grants just the same, and ends none. */
-  private long holdAgain(boolean dryRun) {
-    long placed = 0;
-    for (Proven hold : holds) {
-      boolean ofRecovery = hold.target.patient().isEmpty() && hold.target.app().isEmpty();
-      if (!ofRecovery && !closed.contains(hold.id) && !isKept(hold, client.receipt(hold.id))) {
-        placed += dryRun || place(hold) ? 1 : 0;
-      }
+  private boolean holdAgain(Proven hold, EarlierRuns earlier, boolean dryRun) {
+    boolean open =
+        switch (earlier.hold(hold.target, hold.caseReference, hold.reason())) {
+          case NEVER -> dryRun || place(hold);
+          case OPEN -> true;
+          case CLOSED -> false;
+        };
+    if (!open) {
+      notes.accept(
+          "the hold of receipt " + hold.id + " was placed again, and has been closed since");
     }
-    return placed;
+    return open;
   }
 
   private boolean place(Proven hold) {
@@ -199,15 +247,13 @@ final class Replay {
           client.hold(
               hold.target,
               requireNonNull(hold.caseReference),
-              "receipt " + hold.id + " was lost with its log",
+              hold.reason(),
               hold.key() + "-hold"));
       return true;
     } catch (FencelineException refusal) {
       if (!refusal.problem().is(Problem.Kind.NOT_DONE)) {
         throw refusal;
       }
-      notes.accept(
-          "the hold of receipt " + hold.id + " was placed again, and has been closed since");
       return false;
     }
   }

@@ -19,6 +19,9 @@ public final class CarriedCells {
   /** Between two restores. The last band is the rest of the turns. */
   public static final int MAX_RECOVERIES = 8;
 
+  /** In a revoke's {@code only}, this stands for the ticket of any carried grant. */
+  public static final String ANY_TICKET = "recovered";
+
   private static final int BAND = 448;
   private static final int CYCLE = 4;
   private static final int UNCONFIRMED = 1;

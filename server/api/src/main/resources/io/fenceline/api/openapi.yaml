@@ -1269,6 +1269,7 @@ components:
       description: |
         A ticket, or `nothing`. The answer is 409, and nothing changes, if a target covers a live grant other
         than one that it names and that has this ticket. A key that has been used gets its first answer.
+        The word `recovered` stands for any ticket that a recovery has carried over.
       schema: { $ref: "#/components/schemas/Text" }
     first: { name: first, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }
     last: { name: last, in: query, required: true, schema: { $ref: "#/components/schemas/Id" } }

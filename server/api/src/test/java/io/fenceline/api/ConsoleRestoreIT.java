@@ -88,5 +88,9 @@ class ConsoleRestoreIT extends OnOwnNodes {
     browser.search(Map.of("case", "recovery-" + id));
     browser.shows("#receipts", "1 grant confirmed");
     browser.shows("#holds", "No access is on hold");
+
+    client.revoke(Targets.patient("kept")).await();
+    browser.search(Map.of("patient", "kept"));
+    browser.shows("#grants", "unless it had already been revoked in the recovery's gap");
   }
 }

@@ -337,7 +337,8 @@ class ConsoleVerdictsIT {
   }
 
   @Test
-  void theHundredAndFirstHoldCanBeReached() {
+  void theHundredAndFirstHoldCanBeReached() throws Exception {
+    browser.signIn(cluster.files.config("n1"), cluster.files.profile().token());
     List<Long> holds =
         IntStream.rangeClosed(1, 101)
             .mapToObj(i ->
@@ -348,6 +349,33 @@ class ConsoleVerdictsIT {
     browser.click("#more-holds");
     browser.shows("#holds", "many-101", "Lift");
     holds.forEach(id -> await(client.beginLift(id, "done")));
+  }
+
+  @Test
+  void onlyATokenThatMayCloseAHoldIsOfferedThat() throws Exception {
+    long hold = await(client.hold(Targets.patient("offered"), "offers", "why")).id();
+    try {
+      browser.shows("#holds", "offered");
+      assertThat(browser.text("#holds")).doesNotContain("Lift");
+      browser.signIn(cluster.files.config("n1"), cluster.profile("desk", Role.AUDIT, Role.REVOKE).token());
+      browser.shows("#holds", "offered");
+      assertThat(browser.text("#holds")).as("an administrator's hold").doesNotContain("Lift");
+    } finally {
+      await(client.lift(hold, "done"));
+    }
+  }
+
+  @Test
+  void aQuestionThatStaysOpenForLongDoesNotEmptyTheForm() {
+    browser.find("[name=hold-patient]").sendKeys("slow");
+    browser.find("[name=hold-case]").sendKeys("doubt");
+    browser.find("[name=hold-reason]").sendKeys("why");
+    browser.driver.executeScript(
+        "const now = Date.now; window.confirm = () => { Date.now = () => now() + 16000; return false; };");
+    browser.find("#place-hold button").sendKeys(Keys.ENTER);
+    client.revoke(Targets.patient("after-the-question")).await();
+    browser.shows("#receipts", "after-the-question");
+    assertThat(browser.find("[name=hold-patient]").getDomProperty("value")).isEqualTo("slow");
   }
 
   /** Presses a button, agrees, and closes the receipt that follows. */

@@ -53,6 +53,25 @@ class HoldCallsTest extends OnThreeNodes {
   }
 
   @Test
+  void closingAnothersHoldShowsNeitherItsTargetNorItsCase() throws Exception {
+    FencelineClient placer = cluster.client(cluster.profile("placer", Role.REVOKE));
+    FencelineClient other = cluster.client(cluster.profile("other", Role.REVOKE));
+    Target target = Targets.grant("secret-patient", "secret-app", "secret-scope");
+    long first = await(placer.hold(target, "secret-case", "secret")).id();
+    long second = await(placer.hold(target, "secret-case", "secret")).id();
+    long own = await(placer.hold(target, "secret-case", "secret")).id();
+
+    for (Receipt closing :
+        List.of(await(other.lift(first, "")), await(other.revokeHeld(second, "")))) {
+      assertThat(closing.toString()).doesNotContain("secret");
+      refused(other.fullReceipt(closing.id()), Kind.FORBIDDEN);
+      assertThat(await(client.fullReceipt(closing.id())).target()).isEqualTo(target);
+    }
+    assertThat(await(placer.fullReceipt(await(placer.lift(own, "")).id())).target())
+        .isEqualTo(target);
+  }
+
+  @Test
   void aRepeatChangesNothingAndNeverPassesForWhatWasNotDone() {
     Target bo = Targets.patient("bo");
     Receipt first = await(client.hold(bo, "repeats", "why", "first"));

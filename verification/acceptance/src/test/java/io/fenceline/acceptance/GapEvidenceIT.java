@@ -41,7 +41,9 @@ class GapEvidenceIT extends OnSite {
     site.ok("credential issue spare");
     site.ok("credential withdraw " + site.ok("credential issue stolen").get("id").asText());
     Guard guard = site.guard("h1");
-    List.of("bob", "cy", "di").forEach(this::grant);
+    List.of("bob", "cy", "di", "flo").forEach(this::grant);
+    client.grant(Grant.of("ann", "idle", "labs")).get();
+    client.revoke(Targets.grant("ann", "idle", "labs")).await();
     for (String app : List.of("revoked", "suspected", "late")) {
       client.grant(Grant.of("ann", app, "labs")).get();
       client.grant(Grant.of("eve", app, "labs")).get();
@@ -56,6 +58,9 @@ class GapEvidenceIT extends OnSite {
     Ticket ofGap = Ticket.parse(client.grant(new Grant(ANN, 1)).get());
     client.hold(Targets.app("revoked"), "new", "suspected").get();
     client.hold(BOB, "new", "stolen account").get();
+    client.hold(Targets.app("idle"), "new", "suspected").get();
+    long ofGus = client.hold(Targets.patient("gus"), "new", "suspected").get().id();
+    Files.write(site.file("gus.json"), client.receiptFile(ofGus).get());
     client.lift(ofBob, "cleared").get();
     client.revokeAndBarHeld(ofApp, "confirmed").get();
     Receipt held = client.hold(Targets.app("late"), "new", "suspected").get();
@@ -72,15 +77,18 @@ class GapEvidenceIT extends OnSite {
     client.revokeHeld(ofApp, "as in the gap").get();
     softly
         .assertThat(held())
-        .containsOnly(BOB, Targets.app("revoked"), Targets.app("suspected"), Targets.app("late"));
+        .containsOnly(BOB, Targets.app("revoked"), Targets.app("suspected"), Targets.app("late"), Targets.app("idle"));
 
-    liftAll();
+    assertAnotherTokenRepeatsNothing();
     softly
         .assertThat(site.run(0, "recover apply --table early"))
         .contains("held 0 grants and 0 apps");
     site.ok("recover apply --evidence first.json --table late");
     softly.assertThat(held()).containsExactly(Targets.app("late"));
+    assertGrantsEndedTogether("late");
     Ticket fresh = grant("fresh");
+    var ofNewGrant = client.revokeOnly(Targets.grant("fresh", "sleep", "labs"), "recovered", "new", null);
+    softly.assertThatThrownBy(ofNewGrant::await).hasMessageContaining("nothing was revoked");
     Wait.until(
         "the host to move over",
         Site.PATIENCE,
@@ -89,6 +97,7 @@ class GapEvidenceIT extends OnSite {
     assertAuditorGetsNoTicket();
     assertCorrectedExportEndsGrant();
     assertBothVerifiersNameTheGap();
+    assertCorrectedStartHoldsGrant();
 
     liftAll();
     Path second = new Recovery(site).backUp();
@@ -151,6 +160,33 @@ class GapEvidenceIT extends OnSite {
   private void liftAll() throws Exception {
     for (Hold hold : client.holds(0, null).get().holds()) {
       client.lift(hold.id(), "cleared").get();
+    }
+  }
+
+  private void assertAnotherTokenRepeatsNothing() throws Exception {
+    String apply = "recover apply --evidence first.json gus.json --table early";
+    site.ok(apply);
+    liftAll();
+    List<Receipt> before = client.search(Search.ALL.includingHolds()).get().receipts();
+    site.ok("token issue colleague --role admin,revoke,audit,lookup --out colleague");
+    site.ok(apply + " --dir colleague");
+    softly.assertThat(client.search(Search.ALL.includingHolds()).get().receipts()).as("after a colleague's run").hasSameSizeAs(before);
+    liftAll();
+  }
+
+  private void assertGrantsEndedTogether(String app) throws Exception {
+    List<Receipt> ends = client.search(Search.ALL).get().receipts().stream()
+        .filter(each -> each.target().app().equals(app) && !each.target().patient().isEmpty()).toList();
+    softly.assertThat(ends).as("revokes of one request").hasSize(2).allMatch(each -> each.requested().equals(ends.getFirst().requested()));
+  }
+
+  private void assertCorrectedStartHoldsGrant() throws Exception {
+    String old = "flo,sleep,labs,2020-01-01T00:00:00Z\n";
+    String corrected = "flo,sleep,labs," + client.recovery().get().orElseThrow().recovery().until() + "\n";
+    for (String rows : List.of(old, corrected + old, corrected)) {
+      Files.writeString(site.file("export.csv"), "patient,app,scope,since\n" + rows);
+      site.run(rows.contains(old) ? 0 : 4, "recover confirm export.csv --exported " + Instant.now());
+      softly.assertThat(held().contains(Targets.grant("flo", "sleep", "labs"))).as(rows).isEqualTo(!rows.contains(old));
     }
   }
 

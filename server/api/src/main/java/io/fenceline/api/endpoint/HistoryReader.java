@@ -4,6 +4,7 @@ import static io.fenceline.api.http.Problems.unavailable;
 import static io.fenceline.client.Problem.Kind.NOT_FOUND;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.fenceline.api.Role;
 import io.fenceline.api.http.ApiCall;
 import io.fenceline.api.http.Reply;
 import io.fenceline.client.FencelineException;
@@ -92,6 +93,29 @@ public record HistoryReader(LogClient log, History history, Executor workers) {
   /** The compact form of a receipt that exists, as this node has it. */
   Future<Receipt> compact(ApiCall call, long id) {
     return call.offload(workers, () -> read(id));
+  }
+
+  /**
+   * Whether the caller, who may read a receipt, may also see its target and case. Closing a hold
+   * takes only its id, so those are for whoever placed the hold, and for auditors.
+   */
+  Future<Boolean> maySeeNames(ApiCall call, Receipt receipt) {
+    long closed = receipt.hold() == null ? 0 : receipt.hold().closes();
+    if (closed == 0 || call.token().roles().contains(Role.AUDIT)) {
+      return Future.succeededFuture(true);
+    }
+    return compact(call, closed)
+        .compose(
+            hold ->
+                hold.requester().equals(call.token().name())
+                    ? maySeeNames(call, hold)
+                    : Future.succeededFuture(false),
+            // An old hold's receipt may be in an archive that is away, which must not fail its
+            // lift.
+            failure ->
+                failure instanceof HistoryException
+                    ? Future.succeededFuture(false)
+                    : Future.failedFuture(failure));
   }
 
   /** Blocks. A restore leaves a gap in the ids, so one that {@link #exists} may still be absent. */

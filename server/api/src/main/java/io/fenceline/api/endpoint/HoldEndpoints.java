@@ -152,7 +152,7 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
         .compose(answer -> {
           ClosedHold closed = answer.getClosed(0);
           return receipt(call, answer, closed.getPosition(), waitMillis)
-              .map(receipt -> {
+              .compose(receipt -> {
                 if (receipt.action() != action) {
                   throw NOT_DONE.because(
                       "nothing was done: hold %d had been closed in another way, by the %s with receipt %d"
@@ -162,7 +162,9 @@ public record HoldEndpoints(LogClient log, HistoryReader receipts, Executor work
                               receipt.id()));
                 }
                 ReceiptEndpoints.checkReader(call.token(), receipt);
-                return reply(receipt);
+                return receipts
+                    .maySeeNames(call, receipt)
+                    .map(named -> reply(named ? receipt : receipt.withoutNames()));
               });
         });
   }

@@ -73,12 +73,25 @@ public record ReceiptEndpoints(HistoryReader receipts, Cosigning cosigning, Exec
               : receipts.current(call, id);
         })
         .compose(receipt ->
-            format.equals("compact")
-                ? Future.succeededFuture(Reply.json(receipt.with(null, null)))
-                : call.offload(workers, () -> inFull(receipt))
-                    .compose(full ->
-                        format.equals("full") ? proven(call, full) : Future.succeededFuture(full))
-                    .compose(full -> call.offload(workers, () -> render(full, format))));
+            receipts
+                .maySeeNames(call, receipt)
+                .compose(named -> reply(call, receipt, format, named)));
+  }
+
+  private Future<Reply> reply(ApiCall call, Receipt receipt, String format, boolean named) {
+    if (format.equals("compact")) {
+      return Future.succeededFuture(
+          Reply.json(named ? receipt.with(null, null) : receipt.withoutNames()));
+    }
+    if (!named) {
+      throw FORBIDDEN.because(
+          "receipt "
+              + receipt.id()
+              + " closed another caller's hold, so this form needs the role audit");
+    }
+    return call.offload(workers, () -> inFull(receipt))
+        .compose(full -> format.equals("full") ? proven(call, full) : Future.succeededFuture(full))
+        .compose(full -> call.offload(workers, () -> render(full, format)));
   }
 
   private Receipt inFull(Receipt receipt) {

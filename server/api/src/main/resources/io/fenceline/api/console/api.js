@@ -18,11 +18,12 @@
  * @typedef {{earliest: string, latest: string}} Moment
  * @typedef {{id: number, target: {patient?: string, app?: string, scope?: string}, requester: string,
  *   case?: string, known: boolean, ended?: number, requested: Moment, accepted: Moment, last_stale: string,
- *   format: number, registry_version: number, completed?: Moment, restored?: boolean, absent?: Absent,
+ *   format: number, registry_version: number, completed?: Moment, restored?: boolean, absent?: Absent, recovery?: {id: number},
  *   hold?: {action: "hold" | "lift" | "revoke" | "revoke_and_bar", covered: number, closes?: number},
  *   expired_hosts: {host: string}[], open_work?: {component: Member, killed_by?: string}[],
  *   counts: {total: number, acknowledged: number, fenced: number, pending: number, blocked?: number}}} Receipt
- * @typedef {{id: number, target: Receipt["target"], case: string, reason: string, requester: string, placed: string, bar: boolean}} Hold
+ * @typedef {{id: number, target: Receipt["target"], case: string, reason: string, requester: string, placed: string, bar: boolean,
+ *   needs_admin: boolean}} Hold
  * @typedef {{id?: number, from?: string, until: string}} Gap with the id of its recovery, if that is the last
  * @typedef {{receipts: Receipt[], next?: number, unaffected_by?: number[]}} Page
  * @typedef {Pick<Receipt, "id" | "target" | "known">} Miss
@@ -171,3 +172,6 @@ export function stoppedWithin({ accepted, last_stale }) {
 
 /** Differs whenever a receipt has been added or completed. @param {Status} status @returns {string} */
 export const receiptsVersion = (status) => `${status.cluster} ${status.position} ${status.open_receipts}`;
+
+/** A token names its roles in its fourth part. @param {string} role @returns {boolean} */
+export const hasRole = (role) => (token.split("~")[3] ?? "").split(/\W/).includes(role);

@@ -93,14 +93,15 @@ function ifEmpty({ stage, open }, recovering) {
 }
 
 /** @param {Hold} hold @returns {Row} */
-function row({ id, target, bar, placed, case: name, reason, requester }) {
+function row({ id, target, bar, placed, case: name, reason, requester, needs_admin: needsAdmin }) {
   /** @param {"lift" | "revoke"} verb @param {string} label @param {string} question */
   const button = (verb, label, question) =>
     make("button", { className: "link", ariaLabel: `${label} hold ${id}`, onclick: () => act(question, () => api.closeHold(verb, id)) }, label);
   const buttons = [button("lift", "Lift", `Lift ${bar ? "bar" : "hold"} ${id}, on ${access(target)}?`)];
   if (!bar) buttons.push(button("revoke", "Revoke", `Revoke ${access(target)}? That cannot be undone.`));
   const cells = [receiptLink(id), bar ? "bar" : "hold", age(placed), ...targetCells(target), named(name), named(reason), requester];
-  return { key: id, cells: [...cells, make("span", {}, ...buttons)] };
+  const mayClose = api.hasRole("revoke") && (!needsAdmin || api.hasRole("admin"));
+  return { key: id, cells: [...cells, make("span", {}, ...(mayClose ? buttons : []))] };
 }
 
 /** @param {Hold["target"]} target @returns {string} */

@@ -42,11 +42,12 @@ function caveats({ grants, other_spelling: other, omitted_through: omitted, rest
 function row(key, grant, receipts, { steps, recovering }, current) {
   const pending = grant.ended_by.some((id) => !receipts.get(id)?.completed);
   const ids = [...grant.perhaps_ended_by, ...grant.ended_by].sort((a, b) => a - b);
-  const endings = ids.map((id) => {
+  const endings = ids.map((id, place) => {
     const receipt = /** @type {Receipt} */ (receipts.get(id));
     const closed = steps.find((step) => step.id === receipt.hold?.closes);
     const since = closed ? `; hold ${closed.id} had stopped its access since ${utc(closed.accepted.latest)}` : "";
-    return make("li", {}, grant.ended_by.includes(id) ? "receipt " : "perhaps receipt ", receiptLink(id), `, ${ending(receipt)}${since}`);
+    const followsGap = receipt.recovery !== undefined && (ids[place - 1] ?? 0) < receipt.recovery.id;
+    return make("li", {}, grant.ended_by.includes(id) ? "receipt " : "perhaps receipt ", receiptLink(id), `, ${ending(receipt, followsGap)}${since}`);
   });
   if (grant.ended_by_restores) {
     const restore = make("li", {}, "a restore from a backup, which has no receipt, or a revoke that the restore lost");

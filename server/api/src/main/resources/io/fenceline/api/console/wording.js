@@ -70,10 +70,19 @@ export function grantState({ live, ends, ended_by, ended_by_restores }, pending,
   return { tone: "warn", text: `LIVE${until}${ended_by.length || ended_by_restores ? ", granted again" : ""}` };
 }
 
-/** How a receipt's revoke came to end a grant, and when. @param {Receipt} receipt @returns {string} */
-export function ending({ target, requester, requested, accepted, case: name = "" }) {
+/**
+ * How a receipt's revoke came to end a grant, and when. Nothing marks a revoke that repeats a lost one under its own case.
+ * @param {Receipt} receipt @param {boolean} followsGap whether it is the grant's first since a recovery @returns {string}
+ */
+export function ending(receipt, followsGap) {
+  const { accepted, case: name = "" } = receipt;
   if (/^recovery-\d+$/.test(name)) return `a revoke from the recovery's gap, which was repeated at ${utc(accepted.latest)}`;
   if (/^recovery-\d+-unconfirmed$/.test(name)) return `a revoke at ${utc(accepted.latest)}, as nobody had confirmed the grant after the recovery`;
+  return cause(receipt) + (followsGap ? ", unless it had already been revoked in the recovery's gap" : "");
+}
+
+/** @param {Receipt} receipt @returns {string} */
+function cause({ target, requester, requested, accepted }) {
   if (requester !== END_DATE) return `a revoke of ${reach(target)}, at ${utc(accepted.latest)}`;
   // Grants that end together share a request, whose time spans their dates.
   const [first, last] = [utc(requested.earliest), utc(requested.latest)];

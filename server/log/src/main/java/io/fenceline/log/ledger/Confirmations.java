@@ -136,7 +136,7 @@ record Confirmations(
 
   private List<Integer> carried(Patient patient, Target target) {
     List<Integer> places = epochs.find(patient, target);
-    places.removeIf(place -> !recoveries.isCarried(patient.get(place)));
+    places.removeIf(place -> !epochs.isCarried(patient.get(place)));
     return places;
   }
 
@@ -258,7 +258,7 @@ record Confirmations(
     int bytes = 0;
     for (int place = 0; place < patient.size(); place++) {
       GrantRow grant = patient.get(place);
-      if (unconfirmed ? recoveries.isUnconfirmed(grant) : recoveries.isCarried(grant)) {
+      if (unconfirmed ? recoveries.isUnconfirmed(grant) : epochs.isCarried(grant)) {
         Target target = recoveries.targetOf(patient, grant);
         RecoveredGrant listed =
             RecoveredGrant.newBuilder()

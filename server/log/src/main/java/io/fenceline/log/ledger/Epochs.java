@@ -1,5 +1,6 @@
 package io.fenceline.log.ledger;
 
+import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.TicketTags;
 import io.fenceline.protocol.pb.GrantRow;
@@ -103,5 +104,13 @@ record Epochs(
       }
     }
     return most;
+  }
+
+  /** Whether it is live, and still has the ticket that it had before a recovery. */
+  boolean isCarried(GrantRow grant) {
+    int present = head().getEarlierKeysCount();
+    return isLive(grant)
+        && CarriedCells.isCarried(cells().get(grant.getNumber()), present)
+        && CarriedCells.isCarried(apps().revokes(grant.getApp()), present);
   }
 }

@@ -16,6 +16,8 @@ import io.fenceline.protocol.pb.Target;
  * nothing that a hold covers can become live.
  */
 record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
+  private static final int FIRST_VERSION_OF_IDLE_APPS = 6;
+
   boolean canHold(Target target, Patient patient) {
     if (target.getPatient().isEmpty()) {
       return epochs.apps().named(target.getApp()).stream()
@@ -44,7 +46,11 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
 
   private void update(App app, String name, RevokedItem.Builder item) {
     boolean covered = holds.ofApps().over(name, "") != null;
-    epochs.apps().setCell(app, next(app.cell, covered, app.liveGrants > 0));
+    // With no live grant the cell stops nothing, but hosts' tables then show the hold to a
+    // recovery.
+    boolean shown =
+        RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_IDLE_APPS && canBeHeld(app.cell);
+    epochs.apps().setCell(app, next(app.cell, covered, app.liveGrants > 0 || shown));
     recent.change(-1 - app.number, app.cell);
     item.setCovered(item.getCovered() + app.liveGrants).setKnown(item.getKnown() || app.granted);
   }

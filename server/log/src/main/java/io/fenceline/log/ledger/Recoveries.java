@@ -339,14 +339,6 @@ public final class Recoveries {
     return CarriedCells.isUnconfirmed(cellOf(grant), head.getEarlierKeysCount());
   }
 
-  /** Whether it is live, and still has the ticket that it had before the recovery. */
-  boolean isCarried(GrantRow grant) {
-    int present = head.getEarlierKeysCount();
-    return epochs.isLive(grant)
-        && CarriedCells.isCarried(cellOf(grant), present)
-        && CarriedCells.isCarried(epochs.apps().revokes(grant.getApp()), present);
-  }
-
   private int cellOf(GrantRow grant) {
     return grant.getNumber() < 0 ? 0 : epochs.cells().get(grant.getNumber());
   }

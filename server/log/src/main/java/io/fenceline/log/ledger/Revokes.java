@@ -1,6 +1,7 @@
 package io.fenceline.log.ledger;
 
 import com.google.protobuf.ByteString;
+import io.fenceline.base.CarriedCells;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Tally;
@@ -35,6 +36,7 @@ record Revokes(
 
   private static final int FIRST_VERSION_OF_GRANTED_BY = 6;
   private static final Pattern GRANTED_BY = Pattern.compile("granted-by\\.([0-9]{1,18})");
+  private static final int FIRST_VERSION_OF_ANY_TICKET = 6;
   private static final Tally ENDED_ONE = Tally.newBuilder().setEnded(1).build();
 
   /** Gives each target the next position. */
@@ -156,7 +158,14 @@ record Revokes(
     return !target.getScope().isEmpty()
         && epochs.find(patient, target).stream()
             .map(patient::get)
-            .anyMatch(grant -> epochs.isLive(grant) && epochs.ticket(grant).equals(ticket));
+            .anyMatch(grant -> has(grant, ticket));
+  }
+
+  private boolean has(GrantRow grant, String ticket) {
+    return ticket.equals(CarriedCells.ANY_TICKET)
+        ? RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_ANY_TICKET
+            && epochs.isCarried(grant)
+        : epochs.isLive(grant) && epochs.ticket(grant).equals(ticket);
   }
 
   NearMisses nearMisses() {

@@ -106,10 +106,15 @@ export function statementFields(range, fences, tables) {
   ];
 }
 
-/** @param {any} work */
-function workFields(work) {
-  only(work, 'component stopped_by', 'killed_by');
-  return [u32(work.component), time(work.stopped_by), ...optionalTime(work.killed_by)];
+/** @param {any} seal @returns {boolean} */
+export const hasLiftedWork = (seal) => (seal.open_work ?? []).some((/** @type {any} */ work) => 'lifted_by' in work);
+
+/** @param {any} work @param {number} version the seal's */
+function workFields(work, version) {
+  const lifted = 'lifted_by' in work;
+  const ended = lifted ? 'lifted_by' : 'stopped_by';
+  only(work, `component ${ended}`, 'killed_by');
+  return [u32(work.component), time(work[ended]), ...optionalTime(work.killed_by), ...(version < 5 ? [] : [u8(Number(lifted))])];
 }
 
 /** @param {any} seal @returns {Leaf} */
@@ -120,7 +125,9 @@ export function sealLeaf(seal) {
   const flags = set.reduce((sum, flag) => sum + 2 ** SEAL_FLAGS.indexOf(flag), 0);
   if ('open_work' in seal) {
     check(seal.open_work.length > 0, 'open_work is empty');
-    return [3, 'S', [...fields, u8(flags), u32(seal.open_work.length), ...seal.open_work.flatMap(workFields)]];
+    const version = hasLiftedWork(seal) ? 5 : 3;
+    const work = seal.open_work.flatMap((/** @type {any} */ each) => workFields(each, version));
+    return [version, 'S', [...fields, u8(flags), u32(seal.open_work.length), ...work]];
   }
   return flags === 0 ? [1, 'S', fields] : [2, 'S', [...fields, u8(flags)]];
 }

@@ -62,7 +62,9 @@ function checkOpenWork(r, work) {
   const named = work.filter((w) => members.has(w.component)).map((w) => ({ ...w, component: members.get(w.component) }));
   same(r.open_work, named.length ? named.slice(0, LIST_LIMIT) : undefined, 'open_work');
   const killed = named.filter((w) => w.killed_by).length;
-  return (named.length ? `; had work open: ${named.length}` : '') + (killed ? `; killed: ${killed}` : '');
+  const lifted = named.filter((w) => w.lifted_by).length;
+  return (named.length ? `; had work open: ${named.length}` : '') + (killed ? `; killed: ${killed}` : '') +
+    (lifted ? `; freed by a lift: ${lifted}` : '');
 }
 
 /** @param {Buffer} bytes @param {any} r a verified receipt @param {Trust} trust @returns {string} */
@@ -94,7 +96,7 @@ function checkAbsent(r, declared, ofLeaves) {
   const [byName, byKind] = ['name', 'kind'].map((by) =>
     unmet.reduce((sum, each) => sum + (each.declared[by] ? each.declared.count - each.registered : 0), 0));
   const mayOverlap = byName > 0 && byKind > 0;
-  check(r.format === ofLeaves || (mayOverlap && r.format === 4), 'format was changed');
+  check(r.format === ofLeaves || (mayOverlap && r.format === 4 && ofLeaves < 4), 'format was changed');
   const [components, bound] = r.format < 4 ? [byName + byKind, 'up to '] : [Math.max(byName, byKind), 'at least '];
   same(r.absent, components ? { components, declarations: unmet.slice(0, ABSENT_LIMIT) } : undefined, 'absent');
   return components ? `${mayOverlap ? bound : ''}${components}` : '';
@@ -103,7 +105,7 @@ function checkAbsent(r, declared, ofLeaves) {
 /** @param {string} file its name @param {Buffer} bytes @param {Trust} trust @returns {string} what was proven */
 export function verifyReceipt(file, bytes, trust) {
   const r = parseStrictly(bytes);
-  check([1, 2, 3, 4].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 4 are known`);
+  check([1, 2, 3, 4, 5].includes(r.format), `this is receipt format ${r.format}, and only formats 1 to 5 are known`);
   check(r.state === 'complete' && r.proof, 'only the full form of a complete receipt has a proof');
   only(r, 'format cluster id state target epoch known requester requested accepted bound_millis ' +
     'last_stale completed registry_version counts fenced expired_hosts components proof',

@@ -18,7 +18,9 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
 
   /** The oldest format that can say it all, with or without a {@link Tally}. */
   public static int formatOf(Manifest manifest, Evidence evidence, boolean tallied) {
-    if (!manifest.gaps().isEmpty()) {
+    if (!manifest.gaps().isEmpty()
+        || evidence.seals().stream()
+            .anyMatch(seal -> seal.statement().format() >= Seal.FIRST_FORMAT_OF_LIFTS)) {
       return 5;
     }
     if (evidence.requests().stream()

@@ -44,15 +44,19 @@ public final class Leaves {
 
   /** The leaf hash of a seal. */
   public static byte[] seal(Seal seal) {
-    Leaves leaf = start(seal.format(), 'S').u64(seal.first()).u64(seal.last()).moment(seal.at());
+    int version = seal.format();
+    Leaves leaf = start(version, 'S').u64(seal.first()).u64(seal.last()).moment(seal.at());
     leaf.exceptions(seal.fenced(), seal.expiredTables());
-    if (seal.format() >= 2) {
+    if (version >= 2) {
       leaf.u8(seal.flags());
     }
-    if (seal.format() >= 3) {
+    if (version >= 3) {
       leaf.u32(seal.openWork().size());
       for (Seal.Work work : seal.openWork()) {
-        leaf.u32(work.component()).u64(Moment.micros(work.stoppedBy())).optional(work.killedBy());
+        leaf.u32(work.component()).u64(Moment.micros(work.waitEnded())).optional(work.killedBy());
+        if (version >= Seal.FIRST_FORMAT_OF_LIFTS) {
+          leaf.u8(work.liftedBy() == null ? 0 : 1);
+        }
       }
     }
     return leaf.leafHash();

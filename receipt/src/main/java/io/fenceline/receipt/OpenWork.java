@@ -12,15 +12,27 @@ import org.jspecify.annotations.Nullable;
  * for that work.
  *
  * @param stoppedBy the work had ended by then, or its deadline had passed
+ * @param liftedBy present in place of {@code stoppedBy} if a lift had freed the work by then, so
+ *     that it may have gone on
  * @param killedBy present if its process ended as the deadline of its open work came, which is when
  *     the kernel kills it
  */
 @Json
 public record OpenWork(
-    Member component, @Time Instant stoppedBy, @Time @Nullable Instant killedBy) {
+    Member component,
+    @Time @Nullable Instant stoppedBy,
+    @Time @Nullable Instant liftedBy,
+    @Time @Nullable Instant killedBy) {
   public OpenWork {
     requireNonNull(component, "component is missing");
-    requireNonNull(stoppedBy, "stopped_by is missing");
+    requireOneTime(stoppedBy, liftedBy);
+  }
+
+  static void requireOneTime(@Nullable Instant stoppedBy, @Nullable Instant liftedBy) {
+    requireNonNull(liftedBy == null ? stoppedBy : liftedBy, "stopped_by is missing");
+    if (stoppedBy != null && liftedBy != null) {
+      throw new IllegalArgumentException("work has both stopped_by and lifted_by");
+    }
   }
 
   /** Those of a seal's entries whose components are in the registry version. */
@@ -28,6 +40,7 @@ public record OpenWork(
     return work.stream()
         .flatMap(each ->
             roster.find(each.component()).stream()
-                .map(member -> new OpenWork(member, each.stoppedBy(), each.killedBy())));
+                .map(member ->
+                    new OpenWork(member, each.stoppedBy(), each.liftedBy(), each.killedBy())));
   }
 }

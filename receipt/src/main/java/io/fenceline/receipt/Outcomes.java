@@ -99,7 +99,9 @@ public record Outcomes(
     int others = roster.size() - stopped - awaited;
     int blocked = othersBlocked ? others : 0;
     return new Summary(
-        Math.max(!openWork.isEmpty() ? 3 : othersBlocked ? 2 : 1, roster.receiptFormat()),
+        Math.max(
+            !openWork.isEmpty() ? Seal.Work.formatOf(openWork) : othersBlocked ? 2 : 1,
+            roster.receiptFormat()),
         new Counts(roster.size(), others - blocked, stopped + blocked, awaited, blocked),
         limited(named, Receipt.LIST_LIMIT),
         limited(hosts, Receipt.HOST_LIMIT),

@@ -64,7 +64,7 @@ public record Receipt(
     @Nullable Absent absent,
     @Nullable List<Component> components,
     @Nullable Proof proof) {
-  public static final int FORMAT = 4;
+  public static final int FORMAT = 5;
 
   /** A restore skips at least this many ids, and no cluster counts so far without one. */
   public static final long IDS_SKIPPED_BY_RESTORE = 1_000_000_000_000L;

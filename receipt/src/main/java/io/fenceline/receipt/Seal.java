@@ -31,11 +31,35 @@ public record Seal(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean blockedAtHost,
     @Nullable Boolean restored,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Work> openWork) {
+  static final int FIRST_FORMAT_OF_LIFTS = 5;
+
   /** An {@link OpenWork} with the component's number. */
   @Json
-  public record Work(int component, @Time Instant stoppedBy, @Time @Nullable Instant killedBy) {
+  public record Work(
+      int component,
+      @Time @Nullable Instant stoppedBy,
+      @Time @Nullable Instant liftedBy,
+      @Time @Nullable Instant killedBy) {
     public Work {
-      requireNonNull(stoppedBy, "stopped_by is missing");
+      OpenWork.requireOneTime(stoppedBy, liftedBy);
+    }
+
+    public static Work of(
+        int component, Instant waitEnded, boolean lifted, @Nullable Instant killedBy) {
+      return new Work(component, lifted ? null : waitEnded, lifted ? waitEnded : null, killedBy);
+    }
+
+    /** Whichever of the two times it has. */
+    public Instant waitEnded() {
+      return requireNonNull(liftedBy == null ? stoppedBy : liftedBy);
+    }
+
+    /** The least version of a seal, and format of a receipt, that can name all of this. */
+    static int formatOf(List<Work> work) {
+      return work.stream()
+          .mapToInt(each -> each.liftedBy == null ? 3 : FIRST_FORMAT_OF_LIFTS)
+          .max()
+          .orElse(1);
     }
   }
 
@@ -61,6 +85,6 @@ public record Seal(
   }
 
   int format() {
-    return !openWork.isEmpty() ? 3 : flags() == 0 ? 1 : 2;
+    return !openWork.isEmpty() ? Work.formatOf(openWork) : flags() == 0 ? 1 : 2;
   }
 }

@@ -247,13 +247,22 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
             .map(w ->
                 List.of(
                     w.component().name(),
-                    time(Collections.min(List.of(w.stoppedBy(), r.lastStale()))),
-                    w.killedBy() == null
-                        ? "its work ended, or ran out of time"
-                        : "killed at its deadline, by " + time(w.killedBy()),
+                    w.stoppedBy() == null
+                        ? "-"
+                        : time(Collections.min(List.of(w.stoppedBy(), r.lastStale()))),
+                    how(w),
                     w.component().owner(),
                     w.component().host()))
             .toList());
+  }
+
+  private static String how(OpenWork work) {
+    if (work.killedBy() != null) {
+      return "killed at its deadline, by " + time(work.killedBy());
+    }
+    return work.liftedBy() == null
+        ? "its work ended, or ran out of time"
+        : "its work may have gone on, as the hold was lifted by " + time(work.liftedBy());
   }
 
   static String absence(Receipt r) {

@@ -59,7 +59,7 @@ class VerifierTest {
     assertRefused(Example.edited(r -> r.put("note", 1)), "/note is no part of the format");
     assertRefused(Example.edited(r -> r.remove("requester")), "requester is missing");
     assertRefused(Example.edited(r -> r.remove("proof")), "only the full form");
-    assertRefused(Example.edited(r -> r.put("format", 5).put("new", 1)), "receipt format 5");
+    assertRefused(Example.edited(r -> r.put("format", 6).put("new", 1)), "receipt format 6");
     assertRefused(Example.edited(r -> r.put("format", 2)), "/format was changed");
     assertRefused(Example.edited(r -> r.put("format", 2).put("ended", 1)), "the revoke as stated");
     assertRefused(Example.edited(r -> r.put("\u001b[2J", 1)), "<U+001B>[2J");

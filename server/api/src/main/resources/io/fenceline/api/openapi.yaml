@@ -1682,7 +1682,7 @@ components:
         [format, cluster, id, state, target, epoch, known, requester, requested, accepted, bound_millis,
          last_stale, registry_version, counts, fenced, expired_hosts]
       properties:
-        format: { type: integer, enum: [1, 2, 3, 4] }
+        format: { type: integer, enum: [1, 2, 3, 4, 5] }
         cluster: { type: string }
         id: { $ref: "#/components/schemas/Id" }
         state: { type: string, enum: [pending, complete] }
@@ -1740,10 +1740,11 @@ components:
           type: array
           items:
             type: object
-            required: [component, stopped_by]
+            required: [component]
             properties:
               component: { type: object, description: A component without its outcome and cause. }
               stopped_by: { type: string, format: date-time, description: "By then the work had ended, or its deadline had passed." }
+              lifted_by: { type: string, format: date-time, description: "In place of stopped_by, if a lift had freed the work by then." }
               killed_by: { type: string, format: date-time, description: Present if its process ended as the deadline came. }
         absent: { $ref: "#/components/schemas/Absent" }
         components: { type: array, items: { $ref: "#/components/schemas/Component" } }

@@ -357,7 +357,8 @@ class ConsoleVerdictsIT {
     try {
       browser.shows("#holds", "offered");
       assertThat(browser.text("#holds")).doesNotContain("Lift");
-      browser.signIn(cluster.files.config("n1"), cluster.profile("desk", Role.AUDIT, Role.REVOKE).token());
+      browser.signIn(
+          cluster.files.config("n1"), cluster.profile("desk", Role.AUDIT, Role.REVOKE).token());
       browser.shows("#holds", "offered");
       assertThat(browser.text("#holds")).as("an administrator's hold").doesNotContain("Lift");
     } finally {

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -44,6 +45,7 @@ final class Archives {
   private final Multiset<Path> overdue = ConcurrentHashMultiset.create();
   private final Set<String> doubted = ConcurrentHashMap.newKeySet();
   private volatile List<Path> directories = List.of();
+  private volatile List<Path> former = List.of();
 
   List<Path> directories() {
     return directories;
@@ -51,6 +53,15 @@ final class Archives {
 
   void use(List<Path> next) {
     directories = List.copyOf(next);
+  }
+
+  void alsoRead(List<Path> others) {
+    former = List.copyOf(others);
+  }
+
+  /** Where to look for an era, in order. */
+  List<Path> sources() {
+    return Stream.concat(directories.stream(), former.stream()).distinct().toList();
   }
 
   List<String> trouble() {

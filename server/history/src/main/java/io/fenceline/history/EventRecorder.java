@@ -265,7 +265,7 @@ final class EventRecorder {
             exceptions,
             Events.partialFences(seal),
             seal.getBlockedAtHost(),
-            Events.openWork(seal, at));
+            Events.openWork(seal, at, in.getEntryVersion()));
     addLeaf(Leaves.seal(stored.seal()), sink);
     sink.put(key(Key.Kind.SEAL, stored.last()), stored.pack());
     recent.seals.put(stored.last(), stored);

@@ -145,14 +145,15 @@ final class Events {
   }
 
   /** All of it had stopped by the seal's moment, whatever an earlier stamp allows for. */
-  static List<Seal.Work> openWork(io.fenceline.protocol.pb.Seal seal, Moment at) {
+  static List<Seal.Work> openWork(io.fenceline.protocol.pb.Seal seal, Moment at, int entryVersion) {
     long latest = Moment.micros(at.latest());
     return seal.getOpenWorkList().stream()
         .map(w ->
-            new Seal.Work(
+            Seal.Work.of(
                 w.getComponent(),
                 Moment.instant(
                     w.hasStoppedMicros() ? Math.min(w.getStoppedMicros(), latest) : latest),
+                w.getLifted() && entryVersion >= 6,
                 w.hasKilledMicros() ? Moment.instant(Math.min(w.getKilledMicros(), latest)) : null))
         .toList();
   }

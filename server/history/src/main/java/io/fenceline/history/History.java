@@ -159,6 +159,11 @@ public final class History implements AutoCloseable {
     rounds = rounds.moveTo(directories, dropping);
   }
 
+  /** Sets directories that are never written, and are read only for what the others lack. */
+  public void alsoReadFrom(List<Path> directories) {
+    archives.alsoRead(directories);
+  }
+
   /** Has a round of archiving run now, and not only when it is next due. */
   public void archiveSoon() {
     rounds.soon();

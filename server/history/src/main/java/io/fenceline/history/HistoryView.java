@@ -84,9 +84,23 @@ final class HistoryView implements AutoCloseable {
           if (tiles.size() > TILES_KEPT) {
             tiles.clear();
           }
-          return tiles.computeIfAbsent(
-              tile, _ -> records.tile(head.eraOfLeaf(tile.lastLeaf()), tile));
+          return tiles.computeIfAbsent(tile, this::tile);
         });
+  }
+
+  /** The hashes of a full tile. */
+  byte[] tile(Tree.Tile tile) {
+    return records.tile(head.eraOfLeaf(tile.lastLeaf()), tile);
+  }
+
+  Key keyOf(Tree.Tile tile) {
+    return tile.key(head.eraOfLeaf(tile.lastLeaf()).number());
+  }
+
+  boolean isLost(Tree.Tile tile) {
+    Key key = keyOf(tile);
+    return head.lost().meets(KeyRanges.run(key, key.number()))
+        && records.remaining(key).filter(entry -> entry.number == key.number()).isEmpty();
   }
 
   /** How many steps so far have cost milliseconds. */

@@ -71,12 +71,6 @@ final class LostReceipts {
 
   private boolean hasPath(long leaf) {
     return view.head.tree().tilesAbove(leaf).stream()
-        .allMatch(tile -> tiles.computeIfAbsent(tile, this::has));
-  }
-
-  private boolean has(Tree.Tile tile) {
-    Key key = tile.key(view.head.eraOfLeaf(tile.lastLeaf()).number());
-    return !view.head.lost().meets(KeyRanges.run(key, key.number()))
-        || view.records.remaining(key).filter(entry -> entry.number == key.number()).isPresent();
+        .allMatch(tile -> tiles.computeIfAbsent(tile, each -> !view.isLost(each)));
   }
 }

@@ -84,7 +84,21 @@ public final class Mending {
     return writer.take(Supply.unpack(new Unpacker(supplied.toByteArray()))).join();
   }
 
-  /** Call when no other node supplies more. Works out which receipts are lost. Slow. */
+  /** Call when no other node supplies more. Computes lost tiles again from the records. Slow. */
+  public void recompute() {
+    Supply own;
+    try (HistoryView view = new HistoryView(writer.acquire(), archives)) {
+      if (view.head.lost().equals(loss.keys())) {
+        return;
+      }
+      own = LostTiles.in(view);
+    }
+    if (!own.keys().isEmpty()) {
+      var _ = writer.take(own).join();
+    }
+  }
+
+  /** Call after that. Works out which receipts are lost. Slow. */
   public void countLoss() {
     try (HistoryView view = new HistoryView(writer.acquire(), archives)) {
       if (!view.head.lost().equals(loss.keys())) {

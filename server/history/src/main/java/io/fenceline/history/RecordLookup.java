@@ -131,7 +131,7 @@ final class RecordLookup implements AutoCloseable {
     List<Archives.Copy> copies =
         segments.computeIfAbsent(
             era.number(),
-            _ -> archives.directories().stream().map(at -> archives.new Copy(at, era)).toList());
+            _ -> archives.sources().stream().map(at -> archives.new Copy(at, era)).toList());
     List<String> causes = new ArrayList<>();
     HistoryException.Kind kind = HistoryException.Kind.LASTING;
     for (Archives.Copy copy : copies) {

@@ -3,6 +3,7 @@ package io.fenceline.history;
 import io.fenceline.receipt.Cause;
 import io.fenceline.receipt.Moment;
 import io.fenceline.receipt.Seal;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongFunction;
@@ -25,12 +26,21 @@ record StoredSeal(
     boolean blockedAtHost,
     List<Seal.Work> openWork) {
   private static final int BLOCKED_AT_HOST = 1;
+  private static final int KILLED = 1;
+  private static final int LIFTED = 2;
   private static final Comparator<Seal.Fence> ORDER =
       Comparator.comparingInt(Seal.Fence::component).thenComparingLong(Seal.Fence::after);
 
   /** The first position of the seal in a record. */
   static long firstOf(long last, byte[] record) {
     return last - new Unpacker(record).number();
+  }
+
+  /** The index of its leaf. */
+  static long leafOf(long last, byte[] record) {
+    Unpacker in = new Unpacker(record);
+    var _ = in.number();
+    return last + in.number();
   }
 
   static StoredSeal unpack(long last, Unpacker in, LongFunction<ExceptionSet> sets) {
@@ -56,15 +66,19 @@ record StoredSeal(
 
   /** Its times are stored as distances from the seal's. */
   private static Seal.Work unpackWork(Unpacker in, long atMicros) {
-    return new Seal.Work(
-        in.integer(),
-        Moment.instant(atMicros - in.number()),
-        in.flag() ? Moment.instant(atMicros - in.number()) : null);
+    int component = in.integer();
+    Instant waitEnded = Moment.instant(atMicros - in.number());
+    int flags = in.integer();
+    return Seal.Work.of(
+        component,
+        waitEnded,
+        (flags & LIFTED) != 0,
+        (flags & KILLED) != 0 ? Moment.instant(atMicros - in.number()) : null);
   }
 
   private static void packWork(Seal.Work work, long atMicros, Packer out) {
-    out.number(work.component()).number(atMicros - Moment.micros(work.stoppedBy()));
-    out.flag(work.killedBy() != null);
+    out.number(work.component()).number(atMicros - Moment.micros(work.waitEnded()));
+    out.number((work.killedBy() == null ? 0 : KILLED) | (work.liftedBy() == null ? 0 : LIFTED));
     if (work.killedBy() != null) {
       out.number(atMicros - Moment.micros(work.killedBy()));
     }

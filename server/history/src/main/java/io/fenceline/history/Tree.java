@@ -22,13 +22,18 @@ final class Tree {
       return ((index + 1) << (HEIGHT * (level + 1))) - 1;
     }
 
+    /** The tile below, whose hashes add up to one of this one's. */
+    Tile child(int place) {
+      return new Tile(level - 1, index * WIDTH + place);
+    }
+
     Key key(int era) {
       return new Key(era, Key.Kind.TILE, level, index);
     }
   }
 
   private static final int HEIGHT = 8;
-  private static final int WIDTH = 1 << HEIGHT;
+  static final int WIDTH = 1 << HEIGHT;
   private static final int TILE_BYTES = WIDTH * Sha256.BYTES;
   private static final int LEVELS = 6;
 
@@ -110,6 +115,10 @@ final class Tree {
       byte[] hashes = tile.lastLeaf() < size ? stored.apply(tile) : unfinished[tile.level()];
       return fold(hashes, (int) (index * count % WIDTH), count);
     };
+  }
+
+  static byte[] rootOf(byte[] tile) {
+    return fold(tile, 0, WIDTH);
   }
 
   private static byte[] fold(byte[] tile, int from, int count) {

@@ -313,6 +313,14 @@ class ArchiveTest extends Nodes {
     script.assertHeldBy(first, 97);
   }
 
+  @Test
+  void aFormerStorageServesWhatThePresentOneLacks() throws Exception {
+    archiveBoth(List.of(archives.getLast()), Dropping.ONCE_BACKED_UP);
+    first.alsoReadFrom(List.of(archives.getLast()));
+    first.archiveTo(List.of(temp.resolve("mounted-elsewhere")), Dropping.ONCE_BACKED_UP);
+    script.assertHeldBy(first, 97);
+  }
+
   private void archiveBoth(List<Path> directories, Dropping dropping) {
     first.archiveTo(directories, dropping);
     second.archiveTo(directories, dropping);

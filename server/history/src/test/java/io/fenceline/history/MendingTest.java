@@ -50,6 +50,35 @@ class MendingTest extends Nodes {
   }
 
   @Test
+  void aLostTileIsComputedAgainWithoutAnyPeer() throws Exception {
+    History sound = open("sound", script);
+    int regained = 0;
+    for (int percent = 5; percent < 100; percent += 5) {
+      Path snapshot = damagedSnapshot(sound, percent);
+      try {
+        History.check(snapshot, true);
+      } catch (TableFiles.DamageException _) {
+        continue;
+      }
+      History counted = open("counted" + percent);
+      counted.salvage(snapshot);
+      counted.mending().countLoss();
+      History mended = open("mended" + percent);
+      mended.salvage(snapshot);
+      mended.mending().recompute();
+      mended.mending().countLoss();
+
+      assertRightOrNamed(mended, sound);
+      if (!counted.mending().lostReceipts().isEmpty()
+          && mended.mending().lostReceipts().isEmpty()) {
+        regained++;
+      }
+    }
+    assertThat(regained).as("faults that cost proofs, and then none").isPositive();
+    assertThat(fatal).isEmpty();
+  }
+
+  @Test
   void aRunningHistoryMendsItselfAndKeepsWhatComesMeanwhile() throws Exception {
     History sound = open("sound", script);
     History history = open("damaged", script);

@@ -28,6 +28,7 @@ final class ArchiveSettings {
     archive = nextArchive;
     backups = nextBackups;
     try {
+      history.alsoReadFrom(formerCopies(settings));
       history.archiveTo(directories(settings), dropping());
     } catch (InvalidPathException e) {
       // This process's locale cannot spell it. The entry is committed, and will be replayed.
@@ -50,6 +51,16 @@ final class ArchiveSettings {
       all.add(ArchiveList.copiesIn(Path.of(backups)));
     }
     return all;
+  }
+
+  /** The newest first. This node may not mount the present storage, or that may lack an era. */
+  private static List<Path> formerCopies(Map<String, String> settings) {
+    return Splitter.on(',')
+        .omitEmptyStrings()
+        .splitToStream(settings.getOrDefault(LogNode.FORMER_BACKUPS, ""))
+        .map(storage -> ArchiveList.copiesIn(Path.of(storage)))
+        .toList()
+        .reversed();
   }
 
   private Dropping dropping() {

@@ -87,6 +87,7 @@ public final class Backups {
       } else {
         history.salvage(saved);
       }
+      history.mending().recompute();
       history.mending().countLoss();
       return history.mending().describeLoss();
     } finally {

@@ -150,6 +150,7 @@ final class HistoryRepair implements AutoCloseable {
 
   private void countLoss() {
     try {
+      mending.recompute();
       mending.countLoss();
     } catch (HistoryException e) {
       LOG.warn("cannot tell yet which receipts are lost: {}", e.getMessage());

@@ -50,6 +50,9 @@ public final class LogNode implements Service, AutoCloseable {
   /** The setting that names the directory that backups were last sent to. */
   public static final String BACKUPS = "backups";
 
+  /** The setting that lists the storages to which backups went before, parted by commas. */
+  public static final String FORMER_BACKUPS = "former-backups";
+
   /** Begins each of a node's warnings that is about the archive. */
   public static final String ARCHIVE_WARNING = "archive: ";
 

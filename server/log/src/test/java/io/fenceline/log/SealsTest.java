@@ -67,6 +67,26 @@ class SealsTest extends OnOneNode {
   }
 
   @Test
+  void aRevokesWorkIsNeverCalledLifted() {
+    var a = host("a", 1);
+    node.revoke(LABS);
+    FromAgent.Builder message = report(1, roster(a).getVersion());
+    message
+        .getReportBuilder()
+        .addOpenWorkBuilder()
+        .setComponent(1)
+        .setFirst(1)
+        .setLast(1)
+        .setLifted(true);
+    a.say(message);
+    node.pass(1_000);
+
+    assertThat(node.sealOf(1).orElseThrow().getOpenWorkList())
+        .hasSize(1)
+        .noneMatch(StoppedWork::getLifted);
+  }
+
+  @Test
   void aSealNamesWorkThatAnAgentReportedBeforeItWasReplaced() {
     var first = host("a", 1);
     node.revoke(LABS, NOTES, OTHER);

@@ -77,7 +77,12 @@ class GapEvidenceIT extends OnSite {
     client.revokeHeld(ofApp, "as in the gap").get();
     softly
         .assertThat(held())
-        .containsOnly(BOB, Targets.app("revoked"), Targets.app("suspected"), Targets.app("late"), Targets.app("idle"));
+        .containsOnly(
+            BOB,
+            Targets.app("revoked"),
+            Targets.app("suspected"),
+            Targets.app("late"),
+            Targets.app("idle"));
 
     assertAnotherTokenRepeatsNothing();
     softly
@@ -87,7 +92,8 @@ class GapEvidenceIT extends OnSite {
     softly.assertThat(held()).containsExactly(Targets.app("late"));
     assertGrantsEndedTogether("late");
     Ticket fresh = grant("fresh");
-    var ofNewGrant = client.revokeOnly(Targets.grant("fresh", "sleep", "labs"), "recovered", "new", null);
+    var ofNewGrant =
+        client.revokeOnly(Targets.grant("fresh", "sleep", "labs"), "recovered", "new", null);
     softly.assertThatThrownBy(ofNewGrant::await).hasMessageContaining("nothing was revoked");
     Wait.until(
         "the host to move over",
@@ -170,23 +176,37 @@ class GapEvidenceIT extends OnSite {
     List<Receipt> before = client.search(Search.ALL.includingHolds()).get().receipts();
     site.ok("token issue colleague --role admin,revoke,audit,lookup --out colleague");
     site.ok(apply + " --dir colleague");
-    softly.assertThat(client.search(Search.ALL.includingHolds()).get().receipts()).as("after a colleague's run").hasSameSizeAs(before);
+    softly
+        .assertThat(client.search(Search.ALL.includingHolds()).get().receipts())
+        .as("after a colleague's run")
+        .hasSameSizeAs(before);
     liftAll();
   }
 
   private void assertGrantsEndedTogether(String app) throws Exception {
-    List<Receipt> ends = client.search(Search.ALL).get().receipts().stream()
-        .filter(each -> each.target().app().equals(app) && !each.target().patient().isEmpty()).toList();
-    softly.assertThat(ends).as("revokes of one request").hasSize(2).allMatch(each -> each.requested().equals(ends.getFirst().requested()));
+    List<Receipt> ends =
+        client.search(Search.ALL).get().receipts().stream()
+            .filter(each -> each.target().app().equals(app) && !each.target().patient().isEmpty())
+            .toList();
+    softly
+        .assertThat(ends)
+        .as("revokes of one request")
+        .hasSize(2)
+        .allMatch(each -> each.requested().equals(ends.getFirst().requested()));
   }
 
   private void assertCorrectedStartHoldsGrant() throws Exception {
     String old = "flo,sleep,labs,2020-01-01T00:00:00Z\n";
-    String corrected = "flo,sleep,labs," + client.recovery().get().orElseThrow().recovery().until() + "\n";
+    String corrected =
+        "flo,sleep,labs," + client.recovery().get().orElseThrow().recovery().until() + "\n";
     for (String rows : List.of(old, corrected + old, corrected)) {
       Files.writeString(site.file("export.csv"), "patient,app,scope,since\n" + rows);
-      site.run(rows.contains(old) ? 0 : 4, "recover confirm export.csv --exported " + Instant.now());
-      softly.assertThat(held().contains(Targets.grant("flo", "sleep", "labs"))).as(rows).isEqualTo(!rows.contains(old));
+      site.run(
+          rows.contains(old) ? 0 : 4, "recover confirm export.csv --exported " + Instant.now());
+      softly
+          .assertThat(held().contains(Targets.grant("flo", "sleep", "labs")))
+          .as(rows)
+          .isEqualTo(!rows.contains(old));
     }
   }
 

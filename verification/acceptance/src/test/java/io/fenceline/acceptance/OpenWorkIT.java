@@ -10,6 +10,7 @@ import io.fenceline.harness.Child;
 import io.fenceline.harness.JavaCommand;
 import io.fenceline.receipt.OpenWork;
 import io.fenceline.receipt.Receipt;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -63,6 +64,32 @@ class OpenWorkIT extends OnSite {
         .containsPattern("stuck-importer [^a-z]+ killed at its deadline")
         .doesNotContain("had no work open");
     assertProven(receipt);
+  }
+
+  @Test
+  void workThatALiftHasFreedGetsNoTimeOfStopping() throws Exception {
+    site.addHost("h1");
+    site.guard("h1");
+    // New JVMs are slow at their first hold, lift and revoke, and the effect has a deadline.
+    client.lift(client.hold(Targets.patient("nobody"), "warm", "why").get().id(), "").get();
+    client.revoke(Targets.patient("nobody")).await();
+    insideAnEffect("importer", "ada");
+
+    long hold = client.beginHold(Targets.patient("ada"), "doubt", "why", "key").get();
+    // This completes only once the host has the hold.
+    client.revoke(Targets.patient("nobody")).await();
+    client.lift(hold, "false alarm").get();
+
+    OpenWork work = client.completeReceipt(hold).get().openWork().getFirst();
+    assertThat(work.stoppedBy()).isNull();
+    assertThat(site.run(0, "receipt show " + hold).replaceAll("\\s+", " "))
+        .contains("may have gone on");
+    site.ok("receipt export " + hold + " --out hold.json");
+    assertThat(verify(0, "hold.json")).contains("freed by a lift: 1");
+    Files.writeString(
+        site.file("forged.json"),
+        Files.readString(site.file("hold.json")).replace("lifted_by", "stopped_by"));
+    verify(1, "forged.json");
   }
 
   private void assertProven(Receipt receipt) throws Exception {

@@ -1,5 +1,6 @@
 package io.fenceline.agent.core;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -46,7 +47,7 @@ final class Holds {
   }
 
   /** Revokes that are held no longer, and the cells that narrow them down, if any must. */
-  record Stopped(RangeSet<Long> revokes, StaleCells.Listing listing) {}
+  record Stopped(RangeSet<Long> revokes, StaleCells.Listing listing, boolean lifted) {}
 
   /** The stale tickets on a cell, in a range of entries. An open ticket never changes its entry. */
   private static final class Span {
@@ -114,6 +115,9 @@ final class Holds {
 
   /** The entries whose tickets were marked only because their grants were on hold. */
   private final BitSet liftable = new BitSet();
+
+  /** The revokes that have waited for a ticket which a lift then freed. */
+  private final RangeSet<Long> lifted = TreeRangeSet.create();
 
   /** What {@link #takeStopped} has yet to see, and the lapse that it last allowed for. */
   private final List<Hold> ended = new ArrayList<>();
@@ -200,6 +204,15 @@ final class Holds {
         liftable.clear(i);
       } else if (verdict(entry, table) == Table.Verdict.CURRENT) {
         marks[i] = 0;
+        noteLifted(i, entry);
+      }
+    }
+  }
+
+  private void noteLifted(int index, AgentSlot.Entry entry) {
+    for (Hold hold : holds) {
+      if (hold.tickets.low <= index && index <= hold.tickets.high && hold.tickets.isOn(entry)) {
+        lifted.add(hold.revokes(NONE - 1));
       }
     }
   }
@@ -265,16 +278,23 @@ final class Holds {
     List<Stopped> stopped = List.of();
     if (!ended.isEmpty()) {
       stopped =
-          List.of(
-              new Stopped(freed(false, position, lapsedNanos), StaleCells.Listing.ANY),
-              new Stopped(freed(true, position, lapsedNanos), staleCells()));
+          new ArrayList<>(parted(freed(false, position, lapsedNanos), StaleCells.Listing.ANY));
+      stopped.addAll(parted(freed(true, position, lapsedNanos), staleCells()));
       ended.clear();
     }
     takenLapsedNanos = lapsedNanos;
     if (holds.isEmpty()) {
       staleCells.clear();
+      lifted.clear();
     }
     return stopped;
+  }
+
+  private List<Stopped> parted(RangeSet<Long> revokes, StaleCells.Listing listing) {
+    ImmutableRangeSet<Long> all = ImmutableRangeSet.copyOf(revokes);
+    return List.of(
+        new Stopped(all.difference(lifted), listing, false),
+        new Stopped(all.intersection(lifted), listing, true));
   }
 
   /** What the ended holds of one kind held, and no other still does. */

@@ -30,7 +30,8 @@ final class WorkRecord {
   void stopped(int component, Holds.Stopped stopped, long nowNanos) {
     stoppedNanos = nowNanos;
     for (Range<Long> range : stopped.revokes().asRanges()) {
-      OpenWork.Builder work = OpenWork.newBuilder().setComponent(component);
+      OpenWork.Builder work =
+          OpenWork.newBuilder().setComponent(component).setLifted(stopped.lifted());
       work.addAllCells(stopped.listing().cells()).setCellsOmitted(stopped.listing().omitted());
       if (killedNanos != NEVER) {
         work.setKilledEarlierNanos(Math.max(0, nowNanos - killedNanos));

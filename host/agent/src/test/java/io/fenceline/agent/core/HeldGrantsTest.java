@@ -9,7 +9,6 @@ import io.fenceline.base.CellValues;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.shm.DamagedFileException;
 import io.fenceline.guard.internal.shm.TableLayout;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.CellPacker;
 import io.fenceline.protocol.pb.Feed;
 import io.fenceline.protocol.pb.TablePart;
@@ -56,7 +55,6 @@ class HeldGrantsTest extends OnMemoryHost {
   }
 
   @Test
-  @KnownBug(name = "lifted-hold-says-work-stopped", failsWith = "work that is said to have stopped")
   void anEffectThatGoesOnAfterALiftIsNotReportedAsOneThatEnded() throws Exception {
     Component component = enrolled();
     Permit permit = component.begin(1);
@@ -70,7 +68,8 @@ class HeldGrantsTest extends OnMemoryHost {
     // An entry that has only a component and its revokes says that the work has ended.
     assertThat(log.report().getOpenWorkList())
         .as("work that is said to have stopped")
-        .noneMatch(work -> work.getAllFields().size() <= 3);
+        .noneMatch(work -> work.getAllFields().size() <= 3)
+        .anyMatch(work -> work.getLifted());
   }
 
   @Test

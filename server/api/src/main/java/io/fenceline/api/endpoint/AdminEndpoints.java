@@ -50,8 +50,6 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
   /** A mount can hang, and must then hold up nothing else. */
   private static final Executor STORAGE = Thread.ofPlatform().name("api-backup").daemon()::start;
 
-  private static final String FORMER_BACKUPS = "former-backups";
-
   private static final String DIRECTORY = "/[^,\\p{Cntrl}]*";
 
   public List<Endpoint> all() {
@@ -208,7 +206,7 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
         .compose(_ ->
             set(
                 call,
-                FORMER_BACKUPS,
+                LogNode.FORMER_BACKUPS,
                 String.join(",", former),
                 "left the backup storage " + present))
         .compose(_ -> set(call, LogNode.BACKUPS, next, "set the backup storage to " + next));
@@ -245,7 +243,7 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
   private List<String> formerStorages() {
     return Splitter.on(',')
         .omitEmptyStrings()
-        .splitToList(log.service().settings().getOrDefault(FORMER_BACKUPS, ""));
+        .splitToList(log.service().settings().getOrDefault(LogNode.FORMER_BACKUPS, ""));
   }
 
   /** Until the setting changed, the nodes may have moved more eras to the former storage. */

@@ -214,4 +214,15 @@ public final class RecentRevokes {
   private int place(long change) {
     return (int) (change % cells.length);
   }
+
+  /** Whether the request at a position left a cell held. It must reach back before it. */
+  public boolean leftACellHeld(long position) {
+    long end = changesThrough[slot(position)];
+    for (long change = changesThrough[slot(position - 1)]; change < end; change++) {
+      if (!announced.get(place(change)) && CellValues.isHeld(epochs[place(change)])) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

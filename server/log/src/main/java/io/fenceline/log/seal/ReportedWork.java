@@ -48,6 +48,9 @@ final class ReportedWork {
    */
   private final RangeMap<Long, Set<Integer>> unfinished = TreeRangeMap.create();
 
+  /** The components whose work a lift has freed. */
+  private final RangeMap<Long, Set<Integer>> lifted = TreeRangeMap.create();
+
   private final WorkByCell byCell = new WorkByCell();
 
   /** The last is told of revokes that some work on a table may or may not concern. */
@@ -75,7 +78,12 @@ final class ReportedWork {
             Ledger.positions(first, last),
             reported.getCellsList(),
             reported.getCellsOmitted(),
-            range -> name(work, range),
+            range -> {
+              name(work, range);
+              if (reported.getLifted()) {
+                addTo(lifted, work.getComponent(), range);
+              }
+            },
             range -> cannotExplain.accept(table, range)));
   }
 
@@ -107,7 +115,11 @@ final class ReportedWork {
   }
 
   private void nameUnfinished(int component, Range<Long> revokes) {
-    unfinished.merge(
+    addTo(unfinished, component, revokes);
+  }
+
+  private static void addTo(RangeMap<Long, Set<Integer>> sets, int component, Range<Long> revokes) {
+    sets.merge(
         revokes,
         Set.of(component),
         (earlier, _) -> ImmutableSet.<Integer>builder().addAll(earlier).add(component).build());
@@ -125,18 +137,33 @@ final class ReportedWork {
     }
     stillHeld.name(complete, recent);
     byCell.name(complete, recent);
+    if (!lifted.asMapOfRanges().isEmpty()) {
+      complete.asRanges().forEach(range -> keepLiftsOfHolds(range, recent));
+    }
+  }
+
+  /** An agent that catches up reports holds and revokes as one, and no lift frees revoked work. */
+  private void keepLiftsOfHolds(Range<Long> within, RecentRevokes recent) {
+    for (Range<Long> range : List.copyOf(lifted.subRangeMap(within).asMapOfRanges().keySet())) {
+      for (long position = range.lowerEndpoint(); range.contains(position); position++) {
+        if (recent.reaches(position - 1) && !recent.leftACellHeld(position)) {
+          lifted.remove(Ledger.positions(position, position));
+        }
+      }
+    }
   }
 
   void forgetBefore(long position) {
     byCell.forgetBefore(position);
     unfinished.remove(Range.lessThan(position));
+    lifted.remove(Range.lessThan(position));
     byPosition.remove(Range.lessThan(position));
     known.headSet(new Key(position, Long.MIN_VALUE, Integer.MIN_VALUE)).clear();
   }
 
   /** Adds the positions at which a new seal must start, so that its revokes share their work. */
   void addCuts(Range<Long> within, Set<Long> cuts) {
-    for (RangeMap<Long, ?> work : List.of(byPosition, unfinished)) {
+    for (RangeMap<Long, ?> work : List.of(byPosition, unfinished, lifted)) {
       for (Range<Long> range : work.subRangeMap(within).asMapOfRanges().keySet()) {
         cuts.add(range.lowerEndpoint());
         cuts.add(range.upperEndpoint());
@@ -157,6 +184,10 @@ final class ReportedWork {
     held.forEach(component ->
         byComponent.putIfAbsent(
             component, StoppedWork.newBuilder().setComponent(component).build()));
+    for (int component : requireNonNullElse(lifted.get(seal.getFirst()), Set.<Integer>of())) {
+      byComponent.computeIfPresent(
+          component, (_, work) -> work.toBuilder().setLifted(true).build());
+    }
     seal.clearOpenWork().addAllOpenWork(byComponent.values());
   }
 

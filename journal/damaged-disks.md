@@ -44,8 +44,7 @@ serves its status, and tells its peers that it has lost its data.
 
 ## What is left
 
-- A lost tile could be computed again from the records. It is not, so its 256 receipts keep their content and lose their
-  proofs.
+- A lost tile is [computed again](bugs/lost-tile-loses-proofs.md), unless one of its records is lost too.
 - If the block with the history's saved state is damaged, the table cannot be salvaged, and the node borrows a snapshot.
   If that block, or the ledger, is damaged on every node, the log waits with its data in place, and needs a restore.
 - Nothing scrubs a running node's tables, so rot in a file that is never read is found by the next start, backup or

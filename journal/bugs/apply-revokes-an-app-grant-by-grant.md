@@ -1,4 +1,4 @@
-# Open: `recover apply` repeats an app's revoke grant by grant
+# `recover apply` repeated an app's revoke with a request for each grant
 
 ## Who found it
 
@@ -18,13 +18,15 @@ finish --revoke` takes the same path.
 
 ## Fix
 
-None has been tried. While the log is closed no grant can be newer, so the revokes need no condition and can go in
-batches. The change stays because the old bug lost data, and this one costs time.
+Each page of grants goes as one batch. The first idea was to drop the condition while the log is closed. But a paused
+command cannot know that it still is, and a late table or `recover finish` meets an open log. So the log takes
+`only=recovered`, which ends only grants that still have a ticket from before the recovery. If one has been given anew,
+the log refuses the batch, and the command sends that page grant by grant.
 
 ## Test
 
-The repository has none.
+`GapEvidenceIT` checks that an app's grants end in one request, and that the condition spares a new grant.
 
-## Cost, and what is left
+## Cost
 
-The manual states the cost.
+There is still a receipt for each grant. The condition counts from entries of version 6 on.

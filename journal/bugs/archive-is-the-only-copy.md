@@ -35,3 +35,16 @@ remains an expected failure, for a backup without the copies.
 ## Cost
 
 A backup takes as much more room as the archive has. Scripts that back up a large archive need the new option.
+
+## With backups and no archive
+
+Release 0.5.0 dropped an era once the backup storage held it, so with no archive that storage had the only copy. A
+reader of the manual, a model, pointed that out.
+
+A node now writes the era as a plain file beside its history before it drops it. It reads that file if the storage
+fails, repairs the storage from it, and deletes it once an archive has sound copies. Never dropping without an archive
+would have been simpler, but would have put all history back into every snapshot and backup.
+
+`ArchiveTest.withNoArchiveTheLossOfTheBackupsLosesNoReceipt` shows it. The cost is that only an archive now frees the
+nodes' disks. A node that lacks the files, as after an upgrade, fetches them only while half of its disk is free, and
+otherwise reports that.

@@ -45,3 +45,10 @@ MiB, where the allowance was 64 MiB. Neither the memory nor the time was measure
 ## Test
 
 `SavedTableIT.soDoesOneThatIsKilled` fails on the jars of 0.5.0. No test covers a reboot without a disk.
+
+## Why the rest stays open
+
+Hosts hear of a revoke only after its acceptance, so no design lets their tables show every accepted one. For a reboot,
+an agent needs a disk, and only the operator can name one: it may run with no home and a read-only root. Refusing to
+start without one would stop hosts that follow the manual of 0.5.0. Nothing further was built.
+`SavedTableIT.byDefaultTheTableIsKeptOutsideTheDirectoryThatARebootEmpties` is the expected failure.

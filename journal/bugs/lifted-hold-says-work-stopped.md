@@ -1,4 +1,4 @@
-# Open: a lifted hold's receipt said that work had stopped
+# A lifted hold's receipt said that work had stopped
 
 ## Who found it
 
@@ -20,10 +20,19 @@ simulator failed it on dozens of seeds in the full CI: a receipt must name all w
 
 Waiting for that work was rejected, since the effect is valid again and can go on for long.
 
-## The fix that is left to try
+## Fix
 
-Name the work, and give it no time of stopping. That needs a new field in `OpenWork`, and words for it in the receipt.
+The agent reports the same work as before, and marks the waits that a lift ended. The receipt then has `lifted_by` in
+place of `stopped_by`. An agent that is catching up cannot tell holds from revokes, so the leader keeps the mark only
+for requests that left a cell held. A revoke's receipt therefore stays as it was.
 
 ## Test
 
-`HeldGrantsTest.anEffectThatGoesOnAfterALiftIsNotReportedAsOneThatEnded` is the expected failure.
+`HeldGrantsTest.anEffectThatGoesOnAfterALiftIsNotReportedAsOneThatEnded` was the expected failure. `OpenWorkIT` has both
+verifiers check such a receipt and refuse a forgery, and `SealsTest` checks that a revoke loses the mark.
+
+## Cost, and what is left
+
+Such a seal and its receipt have format 5, which clients and verifiers of 0.5.0 refuse, also in a search that includes
+holds. Others keep their formats. An agent of 0.5.0 sets no mark, and nor does one that is restarted between the hold
+and the lift.

@@ -46,6 +46,12 @@ Two planted bugs show that it can fail: `recovery-raises-spent-app` failed 12 of
 
 ## Cost, and what is left
 
-Repeating an app's revoke takes a receipt for each of its grants, which is
-[slow](apply-revokes-an-app-grant-by-grant.md). A revoke of the whole app by hand that ends a live grant still raises
-its cell, as does about the 200th that ends none.
+Repeating an app's revoke takes a receipt for each of its grants, [in batches](apply-revokes-an-app-grant-by-grant.md).
+A revoke of the whole app by hand that ends a live grant still raises its cell, as does about the 200th that ends none.
+For a new revoke that is right, since it covers the gap's grants too. For a repeat it is wrong if a recovered grant has
+meanwhile reached its end date. `LostTicketsTest` has that as an expected failure.
+
+Three designs were weighed, and none was built. The app's cell cannot serve both grants: one needs it to rise so that
+its revoked data is purged, and the other needs it to stay. Raising each grant's cell in the revoke's own entry means
+reading every patient in one entry. Refusing the revoke while the log is closed would work, but nothing else refuses a
+revoke. What is left to try is to put off end dates until the recovery opens.

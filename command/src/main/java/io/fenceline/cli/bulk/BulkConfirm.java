@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,8 @@ public record BulkConfirm(
   /**
    * What a run did.
    *
-   * @param contradicted grants that were confirmed earlier, with the later start that this export
-   *     gives
+   * @param contradicted grants that were confirmed earlier, with the time at which this export
+   *     shows a break
    */
   public record Result(BulkSummary summary, Map<Target, Instant> contradicted) {}
 
@@ -39,16 +38,17 @@ public record BulkConfirm(
         BatchPipeline.USUAL_WINDOW,
         (_, rows) ->
             BatchSplitter.call(
-                rows.stream().map(row -> standing(row, repeated.grant(row).ends())).toList(),
+                rows.stream()
+                    .map(row -> standing(row, repeated.grant(row).ends(), doubtful.lowerEndpoint()))
+                    .toList(),
                 part -> client.confirm(part, exported, dryRun)),
         (rows, outcomes) -> {
           for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
             report.add(row, status(outcomes.get(i)), "");
-            if (outcomes.get(i) == Recovered.Outcome.CONFIRMED_EARLIER
-                && row.since() != null
-                && doubtful.contains(row.since())) {
-              contradicted.put(row.target(), row.since());
+            Instant breaks = breakOf(row, repeated.grant(row).ends(), doubtful);
+            if (outcomes.get(i) == Recovered.Outcome.CONFIRMED_EARLIER && breaks != null) {
+              contradicted.put(row.canonicalTarget(), breaks);
             }
           }
         });
@@ -58,28 +58,33 @@ public record BulkConfirm(
     return new Result(report.outcome(dryRun, null, null), contradicted);
   }
 
+  /** An end before the gap may be an earlier period's, so it is a doubt and must end nothing. */
+  private static @Nullable Instant breakOf(
+      Row row, @Nullable Instant latestEnd, Range<Instant> doubtful) {
+    if (latestEnd != null && !latestEnd.isAfter(doubtful.lowerEndpoint())) {
+      return latestEnd;
+    }
+    return row.since() != null && doubtful.contains(row.since()) ? row.since() : null;
+  }
+
   /** A grant may have several rows, and one that has stood since then is enough. */
   private void forEachStanding(Instant since, Consumer<Target> action) throws IOException {
-    BatchPipeline.run(
-        file,
-        BatchPipeline.USUAL_WINDOW,
-        (_, rows) -> CompletableFuture.completedFuture(rows),
-        (rows, _) ->
-            rows.stream()
-                .filter(row ->
-                    row.since() != null && !row.since().isAfter(since) && !row.isOver(exported))
-                .map(Row::target)
-                .forEach(action));
+    file.forEachBatch((_, rows) ->
+        rows.stream()
+            .filter(
+                row -> row.since() != null && !row.since().isAfter(since) && !row.isOver(exported))
+            .map(Row::canonicalTarget)
+            .forEach(action));
   }
 
   /**
    * A period that is over says nothing of a later one, which may have followed a break. If the last
-   * one is over too, the export's own time ends a grant that an earlier run has confirmed.
+   * one has ended since the gap began, the export's own time ends a grant that is confirmed.
    */
-  private Recovered.Standing standing(Row row, @Nullable Instant latestEnd) {
+  private Recovered.Standing standing(Row row, @Nullable Instant latestEnd, Instant gap) {
     Target target = row.target();
     Instant ends = row.isOver(exported) ? row.ends() : latestEnd;
-    if (latestEnd != null && latestEnd.isBefore(exported)) {
+    if (latestEnd != null && latestEnd.isBefore(exported) && latestEnd.isAfter(gap)) {
       ends = exported;
     }
     return new Recovered.Standing(

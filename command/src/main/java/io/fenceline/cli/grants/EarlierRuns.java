@@ -28,9 +28,11 @@ final class EarlierRuns {
 
   private record Step(Target target, @Nullable String caseReference, String reason) {}
 
+  private record Done(long id, Instant accepted) {}
+
   private static final int PAGE = 1_000;
 
-  private final Map<Step, Instant> revokes = new HashMap<>();
+  private final Map<Step, Done> revokes = new HashMap<>();
   private final Map<Step, Long> holds = new HashMap<>();
   private final Set<Long> closed = new HashSet<>();
 
@@ -50,7 +52,8 @@ final class EarlierRuns {
     HoldStep step = receipt.hold();
     if (step == null) {
       revokes.put(
-          new Step(receipt.target(), receipt.caseReference(), ""), receipt.accepted().earliest());
+          new Step(receipt.target(), receipt.caseReference(), ""),
+          new Done(receipt.id(), receipt.accepted().earliest()));
     } else if (step.action() == HoldStep.Action.HOLD) {
       holds.put(new Step(receipt.target(), receipt.caseReference(), step.reason()), receipt.id());
     } else {
@@ -59,7 +62,14 @@ final class EarlierRuns {
   }
 
   boolean revokedAfter(Instant time, Target target, @Nullable String caseReference) {
-    return revokes.getOrDefault(new Step(target, caseReference, ""), time).isAfter(time);
+    Done last = revokes.get(new Step(target, caseReference, ""));
+    return last != null && last.accepted.isAfter(time);
+  }
+
+  boolean revokedAfterHold(Target target, String caseReference, String reason) {
+    Done last = revokes.get(new Step(target, caseReference, ""));
+    return last != null
+        && last.id > holds.getOrDefault(new Step(target, caseReference, reason), Long.MAX_VALUE);
   }
 
   Placed hold(Target target, @Nullable String caseReference, String reason) {

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -59,6 +60,8 @@ final class GapTables {
   /** Beyond this the whole patient is held, since the log limits the holds of each. */
   private static final int MOST_HOLDS_OF_A_PATIENT = 200;
 
+  private static final String OF_AN_APP = "it was held, or revoked and perhaps barred, in the gap";
+
   private final RecoveredGrants grants;
   private final EarlierRuns earlierRuns;
   private final List<LostTable> tables = new ArrayList<>();
@@ -78,7 +81,7 @@ final class GapTables {
       Consumer<Object> notes)
       throws IOException {
     this.grants = new RecoveredGrants(client, state);
-    this.earlierRuns = grants.earlierHolds();
+    this.earlierRuns = grants.earlierRuns();
     this.dryRun = dryRun;
     this.notes = notes;
     lost = state.lostClusters().stream().map(HexFormat::fromHexDigitsToLong).toList();
@@ -121,12 +124,19 @@ final class GapTables {
     List<Shown> endedApps = new ArrayList<>();
     if (!tables.isEmpty()) {
       for (Recovered.Page page : grants.pages(false)) {
-        applyToGrants(page.grants());
+        applyToGrants(page.grants(), Objects.requireNonNullElse(page.ended(), List.of()));
         endedApps.addAll(holdApps(page.apps()));
       }
     }
     // Last, when they end nothing. An app's count would overtake tickets from the gap.
-    long appsRevoked = dryRun ? endedApps.size() : grants.revokeEmptied(endedApps);
+    List<Shown> left =
+        endedApps.stream()
+            .filter(app ->
+                !earlierRuns.revokedAfterHold(
+                    app.target(), grants.caseReference(), app.reason(OF_AN_APP)))
+            .toList();
+    long appsRevoked =
+        (long) endedApps.size() - left.size() + (dryRun ? left.size() : grants.revokeEmptied(left));
     return new Result(dryRun, grantsRevoked, grantsHeld, appsRevoked, appsHeld);
   }
 
@@ -147,7 +157,7 @@ final class GapTables {
         }
       }
     }
-    Set<Target> held = hold(suspect, "it was held, or revoked and perhaps barred, in the gap");
+    Set<Target> held = hold(suspect, OF_AN_APP);
     for (Target app : held) {
       notes.accept(
           Printable.of(
@@ -167,7 +177,7 @@ final class GapTables {
             || (table.generation() > 0 && CellValues.turns(cell) >= CellValues.turns(marked)));
   }
 
-  private void applyToGrants(List<Recovered.Item> listed) {
+  private void applyToGrants(List<Recovered.Item> listed, List<Recovered.Ended> ended) {
     List<Recovered.Item> revoked = new ArrayList<>();
     ListMultimap<String, Shown> heldByPatient = LinkedListMultimap.create();
     for (Recovered.Item grant : listed) {
@@ -175,11 +185,19 @@ final class GapTables {
       List<LostTable> knowing = tablesFrom(Iterables.indexOf(lost, ticket::isOf));
       if (knowing.stream().anyMatch(table -> stamp(table, ticket) > ticket.stamp())) {
         revoked.add(grant);
-        continue;
       }
       for (LostTable table : knowing) {
         int cell = table.ofGrant(ticket.grant());
-        if (CellValues.isHeld(cell) && stamp(table, ticket) == ticket.stamp()) {
+        if (CellValues.isHeld(cell) && stamp(table, ticket) >= ticket.stamp()) {
+          heldByPatient.put(grant.target().patient(), shown(grant.target(), table, cell));
+        }
+      }
+    }
+    // The gap may have given such a grant again, and the hold must meet it when it is given anew.
+    for (LostTable table : tablesFrom(lost.size() - 1)) {
+      for (Recovered.Ended grant : ended) {
+        int cell = table.ofGrant(grant.number());
+        if (CellValues.isHeld(cell)) {
           heldByPatient.put(grant.target().patient(), shown(grant.target(), table, cell));
         }
       }

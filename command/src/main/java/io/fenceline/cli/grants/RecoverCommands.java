@@ -254,14 +254,12 @@ public final class RecoverCommands {
               .map(each -> new Shown(each.getKey(), "since-" + each.getValue().toEpochMilli()))
               .toList();
       List<Shown> held =
-          dryRun
-              ? shown
-              : grants.hold(shown, "a later export shows a break", grants.earlierHolds());
+          dryRun ? shown : grants.hold(shown, "a later export shows a break", grants.earlierRuns());
       for (Shown one : held) {
         Target target = one.target();
         note(
             Printable.of(
-                "patient '%s', app '%s', scope '%s' was confirmed, but has stood only since %s, so it %s HELD in case %s; revoke that hold and grant it anew, or lift it"
+                "patient '%s', app '%s', scope '%s' was confirmed, but this export shows a break at %s, so it %s HELD in case %s; lift that hold if there was none, and otherwise revoke it"
                     .formatted(
                         target.patient(),
                         target.app(),

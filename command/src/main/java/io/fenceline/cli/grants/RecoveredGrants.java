@@ -32,7 +32,12 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
    *
    * @param evidence names the lost log and the cell's value, which every later change makes another
    */
-  record Shown(Target target, String evidence) {}
+  record Shown(Target target, String evidence) {
+    /** A later run knows its hold by this. */
+    String reason(String why) {
+      return why + " (" + evidence + ")";
+    }
+  }
 
   /** Each page is fetched once the one before has been dealt with. */
   Iterable<Recovered.Page> pages(boolean unconfirmed) {
@@ -134,11 +139,10 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
    * that has been closed since, is not placed again.
    */
   List<Shown> hold(List<Shown> shown, String why, EarlierRuns earlier) {
-    Function<Shown, String> reason = one -> why + " (" + one.evidence + ")";
     List<Shown> open = new ArrayList<>();
     List<Shown> fresh = new ArrayList<>();
     for (Shown one : shown) {
-      switch (earlier.hold(one.target, caseReference(), reason.apply(one))) {
+      switch (earlier.hold(one.target, caseReference(), one.reason(why))) {
         case NEVER -> fresh.add(one);
         case OPEN -> open.add(one);
         case CLOSED -> {}
@@ -151,15 +155,18 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
                 client.hold(
                     one.target,
                     caseReference(),
-                    reason.apply(one),
+                    one.reason(why),
                     key(one.evidence + "-hold", one.target))));
     return open;
   }
 
-  /** The holds of this recovery's case. */
-  EarlierRuns earlierHolds() {
+  /** The holds, and the revokes of whole apps, in this recovery's case. */
+  EarlierRuns earlierRuns() {
     Search search = Search.ALL.withCase(caseReference()).withAfter(state.recovery().id());
-    return new EarlierRuns(client, Set.of(search), receipt -> receipt.hold() != null);
+    return new EarlierRuns(
+        client,
+        Set.of(search),
+        receipt -> receipt.hold() != null || receipt.target().patient().isEmpty());
   }
 
   String caseReference() {

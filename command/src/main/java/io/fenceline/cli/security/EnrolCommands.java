@@ -130,14 +130,14 @@ final class EnrolCommands {
       JoinFile join = read();
       feeders.forEach(Addresses::parse);
       Identity.checkSite(site);
-      if (Files.exists(out.resolve(Credential.CERTIFICATE_FILE))) {
+      Path pending = out.resolve("joining.key");
+      if (Files.exists(out.resolve(Credential.CERTIFICATE_FILE)) && Files.notExists(pending)) {
         throw new FileAlreadyExistsException(out.toString(), null, "it holds a credential already");
       }
       // Written first, so that a directory that cannot be written does not use up the token.
       Path authority =
           Files.writeString(
               Files.createDirectories(out).resolve(Credential.AUTHORITY_FILE), join.authority());
-      Path pending = out.resolve("joining.key");
       KeyPair keys = keysKeptIn(pending);
       Enrolment enrolment;
       try (FencelineClient client =

@@ -81,6 +81,10 @@ public record Recovered(
    */
   public record Item(Target target, @Nullable String ticket, boolean held) {}
 
-  /** A page may be empty and still have a next one. */
-  public record Page(List<App> apps, List<Item> grants, @Nullable Place next) {}
+  /** A grant that has ended, with the number that it had in the last lost log. */
+  public record Ended(Target target, int number) {}
+
+  /** A page may be empty and still have a next one. Nodes of 0.5.0 list no ended grants. */
+  public record Page(
+      List<App> apps, List<Item> grants, @Nullable Place next, @Nullable List<Ended> ended) {}
 }

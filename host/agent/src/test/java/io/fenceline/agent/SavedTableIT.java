@@ -3,6 +3,7 @@ package io.fenceline.agent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.TicketTags;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.LostTable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -37,6 +38,15 @@ class SavedTableIT extends OnLiveHost {
 
     assertThat(savedTable()).as("a killed agent's table").exists();
     assertThat(LostTable.read(savedTable()).ofGrant(REVOKED)).isOne();
+  }
+
+  @Test
+  @KnownBug(name = "killed-agent-saves-no-table", failsWith = "where the table is kept")
+  void byDefaultTheTableIsKeptOutsideTheDirectoryThatARebootEmpties() {
+    assertThat(host.options().evidence())
+        .as("where the table is kept")
+        .isNotNull()
+        .isNotEqualTo(host.directory);
   }
 
   @Test

@@ -54,6 +54,7 @@ public record ClusterFiles(Path directory) {
   private static final String HOSTS = "hosts";
   private static final String FEEDERS = "feeders";
   private static final String UNFINISHED = "unfinished-refounding";
+  private static final String BEING_ISSUED = "being-issued";
   private static final String ISSUED = "issued";
   private static final String SIGNING_KEYS_FILE = "signing-keys";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
@@ -129,7 +130,9 @@ public record ClusterFiles(Path directory) {
     List<ServerConfig> configs = new ArrayList<>();
     try (Stream<Path> nodes = Files.list(directory.resolve("nodes"))) {
       for (Path node : nodes.sorted().toList()) {
-        configs.add(ServerConfig.read(node.resolve(CONFIG_FILE)));
+        if (Files.notExists(node.resolve(BEING_ISSUED))) {
+          configs.add(ServerConfig.read(node.resolve(CONFIG_FILE)));
+        }
       }
     }
     return configs;
@@ -213,9 +216,10 @@ public record ClusterFiles(Path directory) {
 
   /** Makes the files of a node that will wait to be added, and enters it in the profile. */
   public ServerConfig issueJoiningNode(Node node) throws IOException {
-    if (Files.exists(configFile(node.name()))) {
+    Path home = nodeDirectory(node.name());
+    if (Files.exists(configFile(node.name())) && Files.notExists(home.resolve(BEING_ISSUED))) {
       throw new FileAlreadyExistsException(
-          nodeDirectory(node.name()).toString(), null, "there is a node of this name already");
+          home.toString(), null, "there is a node of this name already");
     }
     recordSigningKeys();
     List<ServerConfig> others = configs();
@@ -223,9 +227,17 @@ public record ClusterFiles(Path directory) {
     others.forEach(other -> members.putAll(other.members()));
     members.put(node.name(), node.peer());
     ServerConfig config = configOf(node, members, true, others.getFirst().lease());
+    if (Files.notExists(home)) {
+      Path draft = Files.createTempDirectory(directory, "node-");
+      Files.createFile(draft.resolve(BEING_ISSUED));
+      Files.setPosixFilePermissions(draft, Files.getPosixFilePermissions(home.resolveSibling(".")));
+      Files.move(draft, home);
+    }
     writeNode(config, presentQuorum(others));
     Restore.markKeysLike(others, config);
-    writeProfile(Stream.concat(profile().nodes().stream(), Stream.of(node.api())).toList());
+    writeProfile(
+        Stream.concat(profile().nodes().stream(), Stream.of(node.api())).distinct().toList());
+    Files.delete(home.resolve(BEING_ISSUED));
     return config;
   }
 

@@ -1192,6 +1192,14 @@ paths:
                         target: { $ref: "#/components/schemas/Grant" }
                         ticket: { type: string, description: Only for a token that also has the role grant or lookup. }
                         held: { type: boolean, description: A hold names its patient and covers it. }
+                  ended:
+                    type: array
+                    description: Grants that have ended, with the numbers that they had in the last lost log.
+                    items:
+                      type: object
+                      properties:
+                        target: { $ref: "#/components/schemas/Grant" }
+                        number: { type: integer }
                   next: { $ref: "#/components/schemas/RecoveredPlace" }
         default: { $ref: "#/components/responses/Problem" }
   /v1/compactions:

@@ -127,7 +127,7 @@ final class ArchiveRounds {
   private List<String> archive(HistoryStore store, long scrub) throws IOException {
     try {
       // An earlier list's round may still be writing its draft.
-      return new Archiver(store, directories, dropping, node, node + "." + serial)
+      return new Archiver(store, directories, archives.own(), dropping, node, node + "." + serial)
           .round(
               scrub,
               Stream.concat(trouble.stream(), archives.takeDoubted().stream()).toList(),

@@ -2,6 +2,7 @@ package io.fenceline.history;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,7 +17,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies old eras into the archive directories, says when the store may drop one, and repairs the
- * archive. It never deletes a segment.
+ * archive. It never deletes a segment there.
  *
  * <p>An era may be dropped only once directories on two or more file systems each hold a copy that
  * this node has just compared with its own records, and that another node has vouched for <em>in
@@ -42,6 +43,7 @@ final class Archiver {
 
   private final HistoryStore store;
   private final List<Path> directories;
+  private final Path own;
   private final Dropping dropping;
   private final String node;
   private final String drafter;
@@ -52,10 +54,16 @@ final class Archiver {
   /**
    * Throws unless the directories are enough.
    *
+   * @param own where this node keeps a second copy of each era while there is no archive
    * @param drafter names its unfinished files, and no other archiver's
    */
   Archiver(
-      HistoryStore store, List<Path> directories, Dropping dropping, String node, String drafter)
+      HistoryStore store,
+      List<Path> directories,
+      Path own,
+      Dropping dropping,
+      String node,
+      String drafter)
       throws IOException {
     Set<Path> distinct = new LinkedHashSet<>();
     Set<Object> devices = new HashSet<>();
@@ -79,6 +87,7 @@ final class Archiver {
           "the directories are all on one file system, so nothing more is moved there; add one on other storage");
     }
     this.store = store;
+    this.own = own;
     this.dropping = dropping;
     this.directories = List.copyOf(distinct);
     this.node = node;
@@ -118,6 +127,9 @@ final class Archiver {
                 .allMatch(copy -> TableFiles.opens(copy) && !Files.exists(doubt(copy)))) {
           repair(era);
         }
+        if (era.archived() && unfit.isEmpty()) {
+          settleOwnCopy(era, trouble);
+        }
       } catch (IOException | RocksDBException | HistoryException e) {
         trouble.add(era.segmentName() + ": " + e.getMessage());
       }
@@ -133,7 +145,7 @@ final class Archiver {
         trouble.add(era.segmentName() + ": " + e.getMessage());
       }
     }
-    return trouble;
+    return trouble.stream().distinct().toList();
   }
 
   /** Returns whether the store lacked it. The next round repairs a copy that fails here. */
@@ -162,6 +174,7 @@ final class Archiver {
           "kept on this node until another node has read it in each archive directory; are they shared?");
     }
     Remnant remnant;
+    boolean drops;
     try (Cursor hot = store.cursor()) {
       remnant = Remnant.of(era, hot);
       ByteString digest = remnant.digest();
@@ -171,9 +184,39 @@ final class Archiver {
         }
         Files.write(voucher(copy, node), new byte[0]);
       }
+      drops = dropping != Dropping.NEVER && isVouchedByOthers(era);
+      if (drops && dropping == Dropping.ONCE_BACKED_UP) {
+        writeOwnCopy(era, hot, digest);
+      }
     }
-    if (dropping != Dropping.NEVER && isVouchedByOthers(era)) {
+    if (drops) {
       dropper.drop(era, remnant);
+    }
+  }
+
+  private void writeOwnCopy(Era era, Cursor source, ByteString digest)
+      throws IOException, RocksDBException {
+    Path copy = era.fileIn(Files.createDirectories(own));
+    if (!Segment.isSound(copy, era, digest)) {
+      Segment.write(source, era, digest, copy, drafter);
+    }
+  }
+
+  /** Fetches this node's copy of a dropped era if it needs one, and deletes it if it does not. */
+  private void settleOwnCopy(Era era, List<String> trouble) throws IOException, RocksDBException {
+    Path copy = era.fileIn(own);
+    if (dropping == Dropping.ONCE_ARCHIVED && Files.exists(copy)) {
+      repair(era);
+      Files.delete(copy);
+    } else if (dropping == Dropping.ONCE_BACKED_UP && !TableFiles.opens(copy)) {
+      FileStore disk = Files.getFileStore(store.directory());
+      if (disk.getUsableSpace() < disk.getTotalSpace() / 2) {
+        trouble.add("this node has no room for a second copy of its old history; set an archive");
+        return;
+      }
+      try (Cursor source = Segment.open(copies(era).getFirst(), era)) {
+        writeOwnCopy(era, source, era.archivedDigest());
+      }
     }
   }
 
@@ -183,6 +226,9 @@ final class Archiver {
       if (Segment.isSound(copy, era, era.archivedDigest())) {
         intact.add(copy);
       }
+    }
+    if (intact.isEmpty() && Segment.isSound(era.fileIn(own), era, era.archivedDigest())) {
+      intact.add(era.fileIn(own));
     }
     if (intact.isEmpty()) {
       IOException lost =

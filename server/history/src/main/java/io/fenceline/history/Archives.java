@@ -44,8 +44,18 @@ final class Archives {
           Thread.ofPlatform().name("archive-reader-", 1).daemon().factory());
   private final Multiset<Path> overdue = ConcurrentHashMultiset.create();
   private final Set<String> doubted = ConcurrentHashMap.newKeySet();
+  private final Path own;
   private volatile List<Path> directories = List.of();
   private volatile List<Path> former = List.of();
+
+  /** Takes the directory of this node's own copies, which need not exist. */
+  Archives(Path own) {
+    this.own = own;
+  }
+
+  Path own() {
+    return own;
+  }
 
   List<Path> directories() {
     return directories;
@@ -61,7 +71,10 @@ final class Archives {
 
   /** Where to look for an era, in order. */
   List<Path> sources() {
-    return Stream.concat(directories.stream(), former.stream()).distinct().toList();
+    return Stream.of(directories, Files.isDirectory(own) ? List.of(own) : List.<Path>of(), former)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   List<String> trouble() {

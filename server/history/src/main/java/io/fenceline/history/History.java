@@ -46,13 +46,14 @@ public final class History implements AutoCloseable {
   private static final long ERA_LEAVES = 1 << 22;
 
   private final HistoryWriter writer;
-  private final Archives archives = new Archives();
+  private final Archives archives;
   private final Mending mending;
   private volatile ArchiveRounds rounds;
 
   History(Path directory, String node, Consumer<Throwable> fatal, long eraLeaves)
       throws IOException {
     this.writer = new HistoryWriter(directory, HistoryStore.create(directory, eraLeaves), fatal);
+    this.archives = new Archives(directory.resolveSibling(directory.getFileName() + "-eras"));
     this.mending = new Mending(writer, archives);
     this.rounds = new ArchiveRounds(writer, archives, node);
   }

@@ -316,8 +316,24 @@ class ArchiveTest extends Nodes {
   @Test
   void aFormerStorageServesWhatThePresentOneLacks() throws Exception {
     archiveBoth(List.of(archives.getLast()), Dropping.ONCE_BACKED_UP);
-    first.alsoReadFrom(List.of(archives.getLast()));
-    first.archiveTo(List.of(temp.resolve("mounted-elsewhere")), Dropping.ONCE_BACKED_UP);
+    History fresh = restoredFrom(first);
+    fresh.alsoReadFrom(List.of(archives.getLast()));
+    fresh.archiveTo(List.of(temp.resolve("mounted-elsewhere")), Dropping.ONCE_BACKED_UP);
+    script.assertHeldBy(fresh, 97);
+  }
+
+  @Test
+  void withNoArchiveTheLossOfTheBackupsLosesNoReceipt() throws Exception {
+    archiveBoth(List.of(archives.getLast()), Dropping.ONCE_BACKED_UP);
+    for (Path copy : files(archives.getLast(), ".seg")) {
+      Files.delete(copy);
+    }
+    script.assertHeldBy(first, 97);
+    first.archiveRound(NO_SCRUB);
+    assertThat(first.checkArchive()).isNotEmpty().allMatch(ArchivedFile::sound);
+
+    archiveBoth(archives, Dropping.ONCE_ARCHIVED);
+    assertThat(temp.resolve("n1-eras")).as("once an archive has them").isEmptyDirectory();
     script.assertHeldBy(first, 97);
   }
 

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 /** A recovery in which the operator's steps come late, twice and in the wrong order. */
 class GapEvidenceIT extends OnSite {
   private static final Target BOB = Targets.grant("bob", "sleep", "labs");
+  private static final Target HAL = Targets.grant("hal", "sleep", "labs");
   private static final Target ANN = Targets.grant("ann", "revoked", "labs");
 
   private final SoftAssertions softly = new SoftAssertions();
@@ -41,7 +42,7 @@ class GapEvidenceIT extends OnSite {
     site.ok("credential issue spare");
     site.ok("credential withdraw " + site.ok("credential issue stolen").get("id").asText());
     Guard guard = site.guard("h1");
-    List.of("bob", "cy", "di", "flo").forEach(this::grant);
+    List.of("bob", "cy", "di", "flo", "hal").forEach(this::grant);
     client.grant(Grant.of("ann", "idle", "labs")).get();
     client.revoke(Targets.grant("ann", "idle", "labs")).await();
     for (String app : List.of("revoked", "suspected", "late")) {
@@ -58,6 +59,9 @@ class GapEvidenceIT extends OnSite {
     Ticket ofGap = Ticket.parse(client.grant(new Grant(ANN, 1)).get());
     client.hold(Targets.app("revoked"), "new", "suspected").get();
     client.hold(BOB, "new", "stolen account").get();
+    client.revoke(HAL).await();
+    client.grant(new Grant(HAL, 1)).get();
+    client.hold(Targets.patient("hal"), "new", "stolen account").get();
     client.hold(Targets.app("idle"), "new", "suspected").get();
     long ofGus = client.hold(Targets.patient("gus"), "new", "suspected").get().id();
     Files.write(site.file("gus.json"), client.receiptFile(ofGus).get());
@@ -72,6 +76,7 @@ class GapEvidenceIT extends OnSite {
     startTwice(backup);
     site.startAgent("h1");
     client.revoke(ANN).await();
+    client.revoke(HAL).await();
     site.ok("recover apply --evidence first.json --table early");
     client.lift(ofBob, "as in the gap").get();
     client.revokeHeld(ofApp, "as in the gap").get();
@@ -79,6 +84,7 @@ class GapEvidenceIT extends OnSite {
         .assertThat(held())
         .containsOnly(
             BOB,
+            HAL,
             Targets.app("revoked"),
             Targets.app("suspected"),
             Targets.app("late"),
@@ -208,6 +214,14 @@ class GapEvidenceIT extends OnSite {
           .as(rows)
           .isEqualTo(!rows.contains(old));
     }
+    liftAll();
+    Files.writeString(
+        site.file("export.csv"),
+        "patient,app,scope,since,ends\nflo,sleep,labs,2018-01-01T00:00:00Z,2019-01-01T00:00:00Z\n");
+    site.run(4, "recover confirm export.csv --exported " + Instant.now());
+    var state = client.lookUp(Targets.grant("flo", "sleep", "labs")).get();
+    softly.assertThat(state.ticket()).as("after a former period").isNotNull();
+    softly.assertThat(held()).contains(Targets.grant("flo", "sleep", "labs"));
   }
 
   private void assertAuditorGetsNoTicket() throws Exception {
@@ -223,7 +237,8 @@ class GapEvidenceIT extends OnSite {
   }
 
   private void assertCorrectedExportEndsGrant() throws Exception {
-    for (String ends : List.of("", "2021-01-01T00:00:00Z")) {
+    Instant inGap = client.recovery().get().orElseThrow().recovery().until();
+    for (String ends : List.of("", inGap.toString())) {
       Files.writeString(
           site.file("export.csv"),
           "patient,app,scope,since,ends\ndi,sleep,labs,2020-01-01T00:00:00Z," + ends + "\n");

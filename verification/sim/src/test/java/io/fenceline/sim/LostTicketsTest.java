@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.internal.shm.Table.Verdict;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.pb.Target;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,27 @@ class LostTicketsTest {
     log.revoke(DIARY);
 
     assertThat(log.verdict(lost)).as("after a second replay").isEqualTo(Verdict.FOREIGN);
+  }
+
+  @Test
+  @KnownBug(name = "lost-ticket-can-count-as-revoked", failsWith = "after her old grant's end")
+  void herTicketOutlastsThatReplayAfterHerRecoveredGrantHasEnded() {
+    log.grant(grant("eve", ADA.getApp()));
+    Ticket lost = grantAdaAfterHerAppsRevokeAndRecover();
+
+    // The log ends a grant at its date by just such a revoke.
+    log.revoke(ADA);
+    log.revoke(DIARY);
+
+    assertThat(log.verdict(lost)).as("after her old grant's end").isEqualTo(Verdict.FOREIGN);
+  }
+
+  @Test
+  @KnownBug(name = "recovery-misses-some-holds", failsWith = "what hosts hear of the hold")
+  void hostsHearOfAHoldOnAPatientWithNoGrant() {
+    log.hold(BOB);
+
+    assertThat(log.lastFed()).as("what hosts hear of the hold").isNotEmpty();
   }
 
   @Test

@@ -211,7 +211,11 @@ public record RecoveryEndpoints(LogClient log, Executor workers) {
             .toList(),
         page.hasNext()
             ? new Recovered.Place(next.getFromApp(), Strings.emptyToNull(next.getAfterPatient()))
-            : null);
+            : null,
+        page.getEndedList().stream()
+            .map(grant ->
+                new Recovered.Ended(RevokeReplies.named(grant.getTarget()), grant.getNumber()))
+            .toList());
   }
 
   private static boolean isSet(ApiCall call, String flag) {

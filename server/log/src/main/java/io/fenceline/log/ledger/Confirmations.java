@@ -268,6 +268,12 @@ record Confirmations(
                 .build();
         page.addGrants(listed);
         bytes += listed.getSerializedSize();
+      } else if (!unconfirmed
+          && Epochs.hasNumber(grant)
+          && grant.getNumber() < epochs.head().getRecoveryOrBuilder().getPinnedNumbers()) {
+        Target target = recoveries.targetOf(patient, grant);
+        page.addEndedBuilder().setTarget(target).setNumber(grant.getNumber());
+        bytes += target.getSerializedSize();
       }
     }
     return bytes;

@@ -315,6 +315,28 @@ class HoldCallsTest extends OnThreeNodes {
   }
 
   @Test
+  void aPipelinedRequestIsNoNewerForFollowingAReply() throws Exception {
+    String body = "{\"patient\":\"max\",\"app\":\"diary\",\"scope\":\"labs\"}";
+    String length = "content-length: " + body.length();
+    try (FaultProxy link = new FaultProxy(Addresses.resolve(http.address()));
+        RawCaller caller =
+            new RawCaller(new Http(http.client(), link.address(), http.token(), http.contract()))) {
+      caller.head("POST /v1/grants", length).write(body).lineStarting("HTTP/1.1 200");
+      link.hold();
+      caller.head("POST /v1/lookups", length).write(body);
+      caller.head("POST /v1/grants", length).write(body);
+      long hold =
+          await(client.hold(Targets.grant("max", "diary", "labs"), Hold.UNCONFIRMED, "why")).id();
+      http.get("/v1/receipts/" + hold);
+      link.heal();
+
+      assertThat(caller.lineStarting("HTTP/1.1")).contains("200");
+      assertThat(caller.lineStarting("HTTP/1.1")).contains("429");
+      assertThat(await(client.holdsOf("max"))).hasSize(1);
+    }
+  }
+
+  @Test
   void namingAnOperatorsHoldClosesNothing() {
     long hold = await(client.hold(Targets.grant("ivy", "diary", "labs"), "named", "why")).id();
     assertThat(

@@ -141,8 +141,13 @@ public final class ApiCall {
     if (position <= sentAfter) {
       return Future.succeededFuture();
     }
-    Future<?> asked =
-        transport.isMultiplexed() ? transport.connection().ping() : Future.succeededFuture();
+    Future<?> asked = Future.succeededFuture();
+    if (transport.isMultiplexed()) {
+      asked = transport.connection().ping();
+    } else {
+      // A caller may pipeline its requests, so only a new handshake proves anything.
+      transport.setReplyHeader("connection", "close");
+    }
     return asked.transform(_ -> Future.failedFuture(OVERLOADED.retryAfter(kind.retryMillis, why)));
   }
 

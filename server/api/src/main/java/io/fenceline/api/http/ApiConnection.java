@@ -82,11 +82,6 @@ final class ApiConnection {
     return sentAfter;
   }
 
-  /** A caller of HTTP/1.1 sends its next request once it has this reply. */
-  void replyingInTurn() {
-    sentAfter = Math.max(sentAfter, tls.position());
-  }
-
   /** Has a caller of HTTP/2 raise {@link #sentAfter}. It fails if no answer comes soon. */
   Future<?> ping() {
     if (pinging.isComplete()) {

@@ -201,9 +201,6 @@ public record Dispatcher(
         response.putHeader("content-security-policy", PAGE_POLICY);
       }
     }
-    if (!http.isMultiplexed()) {
-      http.connection().replyingInTurn();
-    }
     Future<Void> sent = response.end(reply.body());
     if (!request.isEnded()) {
       http.loop().owner().setTimer(DRAIN_MILLIS, _ -> cutOffUnlessEnded(http));

@@ -15,13 +15,15 @@ The census looked through Spring's own proxies only, and took anything else for 
 
 ## Fix
 
-It is that of [the routed stores](census-misses-routed-stores.md). The census unwraps a decorator, and takes only a
-data source with an address for one database.
+It is that of [the routed stores](census-misses-routed-stores.md). The first version unwrapped a decorator, and took
+whatever wrapped a Hikari pool for one database. A second model tester then lost five letters with a router of the
+application's own, which passed `isWrapperFor` to its current target. The fixer had thought of that case, and had
+dismissed it as rare. JDBC cannot tell a decorator from a router, so the census now fails at both.
 
 ## Test
 
-`RoutesTest.soAreThoseOfOneBehindADecorator`.
+`RoutesTest.soMayOneThatSaysItWrapsAPool`.
 
 ## Cost and what is left
 
-There is no further cost.
+An application with a decorator for tracing must pass its data source to `census(...)`.

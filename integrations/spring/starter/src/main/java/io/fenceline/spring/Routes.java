@@ -1,7 +1,6 @@
 package io.fenceline.spring;
 
 import java.lang.reflect.Method;
-import java.sql.SQLException;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -14,8 +13,6 @@ import org.springframework.util.ReflectionUtils;
 
 /** The pools to which a data source can lead. */
 final class Routes {
-  private static final String HIKARI = "com.zaxxer.hikari.HikariDataSource";
-
   final Set<DataSource> targets = new LinkedHashSet<>();
 
   /** The classes on the way that may lead to other databases too. */
@@ -23,34 +20,24 @@ final class Routes {
 
   void follow(DataSource source) {
     if (source instanceof DelegatingDataSource proxy) {
-      if (overrides(proxy, "getTargetDataSource", "obtainTargetDataSource")
-          || proxy.getTargetDataSource() == null) {
+      DataSource target =
+          overrides(proxy, "getTargetDataSource", "obtainTargetDataSource")
+              ? null
+              : proxy.getTargetDataSource();
+      if (target == null || overrides(proxy, "getConnection")) {
         noteUnlisted(proxy);
-      } else {
-        follow(proxy.getTargetDataSource());
       }
+      Stream.ofNullable(target).forEach(this::follow);
     } else if (source instanceof AbstractRoutingDataSource router) {
       if (overrides(router, "determineTargetDataSource", "getConnection")) {
         noteUnlisted(router);
       }
       router.getResolvedDataSources().values().forEach(this::follow);
       Stream.ofNullable(router.getResolvedDefaultDataSource()).forEach(this::follow);
+    } else if (hasOneAddress(source)) {
+      targets.add(source);
     } else {
-      followOther(source);
-    }
-  }
-
-  /** It is a pool, a library's decorator, or the application's own router. */
-  private void followOther(DataSource source) {
-    try {
-      if (source.isWrapperFor(AbstractRoutingDataSource.class)) {
-        follow(source.unwrap(AbstractRoutingDataSource.class));
-      } else if (hasOneAddress(source)) {
-        targets.add(source);
-      } else {
-        noteUnlisted(source);
-      }
-    } catch (SQLException untold) {
+      // It may be a mere decorator, but a router answers isWrapperFor just as one does.
       noteUnlisted(source);
     }
   }
@@ -59,12 +46,9 @@ final class Routes {
     unlisted.add(AopUtils.getTargetClass(source).getName());
   }
 
-  private static boolean hasOneAddress(DataSource source) throws SQLException {
-    ClassLoader loader = Routes.class.getClassLoader();
+  private static boolean hasOneAddress(DataSource source) {
     return Stream.of("getJdbcUrl", "getUrl", "getURL")
-            .anyMatch(getter -> ClassUtils.hasMethod(source.getClass(), getter))
-        || (ClassUtils.isPresent(HIKARI, loader)
-            && source.isWrapperFor(ClassUtils.resolveClassName(HIKARI, loader)));
+        .anyMatch(getter -> ClassUtils.hasMethod(source.getClass(), getter));
   }
 
   private static boolean overrides(DataSource source, String... methods) {

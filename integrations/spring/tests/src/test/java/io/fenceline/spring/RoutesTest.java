@@ -43,18 +43,6 @@ class RoutesTest {
   }
 
   @Test
-  void soAreThoseOfOneBehindADecorator() {
-    var router = new Router();
-    routes.follow(
-        (DataSource)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {DataSource.class},
-                (proxy, method, arguments) -> method.invoke(router, arguments)));
-    assertThat(routes.targets).containsOnly(pool, other);
-  }
-
-  @Test
   void oneThatCanMakeTargetsOnDemandMayHaveMore() {
     routes.follow(
         new Router() {
@@ -63,6 +51,17 @@ class RoutesTest {
             return new HikariDataSource();
           }
         });
+    assertThat(routes.unlisted).hasSize(1);
+  }
+
+  @Test
+  void soMayOneThatSaysItWrapsAPool() {
+    routes.follow(
+        (DataSource)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DataSource.class},
+                (proxy, method, arguments) -> method.invoke(pool, arguments)));
     assertThat(routes.unlisted).hasSize(1);
   }
 

@@ -554,7 +554,10 @@ class KeycloakGrantsIT {
     String app = "app-" + patient;
     keycloak.addApp(app, true);
     new Login(keycloak, patient, app, LABS).accessToken();
-    keycloak.admin("POST", "/partialImport", "{\"ifResourceExists\":\"OVERWRITE\",\"clients\":[{\"clientId\":\"" + app + "\"}]}");
+    keycloak.admin(
+        "POST",
+        "/partialImport",
+        "{\"ifResourceExists\":\"OVERWRITE\",\"clients\":[{\"clientId\":\"" + app + "\"}]}");
     keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
     assertThat(state(app, LABS).epoch()).isZero();
     assertThat(state(app, LABS).hold()).isNotNull();

@@ -2,6 +2,7 @@
 
 import atexit
 import logging
+import math
 import os
 import threading
 import time
@@ -15,13 +16,14 @@ from ._sidecar import Sidecar
 
 _LOG = logging.getLogger("fenceline")
 
-_ANY_TABLE = "SELECT FROM fenceline_guard.purged_tables() LIMIT 1"
+_ANY_TABLE = "SELECT current_setting('role') FROM fenceline_guard.purged_tables() LIMIT 1"
 _TABLES = "SELECT stored::oid, stored::text, query FROM fenceline_guard.purged_tables()"
 _BEGIN = "SELECT fenceline_guard.limit_silence(), fenceline_guard.begin_sweep(%s, true)"
 _PURGE = "SELECT * FROM fenceline_guard.purge(%s::oid, %s::jsonb)"
+_NOTE_SWEEP = "SELECT fenceline_guard.note_sweep(%s::oid, '0')"
 
-# It is false if another process has the turn, as among the workers of one server.
-_TAKE_TURN = "SELECT fenceline_guard.note_sweep(%s::oid, make_interval(secs => %s))"
+# Another process may have done it, as among the workers of one server.
+_WAS_SWEPT = "SELECT fenceline_guard.was_swept(%s::oid, make_interval(secs => %s))"
 
 _ROWS_A_CALL = 1_000
 _MOST_FOUND = 100_000
@@ -40,6 +42,8 @@ class Purger:
         self._sidecar = sidecar
         self._dsn = dsn
         self._password = ""
+        self._role = "none"
+        self._scan_until = math.inf
         self._next_look = 0.0
         self._pause = _PAUSE_SECONDS
         self._pid = os.getpid()
@@ -62,17 +66,20 @@ class Purger:
             return
         try:
             with connection.transaction(force_rollback=True):
-                is_needed = connection.execute(_ANY_TABLE, prepare=False).rowcount > 0
+                cursor = connection.cursor(row_factory=tuple_row)
+                role = cursor.execute(_ANY_TABLE, prepare=False).fetchone()
         except psycopg.ProgrammingError:
             _LOG.warning("no revoked row is purged until this release's protect.sql has been run")
             return
-        if is_needed and self._started.acquire(blocking=False):
+        if role and self._started.acquire(blocking=False):
+            self._role = role[0]
             self._thread.start()
             atexit.register(self._finish)
 
     def _finish(self) -> None:
         """Lets a short program's only sweep delete what it has found."""
         if os.getpid() == self._pid:
+            self._scan_until = time.monotonic() + _EXIT_SECONDS - 1
             self._exiting.set()
             self._thread.join(_EXIT_SECONDS)
 
@@ -92,9 +99,11 @@ class Purger:
         with psycopg.connect(
             self._dsn, password=self._password or None, autocommit=True, prepare_threshold=None
         ) as connection:
+            if self._role != "none":
+                connection.execute("SELECT set_config('role', %s, false)", (self._role,))
             for table, name, query in connection.execute(_TABLES).fetchall():
                 try:
-                    if connection.execute(_TAKE_TURN, (table, self._pause)).fetchall()[0][0]:
+                    if not connection.execute(_WAS_SWEPT, (table, self._pause)).fetchall()[0][0]:
                         self._sweep(connection, table, name, query)
                 except Exception as failure:
                     _warn(name, failure)
@@ -115,6 +124,10 @@ class Purger:
             stuck += sum(kept for _, kept in counts)
             if len(found) < _MOST_FOUND:
                 break
+        if time.monotonic() < self._scan_until:
+            connection.execute(_NOTE_SWEEP, (table,))
+        else:
+            _LOG.warning("the exit cut the purge of %s short; run 'fenceline purge' too", name)
         if stuck:
             _LOG.warning("%d revoked rows of %s stay, for live rows or a rule", stuck, name)
 
@@ -127,11 +140,12 @@ class Purger:
             connection.execute(_BEGIN, ([],))
             scan.execute(query)
             while len(found) < _MOST_FOUND and (rows := scan.fetchmany(_ROWS_A_CALL)):
+                rows = [(key, set(map(str, tickets))) for key, tickets in rows]
                 revoked = self._revoked(ticket for _, tickets in rows for ticket in tickets)
-                met = [(key, min(own)) for key, tickets in rows if (own := revoked & set(tickets))]
+                met = [(key, min(own)) for key, tickets in rows if (own := revoked & tickets)]
                 found += met[to_skip:]
                 to_skip = max(0, to_skip - len(met))
-                if self._exiting.is_set():
+                if time.monotonic() >= self._scan_until:
                     break
         return found
 

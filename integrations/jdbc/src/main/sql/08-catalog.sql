@@ -99,14 +99,20 @@ BEGIN
   RETURN EXISTS (SELECT FROM pg_trigger WHERE tgrelid IN (part, pg_partition_root(part)) AND tgname = 'fenceline_no_patient_data');
 END $$;
 
--- The mark of a table that is purged only on request, or null. The first says that its owner chose that.
--- An upgrade sets the second, and so did an owner before version 6.
-CREATE OR REPLACE FUNCTION fenceline_guard.sparing_mark(part regclass) RETURNS name
-LANGUAGE sql STABLE AS $$
-  SELECT tgname FROM pg_trigger WHERE tgrelid = part AND tgname IN ('fenceline_kept_by_choice', 'fenceline_purged_on_request') ORDER BY 1 LIMIT 1 $$;
-
+-- Whether a table is purged only on request.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_spared(part regclass) RETURNS boolean
-LANGUAGE sql STABLE AS $$ SELECT fenceline_guard.sparing_mark(part) IS NOT NULL $$;
+LANGUAGE sql STABLE AS $$ SELECT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (part, 'fenceline_purged_on_request')) $$;
+
+-- Whether its owner is known to have chosen that. An upgrade spares tables too, and version 5 kept no such mark.
+CREATE OR REPLACE FUNCTION fenceline_guard.is_spared_by_choice(part regclass) RETURNS boolean
+LANGUAGE sql STABLE AS $$ SELECT EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (part, 'fenceline_kept_by_choice')) $$;
+
+CREATE OR REPLACE FUNCTION fenceline_guard.spare(part regclass, is_choice boolean) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM fenceline_guard.add_mark(part, 'fenceline_purged_on_request');
+  PERFORM fenceline_guard.add_mark(part, 'fenceline_kept_by_choice') WHERE is_choice;
+END $$;
 
 -- The tables that can take no write under a ticket, and the components' roles that may write them.
 CREATE OR REPLACE VIEW fenceline_guard.undeclared AS

@@ -436,7 +436,7 @@ BEGIN
   FOR part IN SELECT fenceline_guard.with_children(target) LOOP
     EXECUTE format('DROP TRIGGER IF EXISTS fenceline_no_patient_data ON %s', part);
     -- A new partition keeps its table's choice if it is ever detached.
-    PERFORM fenceline_guard.add_mark(part, fenceline_guard.sparing_mark(inhparent)) FROM pg_inherits
+    PERFORM fenceline_guard.spare(part, fenceline_guard.is_spared_by_choice(inhparent)) FROM pg_inherits
     WHERE inhrelid = part AND fenceline_guard.is_spared(inhparent) AND NOT fenceline_guard.is_spared(part);
     PERFORM fenceline_guard.add_policy(part, format(exempt, part));
     IF NOT rolling THEN

@@ -23,7 +23,7 @@ BEGIN
     'published', (SELECT coalesce(jsonb_object_agg(part::oid, fenceline_guard.change_mark(part)), '{}') FROM unnest(parts) AS part
       WHERE EXISTS (SELECT FROM pg_publication_tables WHERE to_regclass(format('%I.%I', schemaname, tablename)) IN (part, pg_partition_root(part)))),
     'names', ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown WHERE stored = ANY (parts)),
-    'spared', (SELECT jsonb_object_agg(format('%s.%I', relnamespace::regnamespace, relname), fenceline_guard.sparing_mark(stored))
+    'spared', (SELECT jsonb_object_agg(format('%s.%I', relnamespace::regnamespace, relname), fenceline_guard.is_spared_by_choice(stored))
       FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown WHERE stored = ANY (parts) AND fenceline_guard.is_spared(stored)),
     'opened', parts::oid[]::text[],
     'children', ARRAY(SELECT part::oid::text FROM fenceline_guard.tables, fenceline_guard.with_children(stored) AS part
@@ -129,9 +129,9 @@ BEGIN
     FROM jsonb_to_recordset(before -> 'grants') AS g(part oid, grantee oid, privilege text, was_shown boolean)
       JOIN fenceline_guard.tables ON stored = part JOIN pg_roles r ON r.oid = grantee
     WHERE NOT was_shown OR has_table_privilege(grantee, shown, privilege)), '');
-  PERFORM fenceline_guard.add_mark(fenceline_guard.with_children(stored), mark) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown,
-    jsonb_extract_path_text(before, 'spared', format('%s.%I', relnamespace::regnamespace, relname)) AS mark
-  WHERE mark IS NOT NULL AND NOT before -> 'opened' ? stored::oid::text;
+  PERFORM fenceline_guard.spare(fenceline_guard.with_children(stored), is_choice::boolean) FROM fenceline_guard.tables JOIN pg_class c ON c.oid = shown,
+    jsonb_extract_path_text(before, 'spared', format('%s.%I', relnamespace::regnamespace, relname)) AS is_choice
+  WHERE is_choice IS NOT NULL AND NOT before -> 'opened' ? stored::oid::text;
   names := (SELECT string_agg(shown::text, ', ') FROM fenceline_guard.tables
     WHERE CASE WHEN before -> 'children' ? stored::oid::text THEN fenceline_guard.is_abandoned(stored, shown) END);
   IF names IS NOT NULL THEN

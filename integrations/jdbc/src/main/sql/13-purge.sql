@@ -15,7 +15,7 @@ BEGIN
     IF purges THEN
       EXECUTE format('DROP TRIGGER IF EXISTS fenceline_purged_on_request ON %1$s; DROP TRIGGER IF EXISTS fenceline_kept_by_choice ON %1$s', part);
     ELSE
-      PERFORM fenceline_guard.add_mark(part, 'fenceline_kept_by_choice');
+      PERFORM fenceline_guard.spare(part, true);
     END IF;
   END LOOP;
 END $$;
@@ -36,7 +36,7 @@ DECLARE
 BEGIN
   FOREACH part IN ARRAY parts LOOP
     CONTINUE WHEN NOT fenceline_guard.is_outdated(part) OR EXISTS (SELECT FROM pg_inherits WHERE inhrelid = part);
-    PERFORM fenceline_guard.add_mark(fenceline_guard.with_children(part), 'fenceline_purged_on_request');
+    PERFORM fenceline_guard.spare(fenceline_guard.with_children(part), false);
     RAISE WARNING 'the revoked rows of % stay unless a purger is started; to have components delete them, run SELECT fenceline_guard.purge_by_default(%, true)',
       part, quote_literal(part);
   END LOOP;
@@ -89,7 +89,7 @@ LANGUAGE sql STABLE AS $$
 CREATE OR REPLACE FUNCTION fenceline_guard.is_undecided(stored regclass) RETURNS boolean
 LANGUAGE sql STABLE AS $$
   SELECT NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = stored)
-    AND (SELECT bool_and(fenceline_guard.sparing_mark(part) <> 'fenceline_kept_by_choice') FROM fenceline_guard.with_children(stored) AS part) IS TRUE $$;
+    AND (SELECT bool_or(fenceline_guard.is_spared(part)) AND NOT bool_or(fenceline_guard.is_spared_by_choice(part)) FROM fenceline_guard.with_children(stored) AS part) $$;
 
 -- A role that has the setting off leaves the purging to the others. If it is off by any other means, nothing is to be purged.
 CREATE OR REPLACE FUNCTION fenceline_guard.is_purging_on() RETURNS boolean

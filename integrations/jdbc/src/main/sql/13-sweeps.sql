@@ -30,14 +30,17 @@ LANGUAGE sql AS $$ SELECT set_config('idle_in_transaction_session_timeout', '5s'
 CREATE UNLOGGED TABLE IF NOT EXISTS fenceline_guard.sweeps (part oid NOT NULL, since timestamptz NOT NULL, is_swept boolean NOT NULL);
 GRANT SELECT, INSERT, UPDATE, DELETE ON fenceline_guard.sweeps TO PUBLIC;
 
--- Records a sweep, and gives true, unless one was recorded within this time.
-CREATE OR REPLACE FUNCTION fenceline_guard.note_sweep(stored oid, pause interval) RETURNS boolean
+CREATE OR REPLACE FUNCTION fenceline_guard.was_swept(stored oid, lately interval) RETURNS boolean
+LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM fenceline_guard.sweeps WHERE part = stored AND is_swept AND since BETWEEN now() - lately AND now() + lately) $$;
+
+-- Records a whole sweep, unless one was recorded within this time.
+CREATE OR REPLACE FUNCTION fenceline_guard.note_sweep(stored oid, pause interval) RETURNS void
 LANGUAGE plpgsql AS $$
 BEGIN
-  IF EXISTS (SELECT FROM fenceline_guard.sweeps WHERE part = stored AND is_swept AND since BETWEEN now() - pause AND now() + pause) THEN
-    RETURN false;
+  IF fenceline_guard.was_swept(stored, pause) THEN
+    RETURN;
   END IF;
   DELETE FROM fenceline_guard.sweeps WHERE ctid = ANY (ARRAY(SELECT ctid FROM fenceline_guard.sweeps WHERE part = stored FOR UPDATE SKIP LOCKED));
   INSERT INTO fenceline_guard.sweeps VALUES (stored, now(), true);
-  RETURN true;
 END $$;

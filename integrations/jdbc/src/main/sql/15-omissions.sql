@@ -20,11 +20,13 @@ LANGUAGE sql STABLE SET jit = off AS $$
   WHERE shown IS NOT NULL $$;
 
 -- The tables of this role's that nothing purges, although a role may. "Can purge" says whether the
--- caller has a connection to spare for that. A purger of another role has a day to turn up.
+-- caller has a connection to spare for that. A purger of another role has a day to turn up, from when
+-- it is first missed. A component that purges waits for no other, or two could keep each other from starting.
 CREATE OR REPLACE FUNCTION fenceline_guard.unpurged(can_purge boolean) RETURNS TABLE (name text, why text)
 LANGUAGE plpgsql SET jit = off AS $$
 DECLARE
   each record;
+  purges boolean := can_purge AND EXISTS (SELECT FROM fenceline_guard.tables WHERE fenceline_guard.is_purged_by_default(stored, shown));
   is_own boolean;
   last fenceline_guard.sweeps;
 BEGIN
@@ -34,9 +36,9 @@ BEGIN
     IF fenceline_guard.is_undecided(each.stored) THEN
       why := format('an earlier release left its revoked rows in dumps and replicas; as its owner run SELECT fenceline_guard.purge_by_default(%L, true), or false to keep them', name);
       RETURN NEXT;
-    ELSIF fenceline_guard.expects_purge(each.stored) AND NOT (is_own AND can_purge) AND NOT current_setting('transaction_read_only')::boolean THEN
-      SELECT * INTO last FROM fenceline_guard.sweeps WHERE part = each.stored ORDER BY is_swept DESC, since DESC;
-      IF NOT FOUND THEN
+    ELSIF fenceline_guard.expects_purge(each.stored) AND NOT purges AND NOT current_setting('transaction_read_only')::boolean THEN
+      SELECT * INTO last FROM fenceline_guard.sweeps WHERE part = each.stored ORDER BY since DESC;
+      IF NOT FOUND OR last.is_swept AND last.since <= now() - interval '1 day' THEN
         INSERT INTO fenceline_guard.sweeps VALUES (each.stored, now(), false) RETURNING * INTO last;
       END IF;
       CONTINUE WHEN last.since > now() - interval '1 day' AND (last.is_swept OR NOT is_own);

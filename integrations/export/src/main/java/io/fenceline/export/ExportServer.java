@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ExportServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 1_024;
-  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  static final int MAX_REQUEST_BYTES = 1 << 20;
   private static final int EVENT_LOOPS = Runtime.getRuntime().availableProcessors() < 8 ? 2 : 4;
 
   /** Keep-alive probes fetch a full reader's TCP window again if its update was lost. */

@@ -24,7 +24,9 @@ final class RequestRoom extends ChannelInboundHandlerAdapter {
     }
     if (message instanceof HttpContent part) {
       bytes += part.content().readableBytes();
-      if (arriving.wasRefused() || !arriving.resize(bytes)) {
+      // The next handler keeps nothing of one that is too long.
+      long kept = bytes > ExportServer.MAX_REQUEST_BYTES ? 0 : bytes;
+      if (arriving.wasRefused() || !arriving.resize(kept)) {
         part.release();
         if (part instanceof LastHttpContent) {
           context.fireChannelRead(LastHttpContent.EMPTY_LAST_CONTENT);

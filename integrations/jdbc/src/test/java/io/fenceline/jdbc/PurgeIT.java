@@ -296,8 +296,10 @@ class PurgeIT extends Patients {
       postgres.execute(dayPasses);
       assertThatThrownBy(reader::verify).hasMessageContaining("no purger has swept it");
       purge("t");
+      reader.verify();
+      // A day on which nothing runs counts against nobody.
+      postgres.execute(dayPasses);
     }
-    reader.verify();
   }
 
   @Test

@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   private static final byte[] GRANTED = "ok\n".getBytes(UTF_8);
 
+  /** A worker would take the end of a session that it has just opened for a lost lease. */
+  private static final long IDLE_NANOS = 2_000_000_000L;
+
   private final Guard guard;
   private final Worker worker;
   private final LinePipes pipes;
   private @Nullable Permit permit;
+  private long usedNanos = System.nanoTime();
   private boolean isEnding;
   private boolean isOver;
 
@@ -76,6 +80,7 @@ final class Session {
   }
 
   private synchronized void release() {
+    usedNanos = System.nanoTime();
     if (permit != null) {
       permit.close();
       permit = null;
@@ -95,9 +100,9 @@ final class Session {
     return worker.pid;
   }
 
-  /** Ends it unless it has a permit, and returns whether it did. */
+  /** Ends it unless it has lately had a permit, and returns whether it did. */
   synchronized boolean yieldIfIdle() {
-    return permit == null && endIfIdle();
+    return permit == null && System.nanoTime() - usedNanos > IDLE_NANOS && endIfIdle();
   }
 
   /** Lends nothing more, and returns whether it is over. */

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -106,6 +107,20 @@ class OverloadIT {
     await()
         .atMost(PATIENCE)
         .until(() -> HTTP.send(write, BodyHandlers.discarding()).statusCode() == 201);
+  }
+
+  @Test
+  void anUploadThatIsTooLongTakesNoRoomFromOthers() throws Exception {
+    byte[] part = new byte[1_000_000];
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      String head = "PUT / HTTP/1.1\r\nHost: a\r\nContent-Length: 60000000\r\n\r\n";
+      socket.getOutputStream().write(head.getBytes(UTF_8));
+      for (int i = 0; i < 60; i++) {
+        socket.getOutputStream().write(part);
+      }
+      HttpRequest unticketed = request().PUT(HttpRequest.BodyPublishers.ofByteArray(part)).build();
+      assertThat(HTTP.send(unticketed, BodyHandlers.discarding()).statusCode()).isEqualTo(400);
+    }
   }
 
   @Test

@@ -263,6 +263,15 @@ class PythonIT {
     }
     assertThat(postgres.number("SELECT count(*) FROM visits_stored")).isEqualTo(3);
     assertThat(postgres.number("SELECT count(*) FROM notes_stored")).isZero();
+
+    postgres.execute(
+        "SET fenceline.migrating = on; INSERT INTO visits_stored SELECT generate_series(3, 2500), tickets FROM visits_stored WHERE id = 0; INSERT INTO visits_stored VALUES (9999, '{%s}'); DELETE FROM fenceline_guard.sweeps"
+            .formatted(dead));
+    try (Child brief = python(environment, "purging.py", apiPort)) {
+      brief.endInput();
+      brief.finish();
+    }
+    assertThat(postgres.number("SELECT max(id) FROM visits_stored")).isEqualTo(2500);
   }
 
   @Test

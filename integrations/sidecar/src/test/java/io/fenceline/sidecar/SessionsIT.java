@@ -126,7 +126,8 @@ class SessionsIT {
       hoarder.awaitOutput("refused");
       assertThat(hoarder.output()).contains("1024 sessions");
       try (Child worker = worker(files)) {
-        awaitAnswer(worker, cluster.grant("late", "labs"), "<nil>");
+        String write = "1 " + cluster.grant("late", "labs");
+        await().atMost(Duration.ofMinutes(1)).until(() -> worker.ask(write).endsWith("<nil>"));
       }
     }
     sidecar.close();

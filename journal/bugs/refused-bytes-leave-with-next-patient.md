@@ -32,11 +32,13 @@ its JSON would be broken. The job that meets this gets no `Refused`, and is repe
 
 In `InterceptionBench`, a number took 22 to 40 ns to memory and 30 to 50 ns to a file, against 7 to 15 ns without the
 hook, in three JVMs each. The design carries over to any library whose buffer and flush are known, one hook at a time.
+The JDK's `XMLStreamWriter` has such a hook too, whose cost was not measured.
 
 A JDK buffer above a stream that keeps its targets in an array, a collection or a map
 [is now followed](tee-to-stdout-hides-file.md).
 
 ## Test
-`OpenBugsIT.bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients` is an expected failure, with an XML writer.
+`OpenBugsIT.bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients` is an expected failure, with a buffer of
+Apache's. It used an XML writer until `GateIT.sharedXmlWriterSendsEachJobsTextOnlyUnderItsOwnTickets` took that case over.
 `GateIT.sharedGeneratorSendsEachJobsBytesOnlyUnderItsOwnTickets` covers Jackson 2 and 3 and Okio, and failed without the
 hook.

@@ -9,7 +9,7 @@ An effect wrote to a Unix socket, and its peer read the bytes after the receipt.
 ## Cause
 A write puts them straight into the peer's receive queue.
 
-## Why it is a limit
+## Why no fix is possible
 A sender cannot take them back. On Linux 7.3, the peer still read them after `close`, after `close` with a linger of 0,
 and after `shutdown`. A `connect` to `AF_UNSPEC`, with which the guard resets TCP, fails with `EINVAL`. Bytes that a TCP
 peer had acknowledged were also read after a reset, so the two cases are alike.
@@ -23,6 +23,10 @@ nothing.
 Holding the receipt until the peer reads would end in a kill that removes nothing. Refusing such writes would stop every
 program that reaches PostgreSQL or a local proxy in that way.
 
+So the argument has three steps. The reader alone decides when it calls `read`. No call of the sender's, and not its
+death, empties the reader's queue. And the receipt has a deadline. Only a write that is never made is safe, and to refuse
+it unless its destination is declared would leave that write with less protection than it has now.
+
 ## What was narrowed
 `UnreadBytes` keeps a permit that arms no timer for as long as `SIOCOUTQ`, or a pipe's `FIONREAD`, is above zero. After a
 revoke it runs out within about 2 s. A reader that is only a little behind is thus done before the receipt. The manual
@@ -33,4 +37,4 @@ ended, and `WaysOutIT` hung: its effect closes a socket and then reads the peer 
 the original is closed and the queue is empty.
 
 ## Test
-The two tests of a reader in `LimitsIT`.
+The two tests of a reader in `LimitsIT`. `OpenBugsIT.readerOfAUnixSocketGetsNothingAfterTheReceipt` is an expected failure.

@@ -24,13 +24,16 @@ collection. Searching all that a task refers to was not built: it would find unr
 revoked jobs. Letting every task run until its first write would do that too. So the guard tells a job of
 each `FutureTask` that it makes. Once a task's refusal has spoiled the job, those are run, which refuses their code.
 
+The guard tells it in the same way of the task of `runAsync`, `supplyAsync` or `completeAsync`.
+
 ## Why a part is open
 
-A `CompletableFuture`'s task that an executor keeps in a queue of its own, and passes on later, has no such hook. The
-refused task there is the executor's own loop, so its other tasks are stuck too.
+A later stage's task, as of `thenRunAsync`, does not mark itself as started. To run it a second time could fail its
+future while its code was still running, so that was not built.
 
 ## Test
 
 `OffsetsIT.aRefusedTasksFutureCompletesBehindAWrappingExecutor` and `andBehindOneThatKeepsItInAList` each failed without
-its fix. `evenIfTheApplicationMadeTheFutureItself` was an expected failure until then.
+its fix. `evenIfTheApplicationMadeTheFutureItself` was an expected failure until then, and so was
+`orAnExecutorPassesAFuturesTaskOnLater`.
 `orAnExecutorPassesAStagesTaskOnLater` is the one for what is open.

@@ -11,6 +11,7 @@ import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.gate.Mappings;
 import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Interception;
+import io.fenceline.guard.internal.intercept.QueuedLines;
 import io.fenceline.guard.internal.intercept.UnreadBytes;
 import io.fenceline.guard.internal.shm.Table;
 import io.fenceline.guard.sink.SocketSink;
@@ -397,6 +398,9 @@ final class HostGuard implements Guard, QuickCheck {
   @Override
   public void close() {
     OpenGuards.remove(this);
+    if (!closed) {
+      QueuedLines.passLiveOnes(this);
+    }
     closed = true;
     signalWaiters();
     try {

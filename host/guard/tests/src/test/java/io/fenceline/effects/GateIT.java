@@ -67,6 +67,7 @@ import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
+import javax.xml.stream.XMLOutputFactory;
 import okio.BufferedSink;
 import okio.Okio;
 import org.junit.jupiter.api.Tag;
@@ -235,6 +236,21 @@ class GateIT extends OnCluster {
     assertThat(path).hasContent("\"early\" \"valid\"");
     assertRepeatable(inUnit);
     assertRepeatable(closing);
+  }
+
+  @Test
+  void sharedXmlWriterSendsEachJobsTextOnlyUnderItsOwnTickets() throws Exception {
+    Path path = directory.resolve("records");
+    try (OutputStream file = Files.newOutputStream(path)) {
+      var shared = XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(file, "ISO-8859-1");
+      guard.run(ticket, permit -> shared.writeCharacters("early "));
+      guard.run(othersTicket, permit -> shared.writeCharacters("valid"));
+      guard.run(ticket, permit -> shared.writeCharacters(SECRET));
+      revoke();
+      Throwable failure = catchThrowable(() -> guard.run(othersTicket, permit -> shared.flush()));
+      assertThat(path).hasContent("early valid");
+      assertRepeatable(failure.getCause());
+    }
   }
 
   @ParameterizedTest

@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.client.FencelineClient;
+import io.fenceline.client.Grant;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.Child;
+import io.fenceline.receipt.Receipt;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -24,6 +28,7 @@ import java.util.logging.Logger;
 import java.util.logging.MemoryHandler;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
+import java.util.stream.IntStream;
 import org.apache.logging.log4j.core.LogEvent;
 import org.apache.logging.log4j.core.LoggerContext;
 import org.apache.logging.log4j.core.appender.AbstractAppender;
@@ -54,6 +59,41 @@ class HeldLinesIT extends OnCluster {
     assertThat(bytes.toString(UTF_8))
         .doesNotContain(SECRET)
         .containsSubsequence("first", "withheld a line", "valid");
+  }
+
+  @Test
+  void effectsQueuedLineOutlastsItsGuardOnlyIfItIsLive() throws Exception {
+    var bytes = new ByteArrayOutputStream();
+    var queue = new MemoryHandler(new StreamHandler(bytes, new SimpleFormatter()), 10, Level.OFF);
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(queue);
+    try (Guard own = host.guard("closing")) {
+      own.run(ticket, permit -> logger.severe(SECRET));
+      own.run(othersTicket, permit -> logger.severe("valid"));
+      revoke();
+    }
+    queue.push();
+    queue.close();
+    assertThat(bytes.toString(UTF_8)).doesNotContain(SECRET).contains("valid");
+  }
+
+  @Test
+  void lineOfVeryManyTicketsIsNoWorkOfAStrangersRevoke() {
+    List<Receipt> receipts = new ArrayList<>();
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setFilter(line -> {
+      try (Permit.Scope own = Permit.outside()) {
+        return !receipts.add(revoke());
+      }
+    });
+    var grants =
+        IntStream.range(0, 1_100).mapToObj(i -> Grant.of("many" + i, "app", "labs")).toList();
+    var tickets = FencelineClient.await(cluster.client().grantBatch(grants, true)).tickets();
+    try (Permit.Scope unit = enterUnit(tickets.stream().map(Ticket::parse).toList())) {
+      logger.severe("valid");
+    }
+    assertThat(receipts.get(0).openWork()).isEmpty();
   }
 
   @Test

@@ -21,8 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import javax.xml.stream.XMLOutputFactory;
-import javax.xml.stream.XMLStreamWriter;
+import org.apache.hc.core5.http.impl.io.SessionOutputBufferImpl;
 import org.apache.logging.log4j.core.LoggerContext;
 import org.apache.logging.log4j.core.appender.FileAppender;
 import org.junit.jupiter.api.Test;
@@ -36,11 +35,10 @@ class OpenBugsIT extends OnCluster {
   void bytesThatALibraryKeptAfterARefusalDoNotLeaveWithTheNextPatients() throws Exception {
     Path path = directory.resolve("records");
     OutputStream file = Files.newOutputStream(path);
-    XMLStreamWriter shared =
-        XMLOutputFactory.newDefaultFactory().createXMLStreamWriter(file, "ISO-8859-1");
-    guard.run(ticket, permit -> shared.writeCharacters(SECRET));
+    var shared = new SessionOutputBufferImpl(1_024);
+    guard.run(ticket, permit -> shared.write(SECRET.getBytes(UTF_8), file));
     revoke();
-    var unused = catchThrowable(() -> guard.run(othersTicket, permit -> shared.flush()));
+    var unused = catchThrowable(() -> guard.run(othersTicket, permit -> shared.flush(file)));
     assertThat(path).content().as("the shared file").doesNotContain(SECRET);
   }
 

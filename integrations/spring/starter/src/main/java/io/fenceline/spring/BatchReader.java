@@ -116,7 +116,12 @@ final class BatchReader implements CountingReader {
     if (paging == Paging.BY_KEY && !inOrder.isEmpty() && isBetweenPages(reader)) {
       forget();
     }
-    int earlier = inOrder.size();
+    // A reader of rows that are yet to be processed may always ask for the first page.
+    boolean isAtStart =
+        paging == Paging.BY_OFFSET
+            && ReflectionUtils.findMethod(reader.getClass(), "getPage") != null
+            && number(reader, "getPage") == 0;
+    int earlier = isAtStart ? 0 : inOrder.size();
     long rowsBefore = rowsFetched;
     return following(hasItem -> afterRead(hasItem, earlier, rowsBefore));
   }

@@ -24,6 +24,11 @@ public final class HeldLine {
 
   private HeldLine(Author author) {
     this.author = author;
+    if (author.tickets().size() > WriteGate.MAX_TICKETS_SHOWN) {
+      // Its permit would stand for every grant, so anyone's revoke would kill a slow printer.
+      objection = WriteGate.failedCheck(author.guard(), author.tickets());
+      return;
+    }
     try (Permit.Scope own = Permit.outside()) {
       permit = WriteGate.beginBriefly(author.guard(), author.tickets());
     } catch (Refused why) {
@@ -58,10 +63,18 @@ public final class HeldLine {
     }
   }
 
-  /** That of the line which this thread is writing, if it has passed. */
+  /** That of the line which this thread is writing, if it has passed or an effect holds it. */
   public static @Nullable Author author() {
     HeldLine current = CURRENT.get();
-    return current == null || current.objection != null ? null : current.author;
+    if (current != null) {
+      return current.objection == null ? current.author : null;
+    }
+    Permit effect = Permit.current();
+    List<Ticket> tickets =
+        effect == null || Exemptions.isExempt() || !WriteGate.isEnforcing()
+            ? List.of()
+            : WriteGate.tickets();
+    return effect == null || tickets.isEmpty() ? null : new Author(effect.guard(), tickets);
   }
 
   /** Why this thread's line may not be written, or null. */

@@ -24,7 +24,7 @@ public final class WriteGate {
   private static final EffectOptions ONE_WRITE = EffectOptions.DEFAULT.withAbort(() -> {});
 
   /** A unit of work may have more tickets than a guard can have open. */
-  private static final int MAX_TICKETS_SHOWN = 1_024;
+  static final int MAX_TICKETS_SHOWN = 1_024;
 
   private enum Mode {
     OFF,

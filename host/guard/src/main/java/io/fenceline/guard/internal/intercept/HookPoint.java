@@ -311,6 +311,7 @@ record HookPoint(
               LogHooks.points(),
               JsonGenerators.points(),
               OkioSinks.points(),
+              XmlWriters.points(),
               LibraryCaches.points(),
               ResultHooks.points(),
               ReaderHooks.points(),

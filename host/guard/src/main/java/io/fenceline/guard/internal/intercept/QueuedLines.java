@@ -4,10 +4,12 @@ import static io.fenceline.guard.internal.intercept.HookPoint.at;
 import static io.fenceline.guard.internal.intercept.LogHooks.beside;
 import static io.fenceline.guard.internal.intercept.LogHooks.held;
 
+import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.gate.HeldLine;
 import io.fenceline.guard.internal.gate.HeldLine.Author;
 import io.fenceline.guard.internal.gate.LogLines;
+import io.fenceline.guard.internal.gate.WriteGate;
 import java.util.List;
 import java.util.Map;
 import java.util.logging.LogRecord;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Keeps a line's tickets with its event, so that an appender which gets that from a queue writes it
  * under a permit too, or withholds it.
  */
-final class QueuedLines {
+public final class QueuedLines {
   private static final String LOGBACK = "ch/qos/logback/";
   private static final String LOG4J = "org/apache/logging/log4j/core/";
 
@@ -47,11 +49,22 @@ final class QueuedLines {
         .toList();
   }
 
+  /** A program stops its logging last, and a closed guard could confirm no line. */
+  public static void passLiveOnes(Guard closing) {
+    if (AUTHORS.isEmpty() || !closing.hasLease()) {
+      return;
+    }
+    AUTHORS.removeIf(author ->
+        author.guard().equals(closing)
+            && closing.findRevoked(author.tickets()).isEmpty()
+            && closing.findHeld(author.tickets()).isEmpty());
+  }
+
   /** For a method whose first argument may be an event. */
   static @Nullable Object holding(@Nullable Object unused, @Nullable Object arguments) {
     Object event = arguments instanceof Object[] all && all.length > 0 ? all[0] : null;
     Author author = event == null ? null : AUTHORS.get(event);
-    if (author != null) {
+    if (author != null && !author.tickets().equals(WriteGate.tickets())) {
       HeldLine.enter(author);
     } else {
       HeldLine.enter();

@@ -8,6 +8,7 @@ import io.fenceline.guard.spi.ResultHolder;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -70,8 +71,7 @@ public final class ResultHooks {
                 "setResult",
                 "setErrorResult")
             .onEnter(ResultHooks::filling),
-        HookPoint.at(FUTURE, "complete", "obtrudeValue", "completeOnTimeout")
-            .onEnter(Operand.ALL_ARGUMENTS, ResultHooks::completing),
+        HookPoint.at(FUTURE, "complete").onEnter(Operand.ALL_ARGUMENTS, ResultHooks::completing),
         HookPoint.at(FUTURE, TAKERS).onEnter(Operand.ALL_ARGUMENTS, ResultHooks::taking),
         HookPoint.at(
                 FUTURE,
@@ -96,16 +96,19 @@ public final class ResultHooks {
     }
   }
 
-  /** A future that is only a signal carries no data. */
+  /** A future that is only a signal carries no data, and one that is done takes none. */
   private static @Nullable Object completing(@Nullable Object future, @Nullable Object arguments) {
-    if (arguments instanceof Object[] all && all[0] != null) {
+    if (arguments instanceof Object[] all && all[0] != null && !isDone(future)) {
       filling(future);
     }
     return null;
   }
 
   private static @Nullable Object taking(@Nullable Object future, @Nullable Object arguments) {
-    if (followers != null && Permit.current() != null && isCalledByApplication()) {
+    if (followers != null
+        && Permit.current() != null
+        && mayHaveGiver(future)
+        && isCalledByApplication()) {
       tell(future, ResultHolder::taking);
       if (arguments instanceof Object[] all
           && all.length > 0
@@ -114,6 +117,17 @@ public final class ResultHooks {
       }
     }
     return null;
+  }
+
+  private static boolean mayHaveGiver(@Nullable Object future) {
+    return future == null || !isDone(future) || HOLDERS.get(future) != null;
+  }
+
+  /** A subclass, such as a minimal stage, may refuse to say. */
+  private static boolean isDone(@Nullable Object future) {
+    return future instanceof Future<?> plain
+        && plain.getClass() == CompletableFuture.class
+        && plain.isDone();
   }
 
   /** A library's own futures, such as a pool's, are completed by whoever happens to be there. */

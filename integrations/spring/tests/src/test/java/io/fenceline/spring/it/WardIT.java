@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -77,6 +78,7 @@ class WardIT {
             List.of(
                 "--partner=http://127.0.0.1:" + partner.getAddress().getPort(),
                 "--server.forward-headers-strategy=native",
+                "--spring.mvc.async.request-timeout=120s",
                 "--spring.threads.virtual.enabled=true",
                 "--spring.datasource.hikari.maximum-pool-size=20",
                 "--spring.jpa.properties.hibernate.jdbc.batch_size=10"));
@@ -376,6 +378,21 @@ class WardIT {
     site.app(boot)
         .post("/discharge?id=" + ann.id() + "&ticket=" + site.reader(ann, "tidy"), ann.ticket());
     assertThat(site.rows("person", ann.id())).isZero();
+  }
+
+  @Test
+  void aBatchReaderThatStaysOnTheFirstPageGoesOnAfterARevoke() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = person();
+    Patient bob = person();
+    String path =
+        "/second-item?restarts=false&gate=%1$s&ids=%1$s,%2$s,first-page"
+            .formatted(ann.id(), bob.id());
+    var item = app.send("GET", path, bob.ticket());
+    app.awaitSaid("at " + ann.id());
+    site.revoke(ann);
+    site.open(ann.id());
+    assertThat(bodyOf(item)).isEqualTo(bob.id());
   }
 
   private static String bodyOf(CompletableFuture<HttpResponse<String>> response) {

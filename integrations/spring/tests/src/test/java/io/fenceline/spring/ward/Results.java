@@ -85,6 +85,8 @@ class Results {
   void storeJoined(String id, String to, boolean isSignal) throws InterruptedException {
     var result = new CompletableFuture<String>();
     fill(id, id, name -> result.complete(isSignal ? null : name));
+    // This comes too late to give it anything.
+    fill(id, id, result::complete);
     sql.update("UPDATE person SET name = ? WHERE id = ?", "" + result.join(), to);
   }
 

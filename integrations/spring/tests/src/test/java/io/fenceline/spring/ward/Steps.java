@@ -22,6 +22,11 @@ class Steps {
       this.ids = ids;
     }
 
+    /** A reader that always asks for the first page has no offset. */
+    int getPage() {
+      return ids.endsWith("first-page") ? 0 : getCurrentItemCount();
+    }
+
     @Override
     protected String itemAt(int index) {
       return sql.query(
@@ -29,7 +34,7 @@ class Steps {
           rows -> rows.next() ? rows.getString(1) : null,
           ids,
           ids,
-          index);
+          getPage() == 0 ? 0 : index);
     }
   }
 

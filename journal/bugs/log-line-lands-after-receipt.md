@@ -1,0 +1,33 @@
+# A log's line arrived after the receipt
+
+## Who found it
+A reviewer, a model, who read [the first fix for logs](logs-pass-after-revoke.md).
+
+## How it showed
+A line passed its check, and then waited behind a stuck output or in an appender's queue until after the receipt.
+
+## Cause
+The line held no permit, and its event had no tickets.
+
+## Fix
+`HeldLine` writes a unit of work's line as a direct effect. `QueuedLines` keeps the tickets with the event, and an
+appender that takes it from a queue asks for a permit again, or withholds it. To bypass the queue would have been
+simpler, but would make callers wait for the very outputs that they had put behind one. A permit without a kill timer
+would only have delayed the receipt.
+
+## Why a part is open
+An appender that buffers returns before its bytes have left, and the buffer mixes many patients' lines. A write to a
+declared destination is still only checked, and so is the line of a guard that allows no direct effects. No fix for
+those was tried. A flush under each line's permit is the next thing to try. Two more cases were given up to keep valid work
+going: [very many tickets](strangers-revoke-kills-printing-job.md) and [a closed guard](close-withholds-valid-queued-lines.md).
+
+## Test
+`HeldLinesIT` and `LogbackQueueIT`. No test covers Log4j's `AsyncLogger`, whose events are hooked too. One case of
+`LogsIT` had required that a queued line be written after its revoke. It now has that line written before the revoke, as
+does the case with Log4j's queue. `OpenBugsIT` has the expected failure for a buffer.
+
+## Cost
+A process whose line is stuck, as behind a full pipe, is killed if that line's ticket is revoked or its lease ends. So is
+one that is paused in a line. The first fix had avoided that on purpose. In an outage, lines are withheld about a second
+sooner, and they are withheld while the guard is full. Each line under tickets costs a direct effect, and a queued one
+costs two. That was not measured.

@@ -31,3 +31,8 @@ empty target, a forced sign-out and narrow screens.
 Revokes with a case are sent one by one, which is [slow](apply-revokes-an-app-grant-by-grant.md). A revoke that is
 repeated from a receipt or by hand keeps its own case, and still shows the repeat's time. A token without `revoke` is
 still offered Lift, and is then refused.
+
+## A race in the fix for a long question
+
+Writing `ConsoleVerdictsIT.aQuestionThatStaysOpenForLongDoesNotEmptyTheForm` showed, from reading, that a status request
+which was in flight during the question would still empty the form. Its reply now counts from the answer.

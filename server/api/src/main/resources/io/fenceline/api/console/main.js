@@ -28,6 +28,8 @@ let doubt = "";
 let drawnAsCurrent = false;
 /** When the patients leave the page, unless a status is confirmed first. A hidden page asks for none. */
 let trustedUntil = Infinity;
+/** A reply that a question of the browser's has held up counts from the answer. */
+let answeredAt = 0;
 
 const isCurrent = () => !doubt && Math.abs(Date.now() - askedAt) < CURRENT_MILLIS;
 
@@ -38,7 +40,7 @@ async function refresh() {
   if (answer.leader || !askedAt) status = answer;
   if (answer.leader) {
     askedAt = asked;
-    trustedUntil = asked + TRUSTED_MILLIS;
+    trustedUntil = Math.max(asked, Math.min(answeredAt, Date.now())) + TRUSTED_MILLIS;
     measurePace(status);
     // A receipt is held for seconds at most, so the fleet's view never waits for these.
     void refreshRegistry(status).then(draw);
@@ -150,7 +152,8 @@ show("sign-in-error", sessionStorage.getItem("why") ?? "");
 sessionStorage.removeItem("why");
 startDialog();
 startHolds(() => {
-  trustedUntil = Date.now() + TRUSTED_MILLIS;
+  answeredAt = Date.now();
+  trustedUntil = answeredAt + TRUSTED_MILLIS;
 });
 startReceipts(() => {
   refreshReceipts(status, draw);

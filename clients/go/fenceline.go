@@ -42,6 +42,8 @@ type Sidecar struct {
 	isTidying bool
 	// How many calls have found the sidecar silent.
 	silences atomic.Int64
+	// How many sessions are open, whether idle or in use.
+	sessions atomic.Int64
 }
 
 // New returns the sidecar with that --api-port. It connects when it is first used.
@@ -81,7 +83,7 @@ func (s *Sidecar) Write(ctx context.Context, file *os.File, data []byte, tickets
 // Close lets go of the sidecar. Call it once no Write is under way.
 func (s *Sidecar) Close() {
 	for own := s.take(); own != nil; own = s.take() {
-		own.close()
+		s.drop(own)
 	}
 }
 
@@ -112,7 +114,12 @@ func (s *Sidecar) begin(ctx context.Context, tickets []string) (own *session, er
 		}
 		own = s.take()
 		if isNew = own == nil; isNew {
-			if own, err = openSession(ctx, s.port); err != nil {
+			if own, err = openSession(ctx, s.port); err == nil {
+				s.sessions.Add(1)
+			} else if err == errFull {
+				own, isNew = s.awaitIdle(ctx), false
+			}
+			if own == nil {
 				break
 			}
 		}
@@ -125,6 +132,22 @@ func (s *Sidecar) begin(ctx context.Context, tickets []string) (own *session, er
 		}
 	}
 	return nil, err
+}
+
+// awaitIdle gives one of this worker's sessions once it is free, or nil if there is none.
+func (s *Sidecar) awaitIdle(ctx context.Context) *session {
+	for s.sessions.Load() > 0 && ctx.Err() == nil {
+		if own := s.take(); own != nil {
+			return own
+		}
+		time.Sleep(time.Millisecond)
+	}
+	return nil
+}
+
+func (s *Sidecar) drop(own *session) {
+	own.close()
+	s.sessions.Add(-1)
 }
 
 func (s *Sidecar) take() *session {
@@ -140,7 +163,7 @@ func (s *Sidecar) take() *session {
 
 func (s *Sidecar) giveBack(own *session) {
 	if own.isBroken {
-		own.close()
+		s.drop(own)
 		return
 	}
 	s.mutex.Lock()
@@ -157,7 +180,7 @@ func (s *Sidecar) tidy() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ; len(s.idle) > 1; s.idle = s.idle[1:] {
-		s.idle[0].close()
+		s.drop(s.idle[0])
 	}
 	s.isTidying = false
 }

@@ -58,7 +58,10 @@ func openSession(ctx context.Context, port int) (own *session, err error) {
 	if err = made.control(syscall.F_SETSIG, int(syscall.SIGKILL)); err != nil {
 		return nil, err
 	}
-	return made, post(ctx, fmt.Sprintf("http://127.0.0.1:%d/v1/sessions", port), body)
+	if err = post(ctx, fmt.Sprintf("http://127.0.0.1:%d/v1/sessions", port), body); err != nil {
+		return nil, err
+	}
+	return made, nil
 }
 
 // pipeEnd makes a pipe, and keeps one end. A child that had the other could hold the signal back.
@@ -97,10 +100,12 @@ func post(ctx context.Context, url string, body any) error {
 	}
 	problem, _ := io.ReadAll(response.Body)
 	if response.StatusCode == http.StatusTooManyRequests {
-		return fmt.Errorf("%w: %s", ErrLeaseExpired, problem)
+		return errFull
 	}
 	return fmt.Errorf("fenceline: the sidecar gave no session: %s", problem)
 }
+
+var errFull = fmt.Errorf("%w: all of the sidecar's sessions are in use", ErrLeaseExpired)
 
 func lost(err error) error {
 	if os.IsTimeout(err) {

@@ -134,7 +134,7 @@ class Record:
         """Each try of a server's withdrawal may hold its grant once before the revoke, and must lift that hold."""
         key, epoch = key_of(step["grant"]), step["before"]["epoch"]
         since = self.covering(key)[epoch - 1] if epoch else 0
-        lifts = {self.receipts[i]["hold"]["closes"]: i for i in self.lifts}
+        lifts = {self.receipts[i]["hold"].get("closes"): i for i in self.lifts}
         own = [i for i in sorted(self.holds & lifts.keys()) if key_of(self.receipts[i]["target"]) == key]
         holds = [i for i in own if since < i < revoke][: step["failures"] + 1]
         if lasting := [i for i in holds if lifts[i] > revoke]:

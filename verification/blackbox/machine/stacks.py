@@ -47,8 +47,9 @@ class StackHost(Host):
         self._stacks = {label: self.supervise(label, *command) for label, command in self._commands().items()}
         self._watch(self._observer.run)
         self._watch(NotesClient(f"{name}.spring/notes", ports["spring"]).run)
-        if self.release() == setting.checkout:
-            self.do_use_new_routes()
+        self._observer.add({f"{name}.spring/{way}": ports["spring"] for way in routes.FORWARDED})
+        self._watch(ResultsClient(f"{name}.spring/results", ports["spring"]).run)
+        self._watch(ResultsClient(f"{name}.python/results", ports["python"], self._ports["service"]).run)
         self._stutter_until = 0.0
         self._next_stutter = dict.fromkeys(self._stacks.values(), 0.0)
         self._rng = random.Random(name)
@@ -67,13 +68,6 @@ class StackHost(Host):
         for label, command in self._commands().items():
             self._stacks[label].command = command
             self._stacks[label].stop(0)
-
-    def do_use_new_routes(self) -> None:
-        """An upgrade's plan says when these start."""
-        name, spring = self.setting.name, self._ports["spring"]
-        self._observer.add({f"{name}.spring/{way}": spring for way in routes.FORWARDED})
-        self._watch(ResultsClient(f"{name}.spring/results", spring).run)
-        self._watch(ResultsClient(f"{name}.python/results", self._ports["python"], self._ports["service"]).run)
 
     def do_pause_stack(self, stack: str, seconds: str) -> None:
         for program in self._named(stack):

@@ -81,7 +81,6 @@ class Stores:
     def upgrade(self) -> None:
         """The changelog's step for tables of the previous release."""
         self._install(self._jars)
-        self._declare()
 
     def protect(self) -> None:
         """An operator may repeat this at any time."""
@@ -157,11 +156,7 @@ class Stores:
         self._install(self._first_jars)
         self._psql((Path(routes.__file__).parent / "schema.sql").read_text())
         self.protect()
-        if self._first_jars.samefile(self._jars):
-            self._declare()
-
-    def _declare(self) -> None:
-        """Its rows only show when a commit lands. The previous release has no declarations."""
+        # Its rows only show when a commit lands.
         self._psql("SELECT fenceline_guard.declare_no_patient_data('reminders')")
 
     def _install(self, jars: Path) -> None:

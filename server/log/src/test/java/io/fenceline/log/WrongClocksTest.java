@@ -127,6 +127,25 @@ class WrongClocksTest extends OnOneNode {
     }
   }
 
+  @Test
+  @KnownBug(name = "mended-clocks-hold-valid-grants", failsWith = "held under right clocks")
+  void aStepBackThatIsMendedWhileTheLogIsDownHoldsNoGrant() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(120, 0);
+    step(-48);
+    node.checkpoint(directory.resolve("mended"));
+
+    try (OneNode mended = new OneNode(directory.resolve("mended"))) {
+      mended.continueAfter(node);
+      // Its boot clock starts from zero, so this is the right time.
+      mended.wallErrorMicros = 100 * HOUR_MICROS;
+      mended.elect();
+      mended.pass(1_000);
+
+      assertThat(mended.ledger.holds().count()).as("held under right clocks").isZero();
+    }
+  }
+
   private void withdraw() {
     grant(0, 0);
     node.ask(HoldsTest.holding(HoldStep.OF_A_WITHDRAWAL, LABS).build());

@@ -20,3 +20,18 @@ rerun the tester's script.
 ## Cost
 Each withdrawal needs one listing first, whose time was not measured. A cut that begins between the listing and the
 revoke still has the old result.
+
+## A cut between the listing and the revoke
+
+### Cause
+The revoke that followed the listing had no condition, and `only` could not describe several grants.
+
+### Fix
+`only=granted-by.MILLIS` lets the log check that a wide revoke ends nothing newer than the listing. If it refuses,
+Keycloak lists again. An older log always refuses, and gets one revoke for each ticket.
+
+### Test
+`LateWithdrawalIT`. I made no run of it without the fix. The path for an older log has no test of mine.
+
+### Cost
+Entries of version 6 have one more form of `only`.

@@ -31,3 +31,10 @@ rule for epochs changed first.
 
 `WithdrawnAccessIT.aPortalsConsentSoonAfterAWithdrawalIsGrantedAtItsFirstTry` is the expected failure. `HoldCallsTest` checks
 that the delayed request is refused.
+
+## A second look
+
+### What failed, and what is left
+A node can now tell that a request was sent after a hold. That does not help. The patient may have agreed before the
+withdrawal, and the portal sent the request after it, which is just what the epoch must refuse. So no fix is possible
+for a portal that sends only the epoch, as long as an epoch counts revokes. Nothing was built.

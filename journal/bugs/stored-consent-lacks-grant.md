@@ -26,3 +26,23 @@ They slept for 2 s, which was enough to show that nothing came. They now wait up
 
 ## Cost
 A table in HAPI's database, two threads, and one query a second.
+
+## A plain server that stops
+
+### Cause
+Nothing outside the server's memory knew of the write.
+
+### Fix
+The log notes each write before it is stored. Any server compares those notes with what its provider serves.
+
+### Test
+`HapiServerIT.aConsentWhoseServerStoppedAfterStoringItGetsItsGrant` was an expected failure, and passes unchanged. The
+wait for a retry is 12 s again, where it had grown to a minute.
+
+### What failed, and what is left
+I took the bug off the list, and a model tester showed that it stays if the provider makes the id as it stores. There is
+then nothing to read by. A search by patient might find the Consent, and I had no time to try that.
+`aConsentThatHadNoIdWhenItsServerDiedGetsItsGrant` is the expected failure.
+
+### Cost
+See [failed-commit-still-revokes](failed-commit-still-revokes.md).

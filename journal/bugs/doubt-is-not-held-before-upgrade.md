@@ -1,0 +1,26 @@
+# A doubt from before the declaration was forgotten
+
+## Who found it
+An earlier developer, a model.
+
+## How it showed
+A grant under a refused denial stayed live after `hold fleet-upgraded`, unless someone loaded the denial again.
+
+## Cause
+A run that could place no hold recorded no doubt, so that programs of 0.4.0 could still read the patient's record.
+
+## Fix
+`KeptDoubts` keeps them in records of their own. The declaration, each load and each HAPI server place their holds. The
+same goes for a hold that meets a limit.
+
+## Test
+`HapiWithoutHoldsIT.aRefusedDenialIsHeldOnceItCanBeUnlessItWasReplaced`. I made no run of it without the fix. On a real
+upgrade, a model tester saw 13 of 14 kept doubts end as expected. The other held a grant that was made again just after
+its load.
+
+## What failed, and what is left
+The grant is still live until the declaration. No fix is possible, since older guards ignore holds and a revoke would
+destroy data on a guess. `aRefusedDenialStopsAccess` stays an expected failure.
+
+## Cost
+Two more calls for each load, and for each server every 10 s. The doubts have 3.2 MB of room. Nothing was timed.

@@ -3,7 +3,7 @@ package io.fenceline.cli.bulk;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.fenceline.cli.bulk.GrantedBatches.Batch;
-import io.fenceline.cli.bulk.GrantedBatches.Stage;
+import io.fenceline.cli.bulk.GrantedBatches.Owed;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ public final class BulkGrant {
     if (!mayExtend && rows.stream().allMatch(row -> row.ends() == null)) {
       return start(rows, UUID.randomUUID().toString());
     }
-    GrantedBatches batches = new GrantedBatches(client, file.digest(), mayExtend);
+    GrantedBatches batches = new GrantedBatches(client, file.digest());
     return batches
         .read(batch)
         .thenCompose(known ->
@@ -84,25 +85,32 @@ public final class BulkGrant {
     if (known.isInDoubt(states)) {
       return send(rows, states, _ -> false, UUID.randomUUID().toString());
     }
+    Owed before = known.owed();
     IntPredicate owed =
         i ->
-            known.stage() == Stage.UNSENT
-                || known.held().get(i)
-                || (known.stage() == Stage.GRANTED && wouldExtend(rows.get(i), states.get(i)));
+            before.all()
+                || before.held().get(i)
+                || (before.longer().get(i) && wouldExtend(rows.get(i), states.get(i)));
+    Function<List<Result>, Owed> left =
+        results ->
+            new Owed(
+                false,
+                places(results, RowStatus.HELD, owed),
+                places(results, RowStatus.ENDS_EARLIER, owed.or(before.longer()::get)));
     return batches
         .begin(known, states)
         .thenCompose(begun ->
             send(rows, states, owed, begun.key())
-                .thenCompose(results ->
-                    batches.finish(begun, heldIn(results, owed)).thenApply(_ -> results)));
+                .thenCompose(
+                    results -> batches.finish(begun, left.apply(results)).thenApply(_ -> results)));
   }
 
-  private static BitSet heldIn(List<Result> results, IntPredicate owed) {
-    BitSet held = new BitSet();
+  private static BitSet places(List<Result> results, RowStatus status, IntPredicate among) {
+    BitSet places = new BitSet();
     IntStream.range(0, results.size())
-        .filter(i -> owed.test(i) && results.get(i).status() == RowStatus.HELD)
-        .forEach(held::set);
-    return held;
+        .filter(among.and(i -> results.get(i).status() == status))
+        .forEach(places::set);
+    return places;
   }
 
   /** Sends the rows that are not live, and those of the others whose ends are still owed. */

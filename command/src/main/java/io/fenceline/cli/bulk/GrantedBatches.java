@@ -25,31 +25,37 @@ import java.util.regex.Pattern;
  * <p>A run may die between a batch and its record. So it first notes how the batch's grants stand.
  * A repeat sends that batch again only if they still stand so, and under the same idempotency key.
  */
-record GrantedBatches(FencelineClient client, String rows, boolean mayExtend) {
+record GrantedBatches(FencelineClient client, String rows) {
   private static final Pattern VALUE =
-      Pattern.compile("1 (UNSENT|GRANTED|EXTENDED) (\\p{XDigit}*) (\\S*) (\\S*)");
+      Pattern.compile("1 (true|false) (\\p{XDigit}*) (\\p{XDigit}*) (\\S*) (\\S*)");
 
-  enum Stage {
-    UNSENT,
-    GRANTED,
-    EXTENDED
-  }
+  /**
+   * The rows of a batch whose ends have not been set.
+   *
+   * @param all whether no run has finished the batch
+   * @param held the places of those that a hold has refused
+   * @param longer the places of those whose grants kept earlier ends
+   */
+  record Owed(boolean all, BitSet held, BitSet longer) {}
 
   /**
    * One batch's record.
    *
-   * @param held the places of the rows that a hold has refused
    * @param before empty, unless a run has begun to send it: a digest of its grants at that time
    * @param key that run's idempotency key
    */
-  record Batch(String name, long revision, Stage stage, BitSet held, String before, String key) {
+  record Batch(String name, long revision, Owed owed, String before, String key) {
+    static Batch unsent(String name, long revision) {
+      return new Batch(name, revision, new Owed(true, new BitSet(), new BitSet()), "", "");
+    }
+
     /** Whether a run that may have sent it found its grants otherwise than they are now. */
     boolean isInDoubt(List<GrantState> now) {
       return !before.isEmpty() && !before.equals(digest(now));
     }
 
     Batch anew() {
-      return new Batch(name, revision, Stage.UNSENT, new BitSet(), "", "");
+      return unsent(name, revision);
     }
   }
 
@@ -61,32 +67,35 @@ record GrantedBatches(FencelineClient client, String rows, boolean mayExtend) {
 
   private static Batch parse(ConsentRecord stored) {
     if (stored.value().isEmpty() || stored.restored()) {
-      return new Batch(stored.key(), stored.revision(), Stage.UNSENT, new BitSet(), "", "");
+      return Batch.unsent(stored.key(), stored.revision());
     }
     Matcher parts = VALUE.matcher(stored.value());
     if (!parts.matches()) {
       throw SentBatches.ofALaterRelease();
     }
-    BitSet held = BitSet.valueOf(HexFormat.of().parseHex(parts.group(2)));
-    return new Batch(
-        stored.key(),
-        stored.revision(),
-        Stage.valueOf(parts.group(1)),
-        held,
-        parts.group(3),
-        parts.group(4));
+    Owed owed =
+        new Owed(
+            Boolean.parseBoolean(parts.group(1)), places(parts.group(2)), places(parts.group(3)));
+    return new Batch(stored.key(), stored.revision(), owed, parts.group(4), parts.group(5));
+  }
+
+  private static BitSet places(String hex) {
+    return BitSet.valueOf(HexFormat.of().parseHex(hex));
+  }
+
+  private static String hex(BitSet places) {
+    return HexFormat.of().formatHex(places.toByteArray());
   }
 
   /** For one that is not in doubt. It yields the record as it then is. */
   CompletableFuture<Batch> begin(Batch known, List<GrantState> now) {
     return known.before.isEmpty()
-        ? write(known, known.stage, known.held, digest(now), UUID.randomUUID().toString())
+        ? write(known, known.owed, digest(now), UUID.randomUUID().toString())
         : CompletableFuture.completedFuture(known);
   }
 
-  CompletableFuture<Batch> finish(Batch begun, BitSet held) {
-    boolean extended = mayExtend || begun.stage == Stage.EXTENDED;
-    return write(begun, extended ? Stage.EXTENDED : Stage.GRANTED, held, "", "");
+  CompletableFuture<Batch> finish(Batch begun, Owed left) {
+    return write(begun, left, "", "");
   }
 
   private static String digest(List<GrantState> states) {
@@ -96,12 +105,11 @@ record GrantedBatches(FencelineClient client, String rows, boolean mayExtend) {
     return digest.hash().toString();
   }
 
-  private CompletableFuture<Batch> write(
-      Batch old, Stage stage, BitSet held, String before, String key) {
+  private CompletableFuture<Batch> write(Batch old, Owed owed, String before, String key) {
     String value =
         String.join(
-            " ", "1", stage.name(), HexFormat.of().formatHex(held.toByteArray()), before, key);
-    Batch next = new Batch(old.name, old.revision + 1, stage, held, before, key);
+            " ", "1", String.valueOf(owed.all), hex(owed.held), hex(owed.longer), before, key);
+    Batch next = new Batch(old.name, old.revision + 1, owed, before, key);
     var written =
         client
             .writeConsentRecords(List.of(new ConsentRecord(old.name, old.revision, value, false)))

@@ -207,6 +207,11 @@ final class ConsentReader {
       }
       if (inForce && !rule.permits()) {
         denying.add(rule);
+        rule.aliases()
+            .forEach((app, alias) -> {
+              Target ofApp = new Target(patient, app, "");
+              pastTheirEnds.put(ofApp, new Permit(ofApp, Instant.EPOCH, alias));
+            });
       }
     }
     List<Target> given =

@@ -11,7 +11,8 @@ import java.util.List;
  * @param pastTheirEnds the permits of an active Consent that was written after their ends. It has
  *     them as withdrawn, since only an earlier version can show that they have merely run out. A
  *     Consent that is not active has here the permits that give an app two names, as having always
- *     been over. One that was entered in error has all of them, ending at {@link #IN_ERROR}.
+ *     been over. One that was entered in error has all of them, ending at {@link #IN_ERROR}. A
+ *     denial has one with no scope for each app that it names twice.
  */
 record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) {
   static final Comparator<Given> OLDEST_FIRST =
@@ -30,7 +31,10 @@ record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) 
 
   Given with(Consent other) {
     List<Consent.Permit> its =
-        pastTheirEnds.stream().filter(one -> other.withdrawn().contains(one.target())).toList();
+        pastTheirEnds.stream()
+            .filter(
+                one -> one.target().scope().isEmpty() || other.withdrawn().contains(one.target()))
+            .toList();
     return new Given(place, other, its);
   }
 }

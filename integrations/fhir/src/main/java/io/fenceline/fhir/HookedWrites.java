@@ -82,7 +82,7 @@ final class HookedWrites {
           one.open.failed(Providers.Found.UNKNOWN);
           one.open.settle();
         } else {
-          one.open.stored(one.committing);
+          one.open.answered(one.committing);
         }
       } catch (RuntimeException failure) {
         first = first == null ? failure : first;

@@ -38,7 +38,11 @@ final class PlainWrites {
     private final OpenWrite.Name name = new OpenWrite.Name(UUID.randomUUID().toString(), PLAIN);
     private final WriteSet begun;
     private final boolean isFollowed;
+    private final boolean hadIds;
     private volatile Intent intent;
+
+    /** Whether a later write of its Consents was applied while it was under way. */
+    private volatile boolean overtaken;
 
     /** Null while it is under way. */
     private volatile @Nullable Found end;
@@ -46,6 +50,7 @@ final class PlainWrites {
     private Open(WriteSet begun, Intent intent, boolean isFollowed) {
       this.begun = begun;
       this.intent = intent;
+      hadIds = intent.consents().stream().noneMatch(one -> one.id().isEmpty());
       this.isFollowed = isFollowed;
     }
 
@@ -71,6 +76,20 @@ final class PlainWrites {
       return intents.change(intent.topic(), name.id(), old -> intent);
     }
 
+    /**
+     * Applies it once its request has succeeded. A provider may store a write at any time between
+     * its hooks. So if another has been stored over it, it counts from the first hook.
+     */
+    void answered(WriteSet read) {
+      boolean overwritten = hadIds && find(intent) != Found.STORED;
+      if (overwritten) {
+        Intent last = intent;
+        var late = new LateWrites(begun.versions(), last.writes().extensions());
+        intent = new Intent(last.base(), last.tenant(), last.begun(), last.consents(), late);
+      }
+      stored(overwritten ? begun : read);
+    }
+
     /** Applies it. If that throws, it is done later. */
     void stored(WriteSet read) {
       try {
@@ -86,7 +105,7 @@ final class PlainWrites {
 
     /** Takes what counts if the provider cannot tell. */
     void failed(Found likely) {
-      end = likely;
+      end = overtaken && likely == Found.UNKNOWN ? Found.NOT_STORED : likely;
     }
 
     /** Does at once what the next sweep would. */
@@ -237,7 +256,12 @@ final class PlainWrites {
   /** Settles the earlier writes of the same Consents, whatever became of them. */
   private void settleReplacedBy(Intent applied) {
     Map<String, Intent> earlier = intents.near(applied.topic());
-    own.forEach((id, open) -> earlier.put(id, open.intent));
+    own.forEach((id, open) -> {
+      earlier.put(id, open.intent);
+      if (applied.replaces(open.intent)) {
+        open.overtaken = true;
+      }
+    });
     earlier
         .entrySet()
         .removeIf(one -> !applied.replaces(one.getValue()) || isUnderWay(one.getKey()));

@@ -2,6 +2,7 @@ package io.fenceline.fhir;
 
 import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import ca.uhn.fhir.context.FhirContext;
 import ca.uhn.fhir.interceptor.api.IAnonymousInterceptor;
@@ -21,6 +22,7 @@ import io.fenceline.client.GrantState;
 import io.fenceline.client.Profile;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import io.fenceline.testkit.DocExamples;
 import io.fenceline.testkit.TestCluster;
@@ -320,9 +322,57 @@ class HapiServerIT {
   }
 
   @Test
+  void aWriteThatIsOvertakenBetweenItsHooksDoesNotWin() throws Exception {
+    var plain = new PlainWrites(client);
+    var slow = new HookedWrites(plain, new WriteReader(client), true);
+    var permit = parse(consent());
+    slow.storing(new Write(null, permit, ofThisServer()));
+    provider.store(permit.copy());
+    put(200, "/status='inactive'");
+    slow.committing(new Write(null, permit, ofThisServer()));
+    slow.succeeded();
+    assertThat(state(observations).ticket()).isNull();
+  }
+
+  @Test
+  void aWithdrawalThatLosesAConflictLeavesNoHold() throws Exception {
+    put(201);
+    var plain = new PlainWrites(client);
+    var loser = new HookedWrites(plain, new WriteReader(client), true);
+    var winner = new HookedWrites(plain, new WriteReader(client), true);
+    var edited = parse(consent("/provision/period/end='2045'"));
+    Write edit = new Write(parse(consent()), edited, ofThisServer());
+    loser.storing(
+        new Write(parse(consent()), parse(consent("/status='inactive'")), ofThisServer()));
+    winner.storing(edit);
+    winner.committing(edit);
+    provider.store(edited.copy());
+    winner.succeeded();
+    loser.failed();
+    assertThat(state(observations).hold()).isNull();
+  }
+
+  @Test
   void anotherServerGivesTheGrantOfOneThatDiedAfterStoringItsConsent() throws Exception {
     provider.store(dieWhileCreating(consent()));
     Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(observations).ticket() != null);
+  }
+
+  @Test
+  @KnownBug(
+      name = "stored-consent-lacks-grant",
+      failsWith = "the grant of a Consent that is served")
+  void aConsentThatHadNoIdWhenItsServerDiedGetsItsGrant() throws Exception {
+    var posted = dieWhileCreating(consent().without("id"));
+    posted.setId(patient);
+    provider.store(posted);
+    send(request().GET(), 200);
+    assertThatCode(() ->
+            Awaitility.await()
+                .atMost(RETRY_LIMIT)
+                .until(() -> state(observations).ticket() != null))
+        .as("the grant of a Consent that is served")
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -356,15 +406,22 @@ class HapiServerIT {
 
   /** Another server on the same store gets as far as its first hook. */
   private static org.hl7.fhir.r4.model.Consent dieWhileCreating(ObjectNode json) throws Exception {
-    var consent =
-        R4.newJsonParser().parseResource(org.hl7.fhir.r4.model.Consent.class, json.toString());
+    var consent = parse(json);
     try (FencelineClient mortal = FencelineClient.open(cluster.profile())) {
-      var request = new SystemRequestDetails();
-      request.setServer(server);
-      request.setFhirServerBase("http://127.0.0.1:" + tomcat.getConnector().getLocalPort());
-      new ConsentInterceptor(mortal).creating(consent, request);
+      new ConsentInterceptor(mortal).creating(consent, ofThisServer());
     }
     return consent;
+  }
+
+  private static org.hl7.fhir.r4.model.Consent parse(ObjectNode json) {
+    return R4.newJsonParser().parseResource(org.hl7.fhir.r4.model.Consent.class, json.toString());
+  }
+
+  private static RequestDetails ofThisServer() {
+    var request = new SystemRequestDetails();
+    request.setServer(server);
+    request.setFhirServerBase("http://127.0.0.1:" + tomcat.getConnector().getLocalPort());
+    return request;
   }
 
   private ObjectNode consent(String... changes) {

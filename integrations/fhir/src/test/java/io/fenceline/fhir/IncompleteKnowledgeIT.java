@@ -4,8 +4,10 @@ import static io.fenceline.client.FencelineClient.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.List;
@@ -314,6 +316,33 @@ class IncompleteKnowledgeIT extends OnePatient {
             INACTIVE,
             PURPOSE));
     assertThat(usable()).containsExactly(diary);
+  }
+
+  @Test
+  void namesThatOnlyADenialGivesAreLinkedToo() {
+    grant(new Target(patient, "Organization/7", diary.scope()));
+    String deny = "/provision/type='deny'";
+    load(consent("a", now(), written(1), deny, OPEN, GOALS, Samples.BOTH_NAMES));
+    load(consent("b", now(), written(1), deny, OPEN));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(
+      name = "deletion-on-incomplete-page-stays-held",
+      failsWith = "a deleted Consent's grants")
+  void aWholeExportRevokesWhatADeletionLeftHeldForAMissingPage() {
+    load(consent("a", V1));
+    var page = (ObjectNode) firstOfTwoPages(consent("b", V1, GOALS));
+    page.withArrayProperty("entry")
+        .addObject()
+        .putObject("request")
+        .put("method", "DELETE")
+        .put("url", "Consent/a" + patient);
+    loadPart(page);
+    assertThat(usable()).doesNotContain(diary);
+    load(consent("b", V1, GOALS));
+    assertThat(live()).as("a deleted Consent's grants").doesNotContain(diary);
   }
 
   private static String aheadAs(int number) {

@@ -130,6 +130,9 @@ final class ConsentProvider extends JpaUserProvider {
         super.revokeConsentForClient(realm, user.getId(), consent.getClient().getId());
       }
     }
+    if (decided) {
+      grants.withdrawLost(realm, leaving);
+    }
     if (isCallTo(UserResource.class)) {
       // The user is gone, so there is nothing to try again.
       grants.withdrawals.answerIfNotAccepted(Response.Status.ACCEPTED);

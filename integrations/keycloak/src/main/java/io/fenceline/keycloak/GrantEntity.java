@@ -40,6 +40,9 @@ public class GrantEntity {
    */
   static final String LOST = "h";
 
+  /** Takes its place in the id of the row that revokes such a grant after all. */
+  static final String ONCE_LOST = "w";
+
   /** In place of a ticket, comes before the time of a user's own withdrawal. */
   private static final String DECIDED = "!";
 
@@ -144,6 +147,9 @@ public class GrantEntity {
 
   /** Sends a withdrawn row's revoke: see {@link Outbox#settled}. */
   Revocation<Receipt> revoke(FencelineClient fenceline) {
+    if (id.startsWith(ONCE_LOST)) {
+      return new LostConsent(fenceline, this).unlessGivenAgain(() -> end(fenceline));
+    }
     return isLost() ? new LostConsent(fenceline, this).holdInstead() : end(fenceline);
   }
 

@@ -492,8 +492,22 @@ final class Grants {
   }
 
   /** For a user who is deleted, and may have no consent left to the apps concerned. */
-  void withdrawLost(UserModel user) {
-    lost.take(user.getId(), List.of(), row -> true).forEach(this::withdraw);
+  void withdrawLost(RealmModel realm, UserModel user) {
+    List<String> patients =
+        realm
+            .getClientScopesStream()
+            .map(scope -> TicketMapper.provenPatientOf(session, user, scope))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    lost.take(
+            user.getId(),
+            patients,
+            row ->
+                row.userId.equals(user.getId())
+                    || (row.realmId.equals(realm.getId())
+                        && entities.find(UserEntity.class, row.userId) == null))
+        .forEach(this::withdraw);
   }
 
   /**

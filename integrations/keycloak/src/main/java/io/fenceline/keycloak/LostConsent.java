@@ -9,6 +9,7 @@ import io.fenceline.client.Problem;
 import io.fenceline.client.Revocation;
 import io.fenceline.receipt.Receipt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * A consent that Keycloak has lost though nobody withdrew it, as by a rename or a directory's
@@ -30,6 +31,22 @@ record LostConsent(FencelineClient fenceline, GrantEntity row) {
             }));
   }
 
+  /** The hold's key shows whether someone has lifted it since, and so has given the grant again. */
+  Revocation<Receipt> unlessGivenAgain(Supplier<Revocation<Receipt>> revoke) {
+    return Outbox.once(
+        row.id,
+        hold()
+            .thenCompose(taken ->
+                fenceline
+                    .lookUp(row.target())
+                    .thenApply(state -> {
+                      if (taken && state.ticket() != null && state.hold() == null) {
+                        throw Problem.Kind.NOT_DONE.because("the grant has been given again");
+                      }
+                      return revoke.get();
+                    })));
+  }
+
   /** Yields whether nothing more is owed, as it is not if the grant has ended already. */
   CompletableFuture<Boolean> hold() {
     return Lookups.of(fenceline, row.target()).thenCompose(this::hold);
@@ -39,7 +56,7 @@ record LostConsent(FencelineClient fenceline, GrantEntity row) {
     return Grants.hidesItsTicket(state) || row.mayHave(state)
         ? Holds.isTaken(
             fenceline.beginHoldIn(
-                row.target(), state.epoch(), Hold.UNCONFIRMED, WHY, "lost-" + row.id))
+                row.target(), state.epoch(), Hold.UNCONFIRMED, WHY, "lost-" + row.id.substring(1)))
         : completedFuture(true);
   }
 }

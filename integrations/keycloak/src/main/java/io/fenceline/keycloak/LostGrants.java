@@ -3,7 +3,6 @@ package io.fenceline.keycloak;
 import jakarta.persistence.EntityManager;
 import java.util.Collection;
 import java.util.List;
-import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -54,7 +53,7 @@ record LostGrants(EntityManager entities) {
         .toList()
         .stream()
         .filter(row -> deleteWhere("g.id = :key", row.id) > 0)
-        .map(row -> row.asRow(UUID.randomUUID().toString()))
+        .map(row -> row.asRow(GrantEntity.ONCE_LOST + row.id.substring(1)))
         .toList();
   }
 
@@ -64,9 +63,9 @@ record LostGrants(EntityManager entities) {
         .createQuery(
             """
             INSERT INTO GrantEntity (id, %s, withdrawn)
-            SELECT concat('w', substring(g.id, 2)), %s, true FROM LostEntity g WHERE %s
+            SELECT concat('%s', substring(g.id, 2)), %s, true FROM LostEntity g WHERE %s
             """
-                .formatted(PARTS, OF_G, condition))
+                .formatted(PARTS, GrantEntity.ONCE_LOST, OF_G, condition))
         .setParameter("key", key)
         .executeUpdate();
     var unused = deleteWhere(condition, key);

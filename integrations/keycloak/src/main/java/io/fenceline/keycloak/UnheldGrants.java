@@ -10,31 +10,39 @@ record UnheldGrants(Holds holds) {
   private static final int PAGE = 500;
   private static final Logger LOG = Logger.getLogger(UnheldGrants.class);
 
+  /** It ends at a page of which the log takes none, as before the fleet is declared upgraded. */
   void pass() {
-    List<LostEntity> page = after("-");
-    if (!page.isEmpty() && !await(Holds.isTaken(holds.fenceline().holdsOf(page.get(0).patient)))) {
-      LOG.warn("the grants of lost consents STAY LIVE until 'fenceline hold fleet-upgraded'");
-      return;
-    }
-    for (; !page.isEmpty(); page = after(page.get(page.size() - 1).id)) {
+    for (List<LostEntity> page = after("-");
+        !page.isEmpty();
+        page = after(page.get(page.size() - 1).id)) {
       var calls =
           page.stream()
-              .map(row -> new LostConsent(holds.fenceline(), row.asRow(row.id)).hold())
+              .map(row ->
+                  new LostConsent(holds.fenceline(), row.asRow(row.id))
+                      .hold()
+                      .exceptionally(failure -> false))
               .toList()
               .iterator();
+      int left = 0;
       for (LostEntity row : page) {
-        Background.attempt("hold lost grant " + row.id, () -> note(row, await(calls.next())));
+        if (await(calls.next())) {
+          noteHeld(row);
+        } else {
+          left++;
+        }
+      }
+      if (left > 0) {
+        LOG.warnf(
+            "%d or more grants of lost consents STAY LIVE, since the log does not hold them yet",
+            left);
+      }
+      if (left == page.size()) {
+        return;
       }
     }
   }
 
-  private void note(LostEntity row, boolean held) {
-    if (!held) {
-      LOG.warnf(
-          "a grant of user %s STAYS LIVE without its consent, since the log refuses to hold it",
-          row.userId);
-      return;
-    }
+  private void noteHeld(LostEntity row) {
     holds
         .database()
         .run(entities ->

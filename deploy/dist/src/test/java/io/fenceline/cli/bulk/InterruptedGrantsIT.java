@@ -52,7 +52,7 @@ class InterruptedGrantsIT {
     String rows =
         "patient,app,scope,ends\n" + grant.target().patient() + ",diary,labs," + year(2040);
     read(rows);
-    var batches = new GrantedBatches(client, file.digest(), false);
+    var batches = new GrantedBatches(client, file.digest());
     key = await(batches.begin(await(batches.read(0)), List.of(before))).key();
   }
 
@@ -74,6 +74,21 @@ class InterruptedGrantsIT {
     assertThat(endAfterARepeat()).isEqualTo(year(2040));
     await(client.grant(grant.until(year(2045)).extending(year(2040))));
     assertThat(endAfterARepeat(true)).isEqualTo(year(2045));
+  }
+
+  @Test
+  void aRepeatThatMayExtendUndoesNoEarlierEndThatCameAfterItsOwn() throws Exception {
+    assertThat(endAfterARepeat()).isEqualTo(year(2040));
+    await(client.grant(grant.until(year(2035))));
+    assertThat(endAfterARepeat(true)).isEqualTo(year(2035));
+  }
+
+  @Test
+  void aRepeatThatMayExtendSetsAnEndThatTheFirstRunCouldNot() throws Exception {
+    await(client.grant(grant.until(year(2035))));
+    run(false, true);
+    assertThat(endAfterARepeat()).isEqualTo(year(2035));
+    assertThat(endAfterARepeat(true)).isEqualTo(year(2040));
   }
 
   @Test

@@ -474,6 +474,21 @@ class HapiJpaIT extends OnJpaStorage {
   }
 
   @Test
+  void anOptOutWithAnExceptionIsHeldWithItsRefusedTransaction() throws Exception {
+    put(new Organization().setActive(true).setId("Organization/coach"));
+    put(permit("b", "Organization/coach"));
+    Consent optOut = permit("d", APP);
+    optOut
+        .getPolicyRule()
+        .getCodingFirstRep()
+        .setSystem("http://terminology.hl7.org/CodeSystem/v3-ActCode")
+        .setCode("OPTOUT");
+    Bundle both = add(add(new Bundle(), forMarketing(denial("c", APP))), optOut);
+    assertRefused(422, () -> commit(both));
+    assertThat(liveApps()).containsExactly("Organization/coach (held)");
+  }
+
+  @Test
   void onlyAVersionThatDecidesSomethingLiftsARefusedDenialsHold() throws Exception {
     put(permit("a", APP));
     assertRefused(422, () -> put(forMarketing(denial("a", APP))));

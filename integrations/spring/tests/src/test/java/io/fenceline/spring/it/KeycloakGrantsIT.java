@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpServer;
+import io.fenceline.api.Role;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -27,6 +29,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
@@ -81,7 +84,7 @@ class KeycloakGrantsIT {
         new Keycloak(
             directory,
             site.postgres,
-            directory.resolve("cluster/client.json"),
+            documentedProfile(directory.resolve("cluster/client.json")),
             "--spi-user--jpa--fenceline-directory-seconds=1",
             "--spi-ciba-auth-channel--ciba-http-auth-channel--http-authentication-channel-uri"
                 + "=http://127.0.0.1:"
@@ -101,6 +104,17 @@ class KeycloakGrantsIT {
         """
             .formatted(LABS));
     keycloak.addScope(DRUGS, APP);
+  }
+
+  /** Its token has only the roles that the manual asks for. */
+  private static Path documentedProfile(Path operators) throws IOException {
+    var profile = (ObjectNode) Keycloak.JSON.readTree(operators.toFile());
+    var token = site.cluster.files().issueToken("keycloak", Set.of(Role.GRANT, Role.REVOKE));
+    Path file = Files.writeString(operators.resolveSibling("keycloak.token"), token.text());
+    profile.put("token_file", file.toString());
+    Path own = operators.resolveSibling("keycloak.json");
+    Keycloak.JSON.writeValue(own.toFile(), profile);
+    return own;
   }
 
   @AfterAll
@@ -561,6 +575,26 @@ class KeycloakGrantsIT {
     keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
     assertThat(state(app, LABS).epoch()).isZero();
     assertThat(state(app, LABS).hold()).isNotNull();
+  }
+
+  @Test
+  void deletingAUserEndsTheGrantsWhoseConsentsAnImportDropped() throws Exception {
+    login(LABS).accessToken();
+    keycloak.importUser(patient, "");
+    awaitHeld(APP, LABS);
+    keycloak.admin("DELETE", "/users/" + patient, "");
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void deletingARenamedAppSparesAGrantThatWasGivenAgainUnderItsOldName() throws Exception {
+    String app = "app-" + patient;
+    keycloak.addApp(app, true);
+    new Login(keycloak, patient, app, LABS).accessToken();
+    endInTheBackground("app renamed", app, LABS);
+    GrantState again = await(client.grantState(Grant.of(patient, app, LABS)));
+    endInTheBackground("app deleted", "new-" + app, LABS);
+    assertThat(state(app, LABS)).isEqualTo(again);
   }
 
   @Test

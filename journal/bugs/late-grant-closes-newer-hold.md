@@ -32,3 +32,8 @@ was not built: a lift names its hold, so it is safe apart, and two entries also 
 
 A grant that meets such a hold takes a second request. Callers over plain HTTP, and older clients, leave the hold open
 until they name it.
+
+Callers that name no hold are [now served too](old-caller-cannot-grant-after-connector-hold.md). `LateCallsTest` tests
+the whole kind. It delays, repeats and reorders grants, revokes, holds, bars and lifts through a real node's API, with
+and without keys, and judges each answer and state by a model. Its 2,000 steps found no further bug. It steps no clock,
+and no end passes in it.

@@ -14,12 +14,24 @@ nobody.
 A node votes only for members that its own log names. The start gate's safety needs that, as `ANY_CANDIDATE` in its
 model shows.
 
-## State
+## Fix
 
-This is open, and no fix was tried. Refusing the change would also refuse the ordinary addition of a node beside a dead
-one. A likelier fix is for the newcomer to pass on its entries as appends of the last leader's term, which Raft cannot
-tell from delayed messages. That should go into the gate's model first.
+The danger is a leader that no survey can find. Once the entry that names the newcomer is committed, every survey finds
+it. So a candidate now says whether it knows that, and a node then votes for it even if its own log does not name it.
+The rule went into `gate.pml`, which holds for an addition (5.1 million states), a removal (6.4 million) and a
+replacement (17.5 million, not in CI), while `ANY_CANDIDATE` still fails. The request for a vote has one more field,
+which older nodes ignore.
+
+The earlier idea was to have the newcomer pass on its entries as appends of the last leader's term. It was not built, as
+it fails once the voter has a later term or needs a snapshot.
+
+## What is left
+
+The leader may die before the newcomer has heard of the commit, or the newcomer may restart and forget it. With another
+member away, three of four can then still elect nobody. To the newcomer that is just the run of `ANY_CANDIDATE`. Passing
+on entries could close most of this.
 
 ## Test
 
-`MembershipTest` has one that is expected to fail.
+The tester's script holds. `MembershipTest` has the replacement, and a plain addition, which the tester had suspected
+and which failed too. `soDoesOneIfTheLeaderDiesBeforeTheAdditionIsCommitted` is an expected failure.

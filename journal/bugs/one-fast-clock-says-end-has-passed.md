@@ -19,4 +19,5 @@ alone.
 
 ## Test
 
-The tester's script passes. No test in the repository runs the API on a wrong clock.
+The tester's script passes. In `FastClockTest`, the log refuses a grant for a hold although its end has passed by the
+API's clock. That test came later, and was not run without the fix.

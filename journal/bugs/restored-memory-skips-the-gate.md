@@ -57,3 +57,7 @@ The rest stays a known issue. Calling it a limit would have needed a new assumpt
 `RestartMarkTest.aPeerThatSawItLaterKeepsItFromVoting`, which failed with the check taken out.
 `theHypervisorsWordKeepsItFromVotingThoughNoPeerSawItLater` is the losing run with a counter that changes.
 `aNodeThatIsResumedFromAnOldImageLosesNothing` is an expected failure.
+
+For 0.5.1 a second model read the proof above, and found no way round it. The magic number, the flag and the offsets in
+`VmGeneration` agree with those that AWS's cryptographic library pins for the same device. There was still no hypervisor
+to try.

@@ -23,6 +23,11 @@ What can be seen is used already: a node that sees its wall clock step against i
 so a step alone ends nothing early. Refusing work without revoking, for as long as there is doubt, would need a doubt,
 and after a restart there is none. See also [the times in receipts](all-clocks-wrong-together.md).
 
+Holding first was weighed again for 0.5.1. The log would have to treat every long outage as a jump of the clocks. On
+right clocks, grants would then be revoked up to a day after their ends, and new consents would meet those holds. That
+breaks a promise in ordinary use, and still loses the data unless someone mends the clocks within that day. It was not
+built.
+
 ## Test
 
-`EndDatesTest.clocksThatAreAllAheadEndNoGrantEarly` is an expected failure.
+`WrongClocksTest.clocksThatAreAllAheadFromTheStartEndNoGrantEarly` is an expected failure.

@@ -1,0 +1,27 @@
+# Withdrawing a running node locked sound hosts out
+
+## Who found it
+
+A tester, a model.
+
+## How it showed
+
+A few percent of the hosts that a node had signed were refused for good once that node was withdrawn.
+
+## Cause
+
+The node applied its own withdrawal, took its hosts for orphans, and renewed them itself in the 100 ms before its peers
+hung up. Each gave up a key that the log knew for one that it refuses.
+
+## Fix
+
+A node that knows of its own withdrawal signs nothing, and it catches up before each renewal.
+
+A renewal that was due anyway can still come just before the withdrawal, and before its key is recorded. Recording the
+key first was designed and not built. In the host's own record, a late write could undo a newer key. A second record
+would double the settings of a fleet.
+
+## Test
+
+`HostAdmissionTest` has the first case, which failed without the fix, and the second as an expected failure. The
+tester's script held in one run, though it tests a race.

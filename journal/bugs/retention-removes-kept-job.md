@@ -38,7 +38,9 @@ deserializer needs, and a plain topic's keys may hold a patient's data.
 A job of an unguarded topic is kept too if its work needs a held ticket. It holds no patient's data, so it is copied as
 it is. Such a listener's deserializers are now wrapped like any other's, if its factory allows that.
 
-Each kept plain job is read once more, and written once. That was not timed.
+Each kept plain job is read once more, and written once. That was not timed. A plain topic now uses its consumers' ring,
+so the operator must list it among the ring's stores. We missed that in the manual, until a model tester pointed out that
+its copies' key could be destroyed.
 
 ## What is left
 

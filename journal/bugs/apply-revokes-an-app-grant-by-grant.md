@@ -30,3 +30,5 @@ the log refuses the batch, and the command sends that page grant by grant.
 ## Cost
 
 There is still a receipt for each grant. The condition counts from entries of version 6 on.
+
+The tester's script now keeps the log closed for 12 s, where it saw 84 s. That is one run each, under different loads.

@@ -17,6 +17,13 @@ The sidecar never took a session back.
 When all are open, it ends an idle one of the process that has the most, if that has at least two more than the
 newcomer. An idle session has no permit, so its end kills nothing. The Go client already passes over ended sessions.
 
+## Wrong turns
+
+At first any session between two writes counted as idle. A tester's busy Go worker then had 19% of its writes refused, as
+it lost sessions and could open no new ones. Sparing those that were used within 2 s still left 10%. The Go client now
+waits for one of its own sessions when the sidecar is full, and none of 34,338 writes was refused. Only that script shows
+this part.
+
 ## Test
 
 `SessionsIT.aClientThatHasTakenEverySessionLocksNoOtherOut`.

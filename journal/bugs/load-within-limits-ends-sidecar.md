@@ -24,6 +24,11 @@ each held half could wait for each other.
 Downloads are not counted, as refusing some would break the promise of 1,024 connections. The heap may now grow to 2
 GiB, which holds all their buffers.
 
+## Wrong turns
+
+The first fix went on counting an upload that had already got 413 and was being dropped. A tester showed that one such
+upload of 300 MiB took all the room for as long as its connection stayed open.
+
 ## Test
 
 `OverloadIT` gives a sidecar 128 MiB, sends it more than that in both ways, and then checks that it serves again.

@@ -37,6 +37,12 @@ its subscribers, so it is unlogged.
 The first `begin_sweep` passed `revoked::text`, which drops the quotes that `is_hidden` searches for. Eleven cases of
 `PurgeIT`, all with foreign keys, then purged nothing.
 
+A tester then found three faults in the fix. After a weekend off, two services that read each other's tables each refused
+to start for want of the other's sweep. Time in which nothing ran now counts against nobody, and a component that purges
+waits for no other. A short Python job stopped its scan at the exit, yet had already recorded it, so it never got past a
+table's first rows. It now scans on for 4 s, and records only a whole sweep. Last, the purger lost a role from `SET ROLE`.
+The first two scripts hold now, and the third was not rerun.
+
 ## Test
 
 `PythonIT.revokedRowsArePurgedAndNoOthers` has a live, a held and a damaged row, a referring table without a key, and
@@ -47,6 +53,5 @@ purge by itself.
 ## Cost
 
 A Python process that may delete opens one more connection every few seconds, and scans for a tenth of the time at most.
-Its exit can wait 5 s. A source with one connection does not start before its purger has run. After all components have
-been off for a day, a purging one must start first. The loop of a sweep now exists in two languages. Speed was not
+Its exit can wait 5 s. A source with one connection does not start before its purger has run. The loop of a sweep now exists in two languages. Speed was not
 measured.

@@ -27,6 +27,9 @@ Two ways to spare those owners the question were thought through, and not built.
 tables are older than the script, but a restore reverses it. Marking the undecided tables in place of the decided ones
 fails open wherever a mark is lost.
 
+The first fix set the new mark in place of the old one. A tester ran 0.5.0's script again, as a rollback would, and that
+then purged a table which its owner had chosen to keep. A choice now sets both marks, and the tester's script holds.
+
 ## Test
 
 `OwnersIT.anUpgradedTableThatNothingPurgesIsReportedUntilItsOwnerHasChosen` was an expected failure. It now also runs a

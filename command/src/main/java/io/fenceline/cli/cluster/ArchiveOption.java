@@ -1,5 +1,8 @@
 package io.fenceline.cli.cluster;
 
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import static java.util.Comparator.comparingLong;
 import static java.util.function.Predicate.not;
 
 import io.fenceline.history.ArchivedFile;
@@ -29,10 +32,14 @@ final class ArchiveOption {
       notes.accept("Missing: " + file.describe());
     }
     if (!missing.isEmpty()) {
-      Path own = ArchiveList.copiesIn(backup);
-      Path copies = Files.isDirectory(own) ? own : ArchiveList.copiesIn(backup.resolve(".."));
-      long held =
-          missing.stream().filter(not(needed.missingFrom(List.of(copies))::contains)).count();
+      ToLongFunction<Path> holds =
+          place -> missing.stream().filter(not(needed.missingFrom(List.of(place))::contains)).count();
+      // A backup's own copies, those of its storage, and a survivor's.
+      Path copies =
+          Stream.of(ArchiveList.copiesIn(backup), ArchiveList.copiesIn(backup.resolve("..")), backup.resolve("state/history-eras"))
+              .max(comparingLong(holds))
+              .orElseThrow();
+      long held = holds.applyAsLong(copies);
       notes.accept(
           "This machine finds no such files in %s. The nodes cannot serve those receipts until the files are in %s. %s"
               .formatted(

@@ -136,7 +136,8 @@ class Record:
         since = self.covering(key)[epoch - 1] if epoch else 0
         lifts = {self.receipts[i]["hold"].get("closes"): i for i in self.lifts}
         own = [i for i in sorted(self.holds & lifts.keys()) if key_of(self.receipts[i]["target"]) == key]
-        holds = [i for i in own if since < i < revoke][: step["failures"] + 1]
+        early = [i for i in own if since < i and lifts[i] < revoke][: step["failures"]]
+        holds = (early + [i for i in own if since < i < revoke < lifts[i]])[: step["failures"] + 1]
         if lasting := [i for i in holds if lifts[i] > revoke]:
             self.held_until_revoked[key, epoch] = lasting[0]
         return holds + [lifts[i] for i in holds]

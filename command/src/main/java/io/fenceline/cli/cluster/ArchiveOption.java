@@ -1,17 +1,16 @@
 package io.fenceline.cli.cluster;
 
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 import static java.util.Comparator.comparingLong;
 import static java.util.function.Predicate.not;
 
 import io.fenceline.history.ArchivedFile;
 import io.fenceline.log.ArchiveList;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 
 /** Looks for the archived files that a restored or recovered history needs. */
@@ -33,10 +32,14 @@ final class ArchiveOption {
     }
     if (!missing.isEmpty()) {
       ToLongFunction<Path> holds =
-          place -> missing.stream().filter(not(needed.missingFrom(List.of(place))::contains)).count();
+          place ->
+              missing.stream().filter(not(needed.missingFrom(List.of(place))::contains)).count();
       // A backup's own copies, those of its storage, and a survivor's.
       Path copies =
-          Stream.of(ArchiveList.copiesIn(backup), ArchiveList.copiesIn(backup.resolve("..")), backup.resolve("state/history-eras"))
+          Stream.of(
+                  ArchiveList.copiesIn(backup),
+                  ArchiveList.copiesIn(backup.resolve("..")),
+                  backup.resolve("state/history-eras"))
               .max(comparingLong(holds))
               .orElseThrow();
       long held = holds.applyAsLong(copies);

@@ -280,6 +280,7 @@ class PurgeIT extends Patients {
         purge(table);
       }
       source.verify();
+      assertThat(count("t")).isZero();
     }
     awaitNoPurger();
   }

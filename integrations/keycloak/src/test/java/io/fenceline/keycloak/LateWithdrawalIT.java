@@ -29,7 +29,7 @@ class LateWithdrawalIT {
       Instant decided = Instant.now();
       var listed = await(client.grantsOf(app));
 
-      Awaitility.await().until(() -> Instant.now().isAfter(decided.plus(Grants.TIMEOUT)));
+      Awaitility.await().forever().until(() -> Instant.now().isAfter(decided.plus(Grants.TIMEOUT)));
       client.revoke(labs.target()).await();
       String newer = await(client.grant(new Grant(labs.target(), 1)));
       await(new LateWithdrawal(client, app, decided, "key").revoke(listed));

@@ -6,7 +6,9 @@ import static org.awaitility.Awaitility.await;
 
 import io.fenceline.client.Grant;
 import io.fenceline.client.Targets;
+import io.fenceline.history.History;
 import io.fenceline.receipt.Target;
+import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Test;
  * One changed bit stays on its node, which repairs itself, and nothing that is sound is given up.
  */
 class DamagedDiskIT extends OnOwnNodes {
+  private static final Pattern RANGE = Pattern.compile("(\\d+) to (\\d+)");
+
   @Test
   void damageToTheLeadersHistoryIsNotCopiedToNewDisks() throws Exception {
     fill();
@@ -140,10 +144,23 @@ class DamagedDiskIT extends OnOwnNodes {
   }
 
   @Test
-  void aBackupThatWasSealedOverDamageRestoresTheRestAndNamesWhatIsLost() throws Exception {
+  void aBackupThatWasSealedOverADamagedTileLosesNothing() throws Exception {
     fill();
     Path backup = backUp("n1");
     Disks.rot(Disks.largestTable(backup, "history"), 0.7);
+    Disks.reseal(backup);
+
+    assertThat(restore(backup).lost()).isNull();
+    cluster.log.startAll();
+    awaitReady(NODES);
+    assertThat(unprovable("n1")).isEmpty();
+  }
+
+  @Test
+  void aBackupThatWasSealedOverDamageRestoresTheRestAndNamesWhatIsLost() throws Exception {
+    fill();
+    Path backup = backUp("n1");
+    rotFirstRecords(backup);
     Disks.reseal(backup);
 
     Restore restore = restore(backup);
@@ -159,7 +176,7 @@ class DamagedDiskIT extends OnOwnNodes {
     assertThat(cluster.servers.values()).noneMatch(server -> server.stopped().isDone());
     List<Long> lost = unprovable("n1");
     assertThat(lost).hasSizeBetween(1, 5);
-    Matcher named = Pattern.compile("(\\d+) to (\\d+)").matcher(restore.lost());
+    Matcher named = RANGE.matcher(restore.lost());
     assertThat(named.find()).isTrue();
     assertThat(lost)
         .allMatch(
@@ -183,6 +200,27 @@ class DamagedDiskIT extends OnOwnNodes {
     assertThatThrownBy(() -> restore(backup)).hasMessageContaining("taken from a damaged disk");
 
     assertThat(cluster.files.authorityFile()).hasContent(authority);
+  }
+
+  /** They follow the index, whose length differs from run to run. */
+  private void rotFirstRecords(Path backup) throws IOException {
+    Path table = Disks.largestTable(backup, "history");
+    byte[] sound = Files.readAllBytes(table);
+    for (int thousandths = 100; thousandths < 250; thousandths += 2) {
+      Disks.rot(table, thousandths / 1000.0);
+      try (History history = History.open(directory.resolve("probe" + thousandths), "", _ -> {})) {
+        history.salvage(backup.resolve("history"));
+        history.mending().countLoss();
+        Matcher named = RANGE.matcher(history.mending().describeLoss().orElse(""));
+        // A block that the index shares may have fewer than a sample would notice.
+        if (named.find()
+            && Long.parseLong(named.group(2)) - Long.parseLong(named.group(1)) >= 200) {
+          return;
+        }
+      }
+      Files.write(table, sound);
+    }
+    throw new AssertionError("no fault cost any receipt");
   }
 
   private void assertEveryGrantIsRevoked() {

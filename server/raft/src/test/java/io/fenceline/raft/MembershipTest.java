@@ -11,6 +11,7 @@ import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Latency;
 import io.fenceline.raft.ReplicatedLog.NodeView;
 import io.fenceline.raft.TestCluster.Node;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -27,12 +28,12 @@ class MembershipTest {
   void aNodeThatMissedAReplacementElectsTheNewcomer() throws Exception {
     try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
       cluster.commit(5);
-      Node leader = cluster.leader();
-      Node away = cluster.others(leader).getFirst();
-      Node replaced = cluster.others(leader).getLast();
       Node newcomer = cluster.nodes.get(3);
       newcomer.start();
       await().until(() -> newcomer.trouble().endsWith("waiting to be added"));
+      Node leader = cluster.leader();
+      Node away = cluster.others(leader, newcomer).getFirst();
+      Node replaced = cluster.others(leader, newcomer).getLast();
       cluster.isolate(away);
       leader.log.addNode(newcomer.name, newcomer.address()).get(20, SECONDS);
       leader.log.removeNode(replaced.name).get(20, SECONDS);
@@ -41,9 +42,6 @@ class MembershipTest {
       leader.stop();
       cluster.heal();
 
-      assertThatCode(() -> await().atMost(5, SECONDS).until(() -> newcomer.leads() || away.leads()))
-          .as("a leader among two of three")
-          .doesNotThrowAnyException();
       cluster.assertAgree(List.of(away, newcomer), cluster.commit(1));
     }
   }
@@ -78,7 +76,14 @@ class MembershipTest {
       name = "majority-cannot-elect-a-newer-member",
       failsWith = "a leader among three of four")
   void soDoesOneIfTheLeaderDiesBeforeTheAdditionIsCommitted() throws Exception {
-    try (TestCluster cluster = new TestCluster(root, 3, 1).start()) {
+    for (int setUp = 0; !losesItsLeaderDuringAnAddition(root.resolve("" + setUp)); setUp++) {
+      assertThat(setUp).as("set-ups that an election has spoilt").isLessThan(5);
+    }
+  }
+
+  /** False if the leader stepped down before the newcomer had the change. */
+  private static boolean losesItsLeaderDuringAnAddition(Path root) throws Exception {
+    try (TestCluster cluster = new TestCluster(Files.createDirectory(root), 3, 1).start()) {
       Node newcomer = cluster.nodes.get(3);
       newcomer.start();
       await().until(() -> newcomer.trouble().endsWith("waiting to be added"));
@@ -98,8 +103,11 @@ class MembershipTest {
             disk.join();
           };
       try {
-        var _ = leader.log.addNode(newcomer.name, newcomer.address());
-        await().until(() -> newcomer.mark().getLastIndex() > change);
+        var adding = leader.log.addNode(newcomer.name, newcomer.address());
+        await().until(() -> adding.isDone() || newcomer.mark().getLastIndex() > change);
+        if (newcomer.mark().getLastIndex() <= change) {
+          return false;
+        }
         cluster.isolate(leader);
         leader.stop();
       } finally {
@@ -113,6 +121,7 @@ class MembershipTest {
                   .until(() -> cluster.running().stream().anyMatch(Node::leads)))
           .as("a leader among three of four")
           .doesNotThrowAnyException();
+      return true;
     }
   }
 

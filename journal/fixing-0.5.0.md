@@ -16,27 +16,69 @@ and **no fix's cost in speed has been measured.**
 | cb28f898 | Those of Spring and Consents | 2 regressions. Kafka, keys, caches, Keycloak, HAPI and bulk files were not reached |
 
 Twelve regressions in half an hour is the main lesson. Each of those fixes had a test, and its bug's script held. Most of
-the regressions were valid uses that a wider refusal or a new lock now caught. The mends have had no tester yet.
+the regressions were valid uses that a wider refusal or a new lock now caught.
 
 A further model read every change to an existing test. It found two that had become laxer, and both are strict again: the
 black-box judge passed an accepted revoke that was stored as a lift, and `AuditorIT` took either of two exit statuses.
 
-## Causes of the open finds
+## A second pass
 
-| bug | cause, and a fix to try |
+| code | part | finds |
+| --- | --- | --- |
+| 1fbf00c7 | A record of the core, with an upgrade, tables and a recovery | 4, of which 2 were regressions. Four runs had about 155,000 requests and 168 faults, and lost no revoke or row. One run's checker of ends was wrongly applied to old nodes, and not all of its complaints were traced |
+| 1fbf00c7 | Kafka, keys, JPA and caches | 7, of which 3 were regressions |
+| 1fbf00c7 | Consents, Keycloak and bulk files | 12, of which 9 were regressions at least in part |
+| 93b92afa | The next fixes of the log, tables and the sidecar | 6, all in those fixes |
+| 7e6ea785 | Those of Spring, the guard and Kafka | 6, all in those fixes |
+| 7e6ea785 | Those of Consents and Keycloak | 8 |
+| 42e657ae | Those of recovery and backups | 1. Most were not reached. A second report was of a role that the manual already demanded |
+
+The first pass's untested fixes so hid 14 more regressions, and the second pass's fixes brought their own. Every change
+that added state or a rule gave a tester something. The last mends have had no tester.
+
+## Fixes that are left to try
+
+A model that wrote none of them read the argument behind each of 25 open losses, leaks and wrong answers. It ran nothing,
+and judged eight without reading their code.
+
+It agreed that no fix is possible for `restored-memory-skips-the-gate`, `direct-effect-late-in-paused-vm`,
+`unix-socket-is-read-after-receipt`, `cluster-key-forges-proofs`, the rings in `backup-lacks-directory-and-rings`, and
+most of `recovery-misses-some-holds`. It saw nothing new after the failed attempts at `dump-of-one-table-is-empty`,
+`refused-bytes-leave-with-next-patient`, `proxy-delivers-after-receipt`, `enable-on-stored-name-leaves-no-trace` and
+`stuck-sender-outlives-its-watchdog`. For the others it found a design, even where their entries say that there is none.
+Most would mend only a part.
+
+| bug | what to try |
 | --- | --- |
-| `old-caller-cannot-grant-after-connector-hold` | A grant closes only a hold that it names, and older callers name none. Lifting the hold of a grant that has ended frees nothing, so that case could be served |
-| `apply-revokes-an-app-grant-by-grant` | `RecoveredGrants.revokeIn` sends each revoke alone. They could go in batches while the log is closed |
-| `mistaken-consent-links-two-apps` | `PatientRecord.twiceNamed` also counts a Consent that was entered in error. It was seen once, and 0.5.0 only held that grant |
-| `withdrawn-node-locks-hosts-out` | `HostAdmission` renews a certificate on a node that has just been withdrawn, and the others refuse it |
-| `evidence-acts-again-for-another-token` | `Replay` relies on idempotency keys, which belong to a token's name |
-| `backup-elsewhere-hides-dropped-history` | A backup changes the storage for all nodes, whether or not they can reach it |
-| `upgraded-table-is-not-purged` | The upgrade's mark is the same as an owner's choice. Telling them apart now means asking every owner once more |
+| `log-line-lands-after-receipt` | Flush the appender under the line's permit |
+| `new-consent-meets-held-withdrawal` | Have the hold raise the epoch, and its revoke leave it |
+| `receipt-omits-plain-topics` | Declare the topics before the guard registers, and add `fullyGuarded` to the compact form |
+| `retention-removes-kept-job` | Without a ring, seal copies with a key that is committed with the group's offset |
+| `commit-visible-before-durable` | Wait before reporting a broken key, and after psycopg's `stream` and `copy` |
+| `library-cache-serves-revoked` | Refuse fills of Ehcache and cache2k too |
+| `remote-write-lands-after-receipt` | Refuse a write under a ticket to a network file system |
+| `stored-consent-lacks-grant` | Search the provider by patient |
+| `killed-agent-saves-no-table` | Keep the table on a disk by default |
+| `lost-ticket-can-count-as-revoked` | Revoke an app grant by grant while its recovery is closed |
+| `wrong-clocks-move-end-dates` | Keep the last reading across a restart within one boot |
+| `jump-that-a-follower-saw-revokes-early` | Hold the ends of a long silence until every member has been heard |
+| `doubt-is-not-held-before-upgrade`, `failed-commit-still-revokes` | At the limit of holds, keep a place for one on the whole patient |
 
 ## Full runs of the CI
 
 | commit | time | passed | failed |
 | --- | --- | --- | --- |
 | 637379fd | 29.0 min | 5,430 | `SimulatorTest`, from [a fix that was then undone](bugs/lifted-hold-says-work-stopped.md), and `PythonIT`, from [a stall of the product](bugs/burst-stalls-local-api.md) |
+| 1fbf00c7 | 28.5 min | 5,438 | None |
+| 1fbf00c7, on another machine | 28.9 min | 5,437 | `RestartMarkTest`, most likely from [a race in the product](bugs/stop-just-after-start-voids-mark.md) that 347 plain loops did not meet |
+| 3e79cafd | 28.2 min | 5,701 | `DamagedDiskIT`. It demanded a loss from a fault that hit a tile, which is now computed again. That fault must now lose nothing, and the old assertions apply to a fault in the records |
 
 The branch that had 0.5.0's last fixes was lost, so its three failed jobs could not be traced. None of them failed here.
+
+## An upgrade from 0.4.0
+
+The black box's plan `one-upgrade` took real nodes, feeders, agents, guards, data sources and consumers of 0.4.0 to
+3e79cafd under load, with a node killed during a burst, and then restored a backup. It had 20 cores. The judge found no
+violation in 41,557 revokes and 63,932 effects. One component of 0.4.0 was killed during that burst. The doctored copies
+of the record were not all judged, since that outlasted the ten minutes that the run was given. Two earlier tries, at a
+load of about 70, did not get as far as the judge. The plan is not part of the CI, and has not been run from 0.5.0.

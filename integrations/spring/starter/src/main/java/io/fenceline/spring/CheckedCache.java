@@ -188,6 +188,9 @@ final class CheckedCache implements Cache {
     } else if (work != null) {
       tickets = Work.union(tickets, work.holdings().ticketsOfData());
     }
+    Set<Ticket> askers = work == null ? new HashSet<>() : work.holdings().askers();
+    tickets.forEach(askers::remove);
+    tickets = Work.union(tickets, askers);
     Set<Set<Ticket>> exact = new LinkedHashSet<>();
     Set<Ticket> guessed = new HashSet<>(tickets);
     if (read != null) {
@@ -203,7 +206,8 @@ final class CheckedCache implements Cache {
       List<Ticket> known = new Inheritance().ofNewRow();
       if (known != null) {
         exact.add(Set.copyOf(known));
-        guessed.removeIf(ticket -> work == null || !work.holdings().hasStored(ticket));
+        guessed.removeIf(ticket ->
+            work == null || !(work.holdings().hasStored(ticket) || askers.contains(ticket)));
       }
     }
     if (entities != null) {
@@ -214,7 +218,9 @@ final class CheckedCache implements Cache {
       all.addAll(source);
       guessed.removeAll(source);
     }
-    Origin origin = new Origin(List.copyOf(exact), Set.copyOf(guessed));
+    askers.retainAll(guessed);
+    guessed.removeAll(askers);
+    Origin origin = new Origin(List.copyOf(exact), Set.copyOf(guessed), Set.copyOf(askers));
     return new Entry(
         value, List.copyOf(all), origin, entities == null ? () -> false : entities::haveChanged);
   }

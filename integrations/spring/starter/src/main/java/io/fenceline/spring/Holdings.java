@@ -187,7 +187,17 @@ final class Holdings {
     }
     List<Ticket> tickets = effect.tickets();
     List<Ticket> named = Integration.namedTickets(effect);
-    report(each -> each.sources.addEffect(tickets, named));
+    List<Ticket> readers = principal.readers().stream().filter(named::contains).toList();
+    List<Ticket> askers = readers.isEmpty() || EffectOpener.isOutput() ? readers : List.of();
+    List<Ticket> ofData = named.stream().filter(ticket -> !askers.contains(ticket)).toList();
+    report(each -> {
+      each.sources.addAskers(askers);
+      each.sources.addEffect(tickets, ofData);
+    });
+  }
+
+  void addAskers(Collection<Ticket> readers) {
+    report(each -> each.sources.addAskers(readers));
   }
 
   /** A value of the reader's own is a source too, although its effect brings no new ticket. */
@@ -273,6 +283,20 @@ final class Holdings {
       all.addAll(each.sources.ofData());
     }
     return List.copyOf(all);
+  }
+
+  /**
+   * The readers for whom it may have had an answer from outside, besides {@link #ticketsOfData}.
+   */
+  Set<Ticket> askers() {
+    Set<Ticket> all = new HashSet<>();
+    for (Holdings each = this; each != null; each = each.outer) {
+      all.addAll(each.sources.askers());
+    }
+    if (!all.isEmpty()) {
+      ticketsOfData().forEach(all::remove);
+    }
+    return all;
   }
 
   /** The tickets of the effects that began inside it, if it is a transaction. */

@@ -100,6 +100,9 @@ final class Reads implements AutoCloseable {
       if (each != null && !guessed.isEmpty()) {
         each.holdings().mayHaveRead(guessed);
       }
+      if (each != null && !origin.askers().isEmpty()) {
+        each.foundAnswerFor(origin.askers());
+      }
     }
   }
 

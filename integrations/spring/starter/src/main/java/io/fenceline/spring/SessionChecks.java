@@ -10,8 +10,8 @@ import io.fenceline.guard.Refused;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpSession;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +28,9 @@ import org.springframework.web.util.WebUtils;
  */
 final class SessionChecks extends HttpServletRequestWrapper {
   private static final String TICKETS_OF = "io.fenceline.tickets.";
+
+  /** For an attribute's {@link Holdings#askers}. */
+  private static final String ASKERS_OF = TICKETS_OF + TICKETS_OF + "askers.";
 
   /** The attributes that the handler holds and can still fill, such as a list. */
   private final Set<String> mutable = ConcurrentHashMap.newKeySet();
@@ -63,7 +66,7 @@ final class SessionChecks extends HttpServletRequestWrapper {
     switch (call.getMethod().getName()) {
       case "getAttribute" -> check(session, (String) arguments[0]);
       case "setAttribute" -> noteTickets(session, (String) arguments[0]);
-      case "removeAttribute" -> session.removeAttribute(TICKETS_OF + arguments[0]);
+      case "removeAttribute" -> forgetTickets(session, (String) arguments[0]);
       case "getAttributeNames" -> {
         List<String> names = Collections.list(session.getAttributeNames());
         names.removeIf(name -> name.startsWith(TICKETS_OF));
@@ -91,25 +94,37 @@ final class SessionChecks extends HttpServletRequestWrapper {
   }
 
   private void noteTickets(HttpSession session, String name) {
-    Set<String> tickets = new LinkedHashSet<>();
     // Two requests of one session must not lose each other's tickets.
     synchronized (WebUtils.getSessionMutex(session)) {
-      if (mutable.contains(name) && session.getAttribute(TICKETS_OF + name) instanceof String old) {
-        tickets.addAll(List.of(old.split(",")));
-      }
-      work.holdings().ticketsOfData().forEach(ticket -> tickets.add(ticket.toString()));
-      session.setAttribute(TICKETS_OF + name, tickets.isEmpty() ? null : String.join(",", tickets));
+      note(session, ASKERS_OF + name, work.holdings().askers(), mutable.contains(name));
+      note(session, TICKETS_OF + name, work.holdings().ticketsOfData(), mutable.contains(name));
     }
   }
 
+  private static void note(HttpSession session, String list, Collection<Ticket> now, boolean adds) {
+    List<Ticket> all = Work.union(adds ? noted(session, list) : List.of(), now);
+    session.setAttribute(list, all.isEmpty() ? null : Tickets.format(all));
+  }
+
+  private static List<Ticket> noted(HttpSession session, String list) {
+    return session.getAttribute(list) instanceof String text ? Tickets.parse(text) : List.of();
+  }
+
+  private static void forgetTickets(HttpSession session, String name) {
+    session.removeAttribute(TICKETS_OF + name);
+    session.removeAttribute(ASKERS_OF + name);
+  }
+
   private void check(HttpSession session, String name) {
-    if (!(session.getAttribute(TICKETS_OF + name) instanceof String text)) {
+    List<Ticket> ofData = noted(session, TICKETS_OF + name);
+    List<Ticket> askers = noted(session, ASKERS_OF + name);
+    List<Ticket> tickets = Work.union(ofData, askers);
+    if (tickets.isEmpty()) {
       return;
     }
-    List<Ticket> tickets = Tickets.parse(text);
     if (Standing.of(guard, tickets) == Standing.DEAD) {
       session.removeAttribute(name);
-      session.removeAttribute(TICKETS_OF + name);
+      forgetTickets(session, name);
       return;
     }
     if (tickets.size() > Exchange.MAX_TICKETS) {
@@ -125,6 +140,7 @@ final class SessionChecks extends HttpServletRequestWrapper {
     } catch (Refused refused) {
       throw refused.unchecked();
     }
-    work.holdings().mayHaveRead(tickets);
+    work.holdings().mayHaveRead(ofData);
+    work.foundAnswerFor(askers);
   }
 }

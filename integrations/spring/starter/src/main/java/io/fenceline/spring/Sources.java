@@ -2,6 +2,7 @@ package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -19,8 +20,13 @@ final class Sources {
    *
    * @param exact the tickets of each row or effect that went into it
    * @param guessed tickets whose data may or may not be in it
+   * @param askers readers on whose behalf it may have been fetched, though it is no data of theirs
    */
-  record Origin(List<Set<Ticket>> exact, Set<Ticket> guessed) {}
+  record Origin(List<Set<Ticket>> exact, Set<Ticket> guessed, Set<Ticket> askers) {
+    Origin(List<Set<Ticket>> exact, Set<Ticket> guessed) {
+      this(exact, guessed, Set.of());
+    }
+  }
 
   /** Each source, with the number of misses that had been when it was last met. */
   private final Map<Set<Ticket>, Long> rows = new HashMap<>();
@@ -36,6 +42,7 @@ final class Sources {
   private final Set<Ticket> seen = new HashSet<>();
   private final List<Ticket> inOrder = new ArrayList<>();
   private final Set<Ticket> namedByEffects = new HashSet<>();
+  private final Set<Ticket> askers = new HashSet<>();
   private long misses;
 
   synchronized void addRead(Set<Ticket> source, List<Ticket> row) {
@@ -59,6 +66,17 @@ final class Sources {
       // Such as a call to another service, whose answer may be about any of them.
       tickets.forEach(ticket -> usedAgain.put(ticket, misses));
     }
+  }
+
+  synchronized void addAskers(Collection<Ticket> readers) {
+    askers.addAll(readers);
+    if (!missed.isEmpty()) {
+      readers.forEach(reader -> usedAgain.put(reader, misses));
+    }
+  }
+
+  synchronized Set<Ticket> askers() {
+    return Set.copyOf(askers);
   }
 
   synchronized void addHandedOver(List<Ticket> value) {

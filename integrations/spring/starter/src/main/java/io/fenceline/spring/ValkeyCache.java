@@ -12,6 +12,7 @@ import io.fenceline.spring.Sources.Origin;
 import io.fenceline.valkey.GuardedValkey;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.NotSerializableException;
 import java.io.ObjectInputStream;
@@ -155,6 +156,7 @@ public final class ValkeyCache implements Cache {
           sources.map(each -> Tickets.format(List.copyOf(each))).toArray(String[]::new));
       out.writeObject(entry.value());
       out.writeObject(stateOfKey);
+      out.writeObject(Tickets.format(List.copyOf(entry.origin().askers())));
     } catch (IOException failure) {
       throw Objections.raise(
           new IllegalStateException(
@@ -193,13 +195,28 @@ public final class ValkeyCache implements Cache {
     try (ObjectInputStream in =
         new ConfigurableObjectInputStream(bytes, ClassUtils.getDefaultClassLoader())) {
       List<Set<Ticket>> sources =
-          Stream.of((String[]) in.readObject())
-              .map(text -> text.isEmpty() ? Set.<Ticket>of() : Set.copyOf(Tickets.parse(text)))
-              .toList();
-      var origin = new Origin(sources.subList(1, sources.size()), sources.get(0));
-      var entry = new CheckedCache.Entry(in.readObject(), found.tickets(), origin, () -> false);
-      return Arrays.equals((byte[]) in.readObject(), CacheKeys.stateOf(key)) ? entry : null;
+          Stream.of((String[]) in.readObject()).map(ValkeyCache::ticketsIn).toList();
+      Object value = in.readObject();
+      if (!Arrays.equals((byte[]) in.readObject(), CacheKeys.stateOf(key))) {
+        return null;
+      }
+      var origin = new Origin(sources.subList(1, sources.size()), sources.get(0), askersIn(in));
+      return new CheckedCache.Entry(value, found.tickets(), origin, () -> false);
     }
+  }
+
+  private static Set<Ticket> askersIn(ObjectInputStream in)
+      throws IOException, ClassNotFoundException {
+    try {
+      return ticketsIn((String) in.readObject());
+    } catch (EOFException olderRelease) {
+      // It counted them among the guesses.
+      return Set.of();
+    }
+  }
+
+  private static Set<Ticket> ticketsIn(String text) {
+    return text.isEmpty() ? Set.of() : Set.copyOf(Tickets.parse(text));
   }
 
   /** Each part has its length before it, since ("a, b", "c") and ("a", "b, c") print alike. */

@@ -414,6 +414,18 @@ public final class Work {
     holdings.addRead(row);
   }
 
+  /**
+   * Notes a kept value that may have been fetched for these readers. The response ends with their
+   * grants, as does a copy in a cache or a session, but no row or record gains their tickets.
+   */
+  void foundAnswerFor(Collection<Ticket> askers) {
+    holdings.addAskers(askers);
+    Response answer = response();
+    if (answer != null) {
+      answer.hold(List.copyOf(askers));
+    }
+  }
+
   /** Narrows what it may read to what its submitter could at the hand-off. */
   Work limitedTo(@Nullable Set<Ticket> limit) {
     if (limit != null) {

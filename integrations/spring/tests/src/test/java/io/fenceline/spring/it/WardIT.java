@@ -247,6 +247,51 @@ class WardIT {
 
   @ParameterizedTest
   @EnumSource
+  void aKeptAnswerEndsWithItsFirstReaderAndTiesNoRowToThem(Boot boot) throws Exception {
+    App app = site.app(boot);
+    var each = new SoftAssertions();
+    for (String way : List.of("cached", "nested", "unkeyed", "session")) {
+      Patient ann = site.patient();
+      Patient bob = site.patient();
+      String query = "?way=" + way + "&id=" + ann.id();
+      // A nested entry is filled by the second reader, from a hit.
+      String code = app.get("/code" + query.replace("nested", "cached"), ann.ticket()).body();
+      for (boolean carries : List.of(false, true)) {
+        String row = bob.id() + carries;
+        var saved = app.post("/code" + query + "&carries=" + carries + "&row=" + row, bob.ticket());
+        each.assertThat(saved.body()).as(way).startsWith("code-").isEqualTo(code);
+        each.assertThat(site.carries("person", row, bob.ticket()))
+            .as("only its own ticket: %s, %s", way, carries)
+            .isTrue();
+      }
+      var late = app.send("GET", "/late-code" + query, bob.ticket());
+      app.awaitSaid("at " + ann.id());
+      site.revoke(ann);
+      site.open(ann.id());
+      each.assertThat(bodyOf(late)).as("a response under way: " + way).doesNotContain(code);
+      each.assertThat(app.get("/code" + query, bob.ticket()).body())
+          .as("after the revoke: " + way)
+          .startsWith("code-")
+          .isNotEqualTo(code);
+    }
+    each.assertAll();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAnswerWhoseTicketTheCodeHasNamedGetsIntoNoRowWithoutIt(Boot boot) throws Exception {
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    String path = "/code?way=named&id=" + ann.id();
+    assertThat(site.app(boot).get(path, ann.ticket()).body()).startsWith("code-");
+    assertThat(site.app(boot).post(path + "&row=" + bob.id(), bob.ticket()).statusCode())
+        .isEqualTo(500);
+    site.app(boot).post(path + "&carries=true&row=" + bob.id(), bob.ticket());
+    assertThat(site.carries("person", bob.id(), ann.ticket(), bob.ticket())).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
   void aHoldStopsNoOtherPatientsCachedMethod(Boot boot) throws Exception {
     App app = site.app(boot);
     Patient ann = person();

@@ -21,9 +21,13 @@ had created still gave out what Ann's had added. So it made a silent loss and le
 
 ## What is fixed
 To refuse every `put` under tickets would stop the caches that frameworks fill on first use. So the guard refuses only
-the application's own code, when it fills a cache of Caffeine's or Guava's. The rule is that of tables: a cache is
+the application's own code, when it fills a cache of Caffeine, Guava, Ehcache 3 or cache2k. The rule is that of tables: a cache is
 guarded, or is declared to hold no patient data. Hits are not hooked, and the stack is read once for each cache that
 passes.
+
+Ehcache and cache2k came later. Their loads run with an entry locked, or under a handler that takes any exception for
+the loader's or the store's own. So a `get` of one that has a loader is refused before it starts, even for a hit. That
+hooks cache2k's hits, at a cost that was not timed.
 
 The price is one declaration for an application that caches a list of codes inside a request. Another library's cache,
 one that the application reaches through a library, and a plain `HashMap` still pass. A hook for each would never end,
@@ -31,4 +35,4 @@ and an [encrypted value](../encrypted-values.md) is safe in all of them.
 
 ## Test
 `GateIT.librarysCacheGivesNothingAfterTheReceipt` tries ten ways to fill three kinds of cache. Its first was an expected
-failure. `OpenBugsIT` keeps that failure for Jackson's `LRUMap`.
+failure. `LibraryCachesIT` has the other two libraries, and failed without their hooks. `OpenBugsIT` keeps that failure for Jackson's `LRUMap`.

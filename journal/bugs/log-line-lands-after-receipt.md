@@ -15,19 +15,24 @@ appender that takes it from a queue asks for a permit again, or withholds it. To
 simpler, but would make callers wait for the very outputs that they had put behind one. A permit without a kill timer
 would only have delayed the receipt.
 
+An appender that buffers returned before its bytes had left. `BufferedLines` now flushes one of a file or a stream after
+each line that has tickets, under that line's permit. Other lines are still buffered.
+
 ## Why a part is open
-An appender that buffers returns before its bytes have left, and the buffer mixes many patients' lines. A write to a
+An appender that gathers events for a database, a mail or a collector has no flush that the guard knows. A write to a
 declared destination is still only checked, and so is the line of a guard that allows no direct effects. No fix for
-those was tried. A flush under each line's permit is the next thing to try. Two more cases were given up to keep valid work
+those was tried. Two more cases were given up to keep valid work
 going: [very many tickets](strangers-revoke-kills-printing-job.md) and [a closed guard](close-withholds-valid-queued-lines.md).
 
 ## Test
 `HeldLinesIT` and `LogbackQueueIT`. No test covers Log4j's `AsyncLogger`, whose events are hooked too. One case of
 `LogsIT` had required that a queued line be written after its revoke. It now has that line written before the revoke, as
-does the case with Log4j's queue. `OpenBugsIT` has the expected failure for a buffer.
+does the case with Log4j's queue. The expected failure for a buffer became
+`HeldLinesIT.lineThatAnAppenderWouldBufferLandsBeforeTheReceipt`, whose four appenders all failed without the flush.
+`OpenBugsIT` has the one for a closed guard.
 
 ## Cost
 A process whose line is stuck, as behind a full pipe, is killed if that line's ticket is revoked or its lease ends. So is
 one that is paused in a line. The first fix had avoided that on purpose. In an outage, lines are withheld about a second
 sooner, and they are withheld while the guard is full. Each line under tickets costs a direct effect, and a queued one
-costs two. That was not measured.
+costs two. It costs a flush too. That was not timed.

@@ -3,9 +3,12 @@ package io.fenceline.effects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import ch.qos.logback.core.ContextBase;
+import ch.qos.logback.core.encoder.EchoEncoder;
 import io.fenceline.base.Ticket;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
+import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
@@ -16,6 +19,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,18 +28,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import java.util.logging.Logger;
 import java.util.logging.MemoryHandler;
 import java.util.logging.SimpleFormatter;
 import java.util.logging.StreamHandler;
 import java.util.stream.IntStream;
+import org.apache.logging.log4j.core.Appender;
 import org.apache.logging.log4j.core.LogEvent;
 import org.apache.logging.log4j.core.LoggerContext;
 import org.apache.logging.log4j.core.appender.AbstractAppender;
 import org.apache.logging.log4j.core.appender.AsyncAppender;
+import org.apache.logging.log4j.core.appender.FileAppender;
+import org.apache.logging.log4j.core.appender.RandomAccessFileAppender;
 import org.apache.logging.log4j.core.config.AppenderRef;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A line that has passed its check is written before the receipt, or not at all. */
 @Tag("java17")
@@ -123,6 +133,61 @@ class HeldLinesIT extends OnCluster {
     assertThat(written.take()).doesNotContain(SECRET).contains("withheld a line");
     assertThat(written.take()).endsWith("valid");
     queue.stop();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Log4j", "Log4j's random access", "Logback", "the JDK"})
+  void lineThatAnAppenderWouldBufferLandsBeforeTheReceipt(String kind) throws Exception {
+    Path path = directory.resolve("log");
+    Log log = bufferingLog(kind, path);
+    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
+      log.line().accept("a unit's " + SECRET);
+    }
+    assertThat(path).content().contains("a unit's");
+    guard.run(ticket, permit -> log.line().accept("an effect's " + SECRET));
+    try (Permit.Scope noPatientData = Gate.exempt()) {
+      log.line().accept("nobody's");
+      revoke();
+      String atReceipt = Files.readString(path);
+      assertThat(atReceipt).contains("an effect's").doesNotContain("nobody's");
+      log.stop().run();
+      assertThat(Files.readString(path).substring(atReceipt.length()))
+          .contains("nobody's")
+          .doesNotContain(SECRET);
+    }
+  }
+
+  private record Log(Consumer<String> line, Runnable stop) {}
+
+  private static Log bufferingLog(String kind, Path path) throws IOException {
+    if (kind.equals("the JDK")) {
+      var handler = new StreamHandler(Files.newOutputStream(path), new SimpleFormatter());
+      return new Log(line -> handler.publish(new LogRecord(Level.SEVERE, line)), handler::close);
+    } else if (kind.equals("Logback")) {
+      var appender = new ch.qos.logback.core.FileAppender<String>();
+      appender.setContext(new ContextBase());
+      appender.setEncoder(new EchoEncoder<>());
+      appender.setImmediateFlush(false);
+      appender.setFile(path.toString());
+      appender.start();
+      return new Log(appender::doAppend, appender::stop);
+    }
+    Appender appender =
+        kind.equals("Log4j")
+            ? FileAppender.newBuilder()
+                .setName("file")
+                .setImmediateFlush(false)
+                .withFileName(path.toString())
+                .build()
+            : RandomAccessFileAppender.newBuilder()
+                .setName("file")
+                .setImmediateFlush(false)
+                .setFileName(path.toString())
+                .build();
+    appender.start();
+    var logger = new LoggerContext("buffered").getLogger("job");
+    logger.addAppender(appender);
+    return new Log(logger::error, appender::stop);
   }
 
   private void write(String line) {

@@ -7,8 +7,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.fasterxml.jackson.databind.util.LRUMap;
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.guard.Gate;
-import io.fenceline.guard.Permit;
+import io.fenceline.guard.Guard;
 import io.fenceline.harness.KnownBug;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
@@ -17,13 +18,15 @@ import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.logging.MemoryHandler;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.apache.hc.core5.http.impl.io.SessionOutputBufferImpl;
-import org.apache.logging.log4j.core.LoggerContext;
-import org.apache.logging.log4j.core.appender.FileAppender;
 import org.junit.jupiter.api.Test;
 
 /** What the guard should do and does not yet. Each is among the known issues. */
@@ -75,26 +78,20 @@ class OpenBugsIT extends OnCluster {
 
   @Test
   @KnownBug(name = "log-line-lands-after-receipt", failsWith = "what the log gained")
-  void lineThatAnAppenderHasBufferedDoesNotLandAfterTheReceipt() throws Exception {
-    Path path = directory.resolve("log");
-    FileAppender log =
-        FileAppender.newBuilder()
-            .setName("file")
-            .setImmediateFlush(false)
-            .withFileName(path.toString())
-            .build();
-    log.start();
-    var logger = new LoggerContext("buffered").getLogger("job");
-    logger.addAppender(log);
-    try (Permit.Scope unit = enterUnit(List.of(ticket))) {
-      logger.error(SECRET);
+  void lineThatIsQueuedWhenItsGuardClosesDoesNotLandAfterTheReceipt() throws Exception {
+    var log = new ByteArrayOutputStream();
+    var queue = new MemoryHandler(new StreamHandler(log, new SimpleFormatter()), 10, Level.OFF);
+    Logger logger = Logger.getAnonymousLogger();
+    logger.setUseParentHandlers(false);
+    logger.addHandler(queue);
+    try (Guard own = host.guard("closing")) {
+      own.run(ticket, permit -> logger.severe(SECRET));
     }
     revoke();
-    String atReceipt = Files.readString(path);
-    log.stop();
-    assertThat(Files.readString(path).substring(atReceipt.length()))
-        .as("what the log gained")
-        .doesNotContain(SECRET);
+    log.reset();
+    queue.push();
+    queue.close();
+    assertThat(log.toString(UTF_8)).as("what the log gained").doesNotContain(SECRET);
   }
 
   @Test

@@ -54,7 +54,8 @@ final class LogHooks {
                     "log",
                     "logMessage"),
                 LogHooks::inLog4j),
-            QueuedLines.points())
+            QueuedLines.points(),
+            BufferedLines.points())
         .flatMap(List::stream)
         .toList();
   }

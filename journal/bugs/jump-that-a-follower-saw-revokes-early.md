@@ -1,4 +1,4 @@
-# Open: a jump that only a follower saw revokes grants early
+# A jump that only a follower saw revoked grants early
 
 ## Who found it
 
@@ -15,15 +15,19 @@ Only the leader's own watch on the clocks counts, and a new process has seen no 
 
 ## Fix
 
-None was built. A probe already shows how far a member's clock has stepped since its start, so a new leader could doubt
-its time if that member's old time is not before the log's last entry. That helps only if it hears that member before it
-takes its first ends, which the tester's case rules out. To the two nodes, that case is the same as 40 days off. It
-needs ends after any long silence to be held until every member has been heard.
+A new leader that has not watched the clocks in this boot takes all the time since the log's last request for a jump, so
+it holds ends. A probe already gives each member's time as of its own start. Once every member has answered, the leader
+keeps only as much doubt as the earliest of those times supports. No message or entry changed.
+
+Asking followers for the jump that they saw was weighed and dropped. One that has just been resumed has only stale
+readings of the others, and would answer that there was none.
 
 ## Test
 
-None. It needs three nodes with clocks of their own.
+In `WrongClocksTest`, `aJumpThatOnlyAnAbsentMemberSawEndsNoGrantEarly` and
+`anEndDuringARebootIsRevokedOnceAllAgreeOrADayHasPassed` failed without the fix.
 
 ## Cost
 
-None.
+After a reboot of most nodes with a member away, ends are holds until it returns, and for a day at most. Work stops as
+early as before, and purging is later. If the lead moves meanwhile, the doubt lasts its whole day. Not timed.

@@ -54,4 +54,17 @@ meanwhile reached its end date. `LostTicketsTest` has that as an expected failur
 Three designs were weighed, and none was built. The app's cell cannot serve both grants: one needs it to rise so that
 its revoked data is purged, and the other needs it to stay. Raising each grant's cell in the revoke's own entry means
 reading every patient in one entry. Refusing the revoke while the log is closed would work, but nothing else refuses a
-revoke. What is left to try is to put off end dates until the recovery opens.
+revoke.
+
+## Ends wait for the opening
+
+The leader now makes no revoke of its own, for an end date or a withdrawal's day, while a recovery is closed. Every grant
+is held then, so nothing gets out. It refuses a confirmation while an end is overdue, since hosts have leases from before.
+Revoking the app grant by grant was dropped: it would keep the revoke waiting for a walk over every patient, and would
+miss an app's revoke that the recovery itself owes from a survivor's last entries.
+
+`RecoveryTest.anEndDateAndARepeatedRevokeOfTheAppOvertakeNoTicketFromTheGap` failed without this. The cost is that such a
+grant's receipt and purge wait for `recover apply`. Not timed.
+
+The expected failure in `LostTicketsTest` repeats the revoke after the opening, and stays. The log must then take it for
+a new revoke, which also ends the grants that were given since.

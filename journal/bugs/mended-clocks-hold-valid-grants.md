@@ -1,4 +1,4 @@
-# Open: clocks that are mended while the log is down hold valid grants
+# Partly fixed: clocks that are mended while the log is down hold valid grants
 
 ## Who found it
 
@@ -16,13 +16,19 @@ through an outage of that length, and so takes the later time.
 
 ## Fix
 
-None was tried. The earlier fix stays, since without it a grant outlived its end. Logging the time of the jump would end
-the doubt at once for steps of over a day, and keep a restart from beginning the day anew.
+A node that restarts within one boot now [sees the mending step](wrong-clocks-move-end-dates.md#within-one-boot), which
+cancels the first. For a reboot, the leader keeps the time of a step back in a setting, and the next leader counts the
+day from there. A setting needs no new kind of entry, and older nodes store it too.
+
+A step of under a day that a reboot of every node mends is left. To the nodes it is the same as an outage of that length
+under clocks that are still behind, in which the grant has ended. So no fix can free it safely.
 
 ## Test
 
-`WrongClocksTest.aStepBackThatIsMendedWhileTheLogIsDownHoldsNoGrant` is expected to fail.
+In `WrongClocksTest`, `aStepBackThatIsMendedWhileTheLogIsDownHoldsNoGrant`,
+`aStepBackThatIsMendedDuringARestartHoldsNoGrant` and `aRebootNeitherEndsNorProlongsTheDayOfAStepBack` failed without the
+fix. `norDoesAShortOneThatIsMendedByAReboot` is the expected failure.
 
 ## Cost
 
-None.
+Two more entries for each step back. Not timed.

@@ -1,4 +1,4 @@
-# K15, no fix possible: clocks that are wrong together move end dates
+# K15, partly fixed: clocks that are wrong together move end dates
 
 ## Who found it
 
@@ -31,3 +31,13 @@ built.
 ## Test
 
 `WrongClocksTest.clocksThatAreAllAheadFromTheStartEndNoGrantEarly` is an expected failure.
+
+## Within one boot
+
+The pair of runs above differs in the boot clock unless the machines reboot. So a node now saves its last reading of the
+nodes' clocks beside those of the hosts, and its next start takes a difference for a step. A step back is ignored if the
+reading is over a day old, since the others may have come to believe it. A step of less than a quarter of the time away
+passes for drift.
+
+`aStepAheadDuringARestartEndsNoGrantEarly` and `aStepBackDuringARestartLetsNoGrantOutliveItsEnd` failed without this.
+The file `witnesses` has version 2. Not timed. The proof still stands for a reboot of every node.

@@ -38,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -53,7 +54,7 @@ final class OneNode implements ReplicatedLog, Clock {
   private final RocksStore store;
   private final WriteBehind writes;
   final Ledger ledger;
-  final HostClockSamples hostClocks = new HostClockSamples();
+  final HostClockSamples hostClocks;
   final Core core;
   BiConsumer<String, byte[]> peers =
       (_, _) -> {
@@ -66,6 +67,7 @@ final class OneNode implements ReplicatedLog, Clock {
   boolean commits = true;
   boolean clockAtFault;
   long wallErrorMicros;
+  Supplier<OptionalLong> earliestOfAll = ReplicatedLog.super::earliestOfAllMicros;
 
   /** As on a real node until it restarts: the time covers both readings of a clock that stepped. */
   boolean straddles;
@@ -86,6 +88,12 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   OneNode(Path directory, Ledger.Retention retention) throws IOException {
+    this(directory, retention, new HostClockSamples());
+  }
+
+  OneNode(Path directory, Ledger.Retention retention, HostClockSamples hostClocks)
+      throws IOException {
+    this.hostClocks = hostClocks;
     store = new RocksStore(directory);
     writes = new WriteBehind(store);
     ledger = new Ledger(writes, this::record, retention);
@@ -175,6 +183,11 @@ final class OneNode implements ReplicatedLog, Clock {
         applyNext();
       }
     }
+  }
+
+  /** Moves the clock while the node does not run. */
+  void standStill(Duration time) {
+    nanos += time.toNanos();
   }
 
   /** Leaps over a long time, and then passes a second. */
@@ -333,6 +346,11 @@ final class OneNode implements ReplicatedLog, Clock {
   @Override
   public Stamp byWallClocks() {
     return new Stamp(bootNanos(), new Interval(wallMicros(), wallMicros()));
+  }
+
+  @Override
+  public OptionalLong earliestOfAllMicros() {
+    return earliestOfAll.get();
   }
 
   @Override

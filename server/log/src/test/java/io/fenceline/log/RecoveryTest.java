@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.LeaseTerms;
+import io.fenceline.base.Ticket;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.SettledEntries;
@@ -18,6 +19,7 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Target;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The rules of a recovery that the simulator's gaps do not reach. */
 class RecoveryTest {
   private static final Target LABS = OneNode.target("ada", "diary", "labs");
+  private static final Request OPEN = Request.newBuilder().setOpenRecovery(true).build();
 
   @TempDir Path directory;
   private final List<OneNode> nodes = new ArrayList<>();
@@ -145,9 +148,49 @@ class RecoveryTest {
     assertThat(node.ask(ofAda.build()).getHoldsList()).hasSize(2);
   }
 
+  /** The gap revoked the app, and then gave Ada a ticket whose stamp is one higher. */
+  @Test
+  void anEndDateAndARepeatedRevokeOfTheAppOvertakeNoTicketFromTheGap() throws IOException {
+    node.grant(OneNode.target("eve", "diary", "labs"), 0);
+    recoverPastTheEnd();
+
+    node.revoke(OneNode.target("", "diary", ""));
+    node.ask(OPEN);
+    node.pass(1_000);
+
+    assertThat(
+            CellValues.count(node.ledger.cells().get(0))
+                + CellValues.count(node.ledger.apps().revokes(0)))
+        .isEqualTo(Ticket.parse(ticket).stamp() + 1);
+    assertThat(node.ledger.apps().liveGrants()).isZero();
+  }
+
+  @Test
+  void noConfirmationGetsAheadOfAnEndThatWaitedForTheOpening() throws IOException {
+    recoverPastTheEnd();
+    var early = node.offer(confirming(0));
+    var _ = node.offer(OPEN);
+    var close = node.offer(confirming(0));
+    node.pass(1_000);
+
+    assertThat(early.resultNow().toString()).contains("recover apply");
+    assertThat(close.resultNow().getAnswer().getConfirmedList())
+        .doesNotContain(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_NOT_RECOVERED);
+  }
+
+  private void recoverPastTheEnd() throws IOException {
+    Request.Builder ending = OneNode.granting(LABS, 0).toBuilder();
+    ending.getGrantBuilder().getItemsBuilder(0).setEndsMicros(60_000_000);
+    node.ask(ending.build());
+    foundAgain(true);
+    node.skip(Duration.ofMinutes(2));
+  }
+
   private void recover() throws IOException {
     foundAgain(true);
-    node.ask(Request.newBuilder().setOpenRecovery(true).build());
+    node.ask(OPEN);
   }
 
   private void foundAgain(boolean keepingGrants) throws IOException {
@@ -169,6 +212,10 @@ class RecoveryTest {
   }
 
   private ConfirmOutcome confirmUntil(long endsMicros) {
+    return node.ask(confirming(endsMicros)).getConfirmed(0);
+  }
+
+  private Request confirming(long endsMicros) {
     Request.Builder request = Request.newBuilder();
     request
         .getConfirmBuilder()
@@ -177,7 +224,7 @@ class RecoveryTest {
         .setTarget(LABS)
         .setSinceMicros(1)
         .setEndsMicros(endsMicros);
-    return node.ask(request.build()).getConfirmed(0);
+    return request.build();
   }
 
   /** Returns how many holds the log took. */

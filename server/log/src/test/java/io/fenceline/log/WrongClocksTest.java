@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.CellValues;
 import io.fenceline.harness.KnownBug;
+import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.receipt.HoldStep;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,7 +132,6 @@ class WrongClocksTest extends OnOneNode {
   }
 
   @Test
-  @KnownBug(name = "mended-clocks-hold-valid-grants", failsWith = "held under right clocks")
   void aStepBackThatIsMendedWhileTheLogIsDownHoldsNoGrant() throws IOException {
     node.skip(Duration.ofHours(100));
     grant(120, 0);
@@ -144,6 +147,154 @@ class WrongClocksTest extends OnOneNode {
 
       assertThat(mended.ledger.holds().count()).as("held under right clocks").isZero();
     }
+  }
+
+  /** To the new node, this is the same as two hours off under clocks that are still behind. */
+  @Test
+  @KnownBug(name = "mended-clocks-hold-valid-grants", failsWith = "held under right clocks")
+  void norDoesAShortOneThatIsMendedByAReboot() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(101, 0);
+    step(-2);
+
+    reboot(100);
+    lead();
+
+    assertThat(isHeld()).as("held under right clocks").isFalse();
+  }
+
+  @Test
+  void aRebootNeitherEndsNorProlongsTheDayOfAStepBack() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(110, 0);
+    step(-48);
+
+    reboot(52 + 20);
+    lead();
+    assertThat(isHeld()).isTrue();
+    node.skip(Duration.ofHours(3));
+    assertThat(isHeld()).isTrue();
+    node.skip(Duration.ofHours(2));
+    assertThat(isHeld()).isFalse();
+  }
+
+  @Test
+  void aStepBackThatIsMendedDuringARestartHoldsNoGrant() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(102, 0);
+    step(-2);
+
+    restart(1, 0);
+
+    assertThat(node.ledger.position()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 48})
+  void aStepAheadDuringARestartEndsNoGrantEarly(int hoursDown) throws IOException {
+    grant(hoursDown + 1, 0);
+
+    restart(hoursDown, 40 * 24);
+
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(1);
+  }
+
+  @Test
+  void aStepBackDuringARestartLetsNoGrantOutliveItsEnd() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(101, 0);
+
+    restart(2, -5);
+
+    assertThat(isHeld()).isTrue();
+  }
+
+  @Test
+  void anEndDuringARestartIsRevokedAtOnceAlthoughAMemberIsAway() throws IOException {
+    grant(1, 0);
+
+    restart(2, 0);
+
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.ledger.position()).isOne();
+  }
+
+  @Test
+  void aJumpThatOnlyAnAbsentMemberSawEndsNoGrantEarly() throws IOException {
+    grant(30 * 24, 0);
+    reboot(40 * 24);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+    assertThat(isHeld()).isTrue();
+
+    node.earliestOfAll = () -> OptionalLong.of(node.bootNanos() / 1_000);
+    node.pass(1_000);
+
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(30 * 24);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anEndDuringARebootIsRevokedOnceAllAgreeOrADayHasPassed(boolean returns) throws IOException {
+    grant(90, 0);
+    reboot(100);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+    assertThat(isHeld()).isTrue();
+
+    if (returns) {
+      node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
+    }
+    node.skip(Duration.ofHours(returns ? 0 : 25));
+
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.ledger.doubtedEnds().jumpMicros()).isZero();
+  }
+
+  private void assertHeldUntilTheClocksAreRightAndRevokedAfter(int hours) {
+    assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
+    assertThat(isHeld()).isTrue();
+    step(0);
+    assertThat(isHeld()).isFalse();
+    assertThat(node.ledger.revokeCount()).isZero();
+    node.skip(Duration.ofHours(hours));
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  /** A new node takes over the state. Its boot clock starts from zero, at this wall time. */
+  private void reboot(int wallHours) throws IOException {
+    takeOver(wallHours, new HostClockSamples());
+  }
+
+  private void takeOver(int wallHours, HostClockSamples kept) throws IOException {
+    node.checkpoint(directory.resolve("next"));
+    try (OneNode earlier = node) {
+      node = new OneNode(directory.resolve("next"), new Ledger.Retention(64, 4), kept);
+      node.continueAfter(earlier);
+    }
+    node.wallErrorMicros = wallHours * HOUR_MICROS;
+  }
+
+  /** The same within one boot, and with a member that does not return. */
+  private void restart(int hoursDown, int errorHours) throws IOException {
+    Path file = directory.resolve("witnesses");
+    try (var before = new ClockSampleFile(file, "boot", node.hostClocks, node)) {
+      before.save();
+    }
+    Duration sinceBoot = Duration.ofNanos(node.bootNanos()).plusHours(hoursDown);
+    HostClockSamples kept = new HostClockSamples();
+    try (var after = new ClockSampleFile(file, "boot", kept, node)) {
+      after.load();
+    }
+    takeOver(errorHours, kept);
+    node.standStill(sinceBoot);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+  }
+
+  private void lead() {
+    node.elect();
+    node.pass(1_000);
   }
 
   private void withdraw() {

@@ -39,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -403,6 +404,22 @@ final class PeerProbes {
         readings.size() < members / 2
             ? Interval.ANY
             : ClusterTime.now(nowNanos, new Interval(wallMicros, wallMicros), readings, members));
+  }
+
+  OptionalLong earliestOfAllMicros() {
+    long nowNanos = clock.bootNanos();
+    long earliest = anchor.read(nowNanos, clock.wallMicros()).earliestMicros();
+    for (Member member : jraft.recentMembership().current()) {
+      LastReply answer = heard.get(member);
+      if (answer != null) {
+        // With no allowance for drift, by which an old answer would pass for a step.
+        long ageMicros = NANOSECONDS.toMicros(nowNanos - answer.reading().answeredNanos());
+        earliest = Math.min(earliest, answer.reading().said().earliestMicros() + ageMicros);
+      } else if (!member.equals(self.member())) {
+        return OptionalLong.empty();
+      }
+    }
+    return OptionalLong.of(earliest);
   }
 
   boolean isClockAtFault() {

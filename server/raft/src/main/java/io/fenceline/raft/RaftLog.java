@@ -41,6 +41,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -365,6 +366,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public Stamp byWallClocks() {
     return probes.byWallClocks();
+  }
+
+  @Override
+  public OptionalLong earliestOfAllMicros() {
+    return probes.earliestOfAllMicros();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.fenceline.raft;
 import io.fenceline.raft.time.Stamp;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,14 @@ public interface ReplicatedLog extends AutoCloseable {
    */
   default Stamp byWallClocks() {
     return roughlyNow();
+  }
+
+  /**
+   * The earliest time that any member allows, by its wall clock now or as it was at that member's
+   * start. It is empty until each has answered once since this node's start.
+   */
+  default OptionalLong earliestOfAllMicros() {
+    return OptionalLong.of(roughlyNow().time().earliestMicros());
   }
 
   /** Whether the other nodes show that the rate of this node's clock is outside the allowance. */

@@ -15,6 +15,7 @@ import io.fenceline.log.seal.Sealer;
 import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.StepBack;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
 import io.fenceline.protocol.pb.ClusterStatus;
@@ -28,7 +29,9 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.TableRow;
 import io.fenceline.raft.ReplicatedLog;
+import io.fenceline.raft.time.Stamp;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -108,6 +111,7 @@ public final class Core {
     stages = new StageTimers(clock, setting.meters());
     lastChoresNanos = nowNanos;
     followersWaitUntilNanos = nowNanos;
+    Optional.ofNullable(setting.hostClocks().ofNodes()).ifPresent(jumps::resume);
   }
 
   public void apply(Committed entry) {
@@ -149,7 +153,7 @@ public final class Core {
   private void lead(long term) {
     LOG.info("{}: leading in term {}", setting.node(), term);
     election = null;
-    var _ = endTime();
+    takeOverDoubts();
     leader =
         new Leader(
             term,
@@ -178,10 +182,25 @@ public final class Core {
     }
   }
 
+  private void takeOverDoubts() {
+    EndTime now = endTime();
+    jumps.date(StepBack.in(ledger.settings()), now.surelyMicros(), clock.bootNanos());
+    if (ledger.founded() && ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON) {
+      long silentMicros =
+          Math.max(now.likelyMicros(), clock.wallMicros()) - ledger.lastOrderedMicros();
+      jumps.doubtSilence(silentMicros, ledger.doubtedEnds().jumpMicros(), clock.bootNanos());
+    }
+  }
+
   /** Only while there is a leader, since a node that is alone has no clock but its own. */
   private EndTime endTime() {
     EndTime plain = setting.endTime().get();
-    EndTime adjusted = jumps.adjust(plain, log.byWallClocks(), ledger.doubtedEnds().jumpMicros());
+    Stamp wall = log.byWallClocks();
+    if (jumps.awaitsMembers()) {
+      log.earliestOfAllMicros().ifPresent(earliest -> jumps.heard(earliest, wall));
+    }
+    EndTime adjusted = jumps.adjust(plain, wall, ledger.doubtedEnds().jumpMicros());
+    jumps.seen().ifPresent(setting.hostClocks()::keepOfNodes);
     return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON
         ? adjusted
         : adjusted.withEndsAsOf(plain);

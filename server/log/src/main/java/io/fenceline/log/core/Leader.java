@@ -11,8 +11,10 @@ import io.fenceline.log.intake.RequestPacer;
 import io.fenceline.log.intake.RequestWeigher;
 import io.fenceline.log.intake.RevokeGatherer;
 import io.fenceline.log.intake.Tidier;
+import io.fenceline.log.ledger.EndDates;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.ledger.ReadAhead;
+import io.fenceline.log.ledger.Recoveries;
 import io.fenceline.log.ledger.Registry.TableKey;
 import io.fenceline.log.ledger.Requests;
 import io.fenceline.log.seal.HostState;
@@ -106,7 +108,7 @@ final class Leader {
             propose(
                 LogEntry.newBuilder().setExpiry(expiry.setOrdered(time.get())), _ -> settled.run());
     this.expirer = new Expirer(ledger.endDates(), endTime, proposeExpiry);
-    this.endSettler = new EndSettler(ledger.doubtedEnds(), endTime, proposeExpiry);
+    this.endSettler = new EndSettler(ledger, endTime, proposeExpiry, this::ownRequest);
     this.appRevokes = new AppRevokes(ledger.endDates(), ledger.holds());
     this.withdrawals = new DueWithdrawals(ledger, endTime, this::ownRequest, nowNanos);
     this.holdsStarter = new HoldsStarter(ledger);
@@ -158,7 +160,16 @@ final class Leader {
   }
 
   void request(Request request, Consumer<Reply> reply, long nowNanos) {
-    weigher.offer(request, reply, nowNanos);
+    boolean closed = ledger.recoveries().isClosed();
+    // Leases from before the opening were given in spite of overdue ends.
+    if (request.hasConfirm() && !Requests.isRead(request) && expirer.isOverdue()) {
+      reply.accept(
+          Reply.newBuilder()
+              .setRejection(closed ? Recoveries.STILL_CLOSED : EndDates.STILL_ENDING)
+              .build());
+    } else {
+      weigher.offer(request, reply, nowNanos);
+    }
   }
 
   private void ownRequest(Request request, Consumer<Reply> reply) {
@@ -230,9 +241,15 @@ final class Leader {
   void step(long nowNanos) {
     steppedNanos = nowNanos;
     sealing.step(nowNanos);
+    // The log's own revokes wait for those of a recovery's gap. One that came before the repeat of
+    // an app's revoke would add to it, and so overtake a ticket from the gap. Announced ends cannot
+    // wait.
+    boolean closed = ledger.recoveries().isClosed() && !ledger.endDates().hasAnnounced();
     // In a storm, renewals and ends share the commit of the next requests.
     if (pacer.nanosOfRest(nowNanos) <= 0 && renewer.takeTurn(nowNanos)) {
-      if (ledger.founded()) {
+      if (ledger.founded() && closed) {
+        renewer.propose(0);
+      } else if (ledger.founded()) {
         boolean gently = intake.isServingRevokes(nowNanos) && appRevokes.isEmpty();
         expirer.step(nowNanos, gently).ifPresent(renewer::propose);
         endSettler.step(nowNanos);
@@ -246,7 +263,9 @@ final class Leader {
       propose(LogEntry.newBuilder().setBeginHolds(true), _ -> {});
     }
     tidier.step(nowNanos);
-    withdrawals.step(nowNanos);
+    if (!closed) {
+      withdrawals.step(nowNanos);
+    }
     appRevokes.step();
     intake.step(nowNanos);
     reads.step();

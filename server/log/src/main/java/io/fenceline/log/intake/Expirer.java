@@ -46,6 +46,11 @@ public final class Expirer {
     this.propose = propose;
   }
 
+  /** Whether hosts have yet to hear of an end for which a renewal would wait. */
+  public boolean isOverdue() {
+    return ends.fedBeforeMicros() < time.get().likelyMicros() - OVERDUE_MICROS;
+  }
+
   /**
    * Proposes what is due, and returns the time before which no end may be left for a renewal. It is
    * empty while an end is overdue and yet not sure to have come, since any renewal would be void.

@@ -18,7 +18,6 @@ import io.fenceline.protocol.pb.RecoveredApp;
 import io.fenceline.protocol.pb.RecoveredGrant;
 import io.fenceline.protocol.pb.RecoveredPage;
 import io.fenceline.protocol.pb.RecoveredQuery;
-import io.fenceline.protocol.pb.RecoveryState;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.Target;
@@ -49,8 +48,8 @@ record Confirmations(
   void confirm(ConfirmRequest request, ReadAhead ahead, Moment ordered, Answer.Builder answer)
       throws Rejected {
     requireNewExport(request);
-    if (!recoveries.last().map(RecoveryState::getOpen).orElse(true)) {
-      throw invalid("first apply what is known of the gap, with 'fenceline recover apply'");
+    if (recoveries.isClosed()) {
+      throw new Rejected(Recoveries.STILL_CLOSED.getKind(), Recoveries.STILL_CLOSED.getReason());
     }
     if (request.getExportedMicros() > ordered.getLatestMicros()) {
       throw invalid("the export's time has not come yet");

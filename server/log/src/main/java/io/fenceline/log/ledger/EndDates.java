@@ -58,7 +58,7 @@ public final class EndDates {
   /** From here on, moves are remembered, and an end that is in doubt can be extended. */
   private static final int FIRST_WARY_VERSION = 6;
 
-  static final Rejection STILL_ENDING =
+  public static final Rejection STILL_ENDING =
       Requests.rejection(
           Rejection.Kind.KIND_OVERLOADED, "a grant has ended, and its revoke is still being made");
 

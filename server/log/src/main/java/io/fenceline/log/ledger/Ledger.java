@@ -341,6 +341,11 @@ public final class Ledger {
         : calls.earlier(request) != null;
   }
 
+  /** A time that had passed when the last request was put in order. */
+  public long lastOrderedMicros() {
+    return head.getLastOrderedMicros();
+  }
+
   public List<Gap> gaps() {
     return gaps.all();
   }

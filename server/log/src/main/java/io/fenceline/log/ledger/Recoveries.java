@@ -16,6 +16,7 @@ import io.fenceline.protocol.pb.Moment;
 import io.fenceline.protocol.pb.RecoveryState;
 import io.fenceline.protocol.pb.RecoveryStateOrBuilder;
 import io.fenceline.protocol.pb.RecoveryStatement;
+import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.Target;
@@ -38,6 +39,11 @@ import org.jspecify.annotations.Nullable;
  * CarriedCells#isUnconfirmed}. Such a cell's grant cannot become live.
  */
 public final class Recoveries {
+  public static final Rejection STILL_CLOSED =
+      Requests.rejection(
+          Rejection.Kind.KIND_INVALID,
+          "nothing was confirmed: first apply what is known of the gap, with 'fenceline recover apply'");
+
   /** Who holds the recovered grants. No token can have this name. */
   private static final String REQUESTER = "(recovery)";
 
@@ -63,6 +69,11 @@ public final class Recoveries {
   /** The last recovery, unless a restore has followed it. */
   public Optional<RecoveryState> last() {
     return head.hasRecovery() ? Optional.of(head.getRecovery()) : Optional.empty();
+  }
+
+  /** Whether every live grant is held, since a recovery has yet to be opened. */
+  public boolean isClosed() {
+    return head.hasRecovery() && !head.getRecoveryOrBuilder().getOpen();
   }
 
   boolean isPrepared() {

@@ -1,12 +1,16 @@
 package io.fenceline.log.time;
 
+import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notices when most nodes' wall clocks jump against this node's boot clock. Every node watches, so
- * that a new leader knows. One that started after the jump learns it from the log.
+ * that a new leader knows. One that started after the jump learns it from the log, or else from its
+ * own last reading in this boot. A leader that has neither asks the other members.
  */
 public final class ClockJumps {
   /** A smaller step is an ordinary correction. */
@@ -21,6 +25,17 @@ public final class ClockJumps {
   /** Nodes see one jump within this long of each other. */
   private static final long SAME_JUMP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** What most nodes' wall clocks read, and the jump that was then in doubt. */
+  public record Seen(Stamp wall, long jumpMicros) {}
+
+  /** From before this start, until it has been compared with the present. */
+  private @Nullable Seen earlier;
+
+  private @Nullable Long watchedSinceNanos;
+
+  /** The part of the jump that nobody is known to have seen, and an unheard member may have. */
+  private long silenceMicros;
+
   private @Nullable Stamp last;
   private boolean witnessed;
   private long jumpMicros;
@@ -29,6 +44,52 @@ public final class ClockJumps {
 
   /** Whether the log's time still reaches back to where it was before a jump ahead. */
   private boolean straddles;
+
+  /** Call before anything else, with what an earlier start in this boot has {@link #seen}. */
+  public void resume(Seen seen) {
+    earlier = seen;
+    watchedSinceNanos = seen.wall().bootNanos() - SAME_JUMP_NANOS;
+  }
+
+  public Optional<Seen> seen() {
+    return Optional.ofNullable(last).map(wall -> new Seen(wall, jumpMicros));
+  }
+
+  /**
+   * For a new leader. Unless it has watched the clocks, it cannot tell the log's silence from a
+   * jump ahead, and so takes it for one until it has {@link #heard} every member.
+   */
+  public void doubtSilence(long silentMicros, long loggedMicros, long nowNanos) {
+    boolean watched = watchedSinceNanos != null && nowNanos - watchedSinceNanos >= SAME_JUMP_NANOS;
+    if (!watched && !witnessed && loggedMicros >= 0 && significant(silentMicros) > 0) {
+      witnessed = true;
+      silenceMicros = silentMicros;
+      set(loggedMicros + silentMicros, nowNanos);
+    }
+  }
+
+  public boolean awaitsMembers() {
+    return silenceMicros > 0;
+  }
+
+  /** Keeps as much of a silence in doubt as the wall clocks are ahead of some member's time. */
+  public void heard(long earliestOfAllMicros, Stamp wall) {
+    if (isNarrow(wall)) {
+      long ahead = significant(wall.time().latestMicros() - earliestOfAllMicros);
+      jumpMicros -= silenceMicros - Math.clamp(ahead, 0, silenceMicros);
+      silenceMicros = 0;
+    }
+  }
+
+  /** For a new leader: counts the day of a step back from when the log says that it came. */
+  public void date(StepBack step, long wallMicros, long nowNanos) {
+    if (!witnessed && jumpMicros < 0 && jumpMicros == step.jumpMicros()) {
+      changedNanos =
+          Math.min(
+              changedNanos,
+              nowNanos - TimeUnit.MICROSECONDS.toNanos(wallMicros - step.wallMicros()));
+    }
+  }
 
   /**
    * The time for end dates, with any jump that is in doubt.
@@ -50,6 +111,9 @@ public final class ClockJumps {
    */
   public long observe(Stamp now, long loggedMicros) {
     long nowNanos = now.bootNanos();
+    if (earlier != null) {
+      compare(earlier, now);
+    }
     long step = last == null ? 0 : significant(step(last, now));
     if (!witnessed && loggedMicros != jumpMicros) {
       set(loggedMicros, nowNanos);
@@ -58,9 +122,15 @@ public final class ClockJumps {
         && !straddles
         && nowNanos - changedNanos > DOUBT_NANOS) {
       witnessed = true;
+      silenceMicros = 0;
       set(0, nowNanos);
     }
 
+    if (step < 0) {
+      // The time before this step may have been right, so a mere guess must not cancel it.
+      jumpMicros -= silenceMicros;
+      silenceMicros = 0;
+    }
     if (step != 0 && !witnessed) {
       witnessed = true;
       // The log may have told of this very step, which must count once.
@@ -70,13 +140,35 @@ public final class ClockJumps {
       }
     }
     long total = significant(jumpMicros + step);
-    if (now.time().latestMicros() - now.time().earliestMicros() <= WIDEST_MICROS) {
+    if (isNarrow(now)) {
       last = now;
+      watchedSinceNanos = Objects.requireNonNullElse(watchedSinceNanos, nowNanos);
       if (step != 0) {
         set(total, nowNanos);
       }
     }
     return total;
+  }
+
+  /** After a step, goes on as if this node had been running and the step had come just now. */
+  private void compare(Seen before, Stamp now) {
+    long step = significant(step(before.wall(), now));
+    long awayNanos = now.bootNanos() - before.wall().bootNanos();
+    // The others may have come to believe an old step, and doubting one back holds valid grants.
+    if (step > 0 || (step < 0 && awayNanos <= DOUBT_NANOS)) {
+      long micros =
+          before.wall().time().earliestMicros() + TimeUnit.NANOSECONDS.toMicros(awayNanos);
+      last = new Stamp(now.bootNanos(), new Interval(micros, micros));
+      witnessed = true;
+      set(before.jumpMicros(), now.bootNanos());
+    }
+    if (step != 0 || isNarrow(now)) {
+      earlier = null;
+    }
+  }
+
+  private static boolean isNarrow(Stamp wall) {
+    return wall.time().latestMicros() - wall.time().earliestMicros() <= WIDEST_MICROS;
   }
 
   private void set(long micros, long nowNanos) {

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,6 +71,16 @@ public final class HostClockSamples {
   private volatile Set<String> departed = Set.of();
   private Set<String> registered = Set.of();
   private final AtomicLong distrustEndsNanos = new AtomicLong(Long.MIN_VALUE);
+  private volatile ClockJumps.@Nullable Seen ofNodes;
+
+  /** The last reading of the nodes' own clocks in this boot, for the next {@code Core}. */
+  public ClockJumps.@Nullable Seen ofNodes() {
+    return ofNodes;
+  }
+
+  public void keepOfNodes(ClockJumps.Seen seen) {
+    ofNodes = seen;
+  }
 
   /**
    * The time to print in a receipt. The thread may be held up anywhere, so the hosts are compared

@@ -46,6 +46,7 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       try {
         owner.onPartitionsRevoked(partitions);
+        kept.commitKeys();
       } finally {
         kept.giveUp(partitions);
       }
@@ -106,6 +107,7 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
         return kept.takeovers.pausedByOwner();
       }
       case "assign", "unsubscribe" -> {
+        kept.commitKeys();
         Set<TopicPartition> before = Set.copyOf(consumer.assignment());
         forward(consumer, method, arguments);
         Set<TopicPartition> after = consumer.assignment();
@@ -117,10 +119,15 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
       }
       case "close" -> {
         try {
-          return forward(consumer, method, arguments);
+          kept.commitKeys();
         } finally {
-          kept.close();
+          try {
+            forward(consumer, method, arguments);
+          } finally {
+            kept.close();
+          }
         }
+        return null;
       }
       default -> {}
     }

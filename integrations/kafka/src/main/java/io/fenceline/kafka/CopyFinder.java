@@ -195,7 +195,8 @@ final class CopyFinder implements AutoCloseable {
       } else {
         copier.follow(partition);
       }
-      return new Found(jobs.stream().map(cipher::reveal).toList(), end);
+      CopyCipher opening = cipher.with(cipher.groupKeys.of(partition));
+      return new Found(jobs.stream().map(opening::reveal).toList(), end);
     }
   }
 
@@ -242,8 +243,9 @@ final class CopyFinder implements AutoCloseable {
       return true;
     }
     UUID place = places.of(partition);
-    if (trail.index == null || !trail.index.place().equals(place)) {
-      trail.index = new CopyShelf(partition, place);
+    GroupKey key = cipher.groupKeys.of(partition);
+    if (trail.index == null || !trail.index.isFor(place, key)) {
+      trail.index = new CopyShelf(partition, place, key);
     }
     try {
       if (!trail.index.catchUp(reader(), STEP)) {

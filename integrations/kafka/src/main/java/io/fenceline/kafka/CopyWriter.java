@@ -50,9 +50,10 @@ final class CopyWriter implements Cover, AutoCloseable {
   }
 
   /** Has the job copied by {@link #finish} at the latest, unless it is revoked. */
-  void add(SpareCopies copies, ConsumerRecord<byte[], byte[]> job)
+  void add(
+      SpareCopies copies, ConsumerRecord<byte[], byte[]> job, ConsumerRecord<byte[], byte[]> hidden)
       throws Refused, ExecutionException, InterruptedException {
-    batch.add(new Copy(job, cipher.hide(job)));
+    batch.add(new Copy(job, hidden));
     bytes += CopyIndex.sizeOf(job);
     if (bytes >= BATCH_BYTES) {
       flush(copies);

@@ -76,6 +76,7 @@ public final class KeptJobs<K, V> {
   private final Surroundings around;
   private final Consumer<K, V> consumer;
   private final Places places;
+  private final CopyCipher cipher;
   private final Copier copier;
   private final CopyFinder finder;
   private final RemovedJobs<K, V> removed;
@@ -155,7 +156,7 @@ public final class KeptJobs<K, V> {
         topic ->
             deserializers != null
                 && !(deserializers.values() instanceof Decrypting<?> own && !own.opensTopic(topic));
-    var cipher = new CopyCipher(guard, settings, opensTopic);
+    cipher = new CopyCipher(guard, settings, opensTopic);
     copier = around.copier(guard, settings, cipher);
     finder = new CopyFinder(settings, places, copier, cipher, hasCopies, around);
     removed = new RemovedJobs<>(consumer, settings, deserializers, finder, around);
@@ -305,6 +306,7 @@ public final class KeptJobs<K, V> {
     if (isInUse && around.nanoTime() - nextPlanNanos >= 0) {
       plan();
     }
+    commitKeys();
     finder.fetches();
     try {
       Originals noted = originals == null ? null : new Originals();
@@ -435,7 +437,7 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogOf(partition);
       backlog.finish(offset.offset());
       if (!backlog.isInUse()) {
-        allowed.put(partition, beforeSetAside(partition, offset));
+        allowed.put(partition, forBroker(partition, offset));
       } else if (backlog.hasPosition()) {
         allowed.put(partition, commitOf(partition, backlog));
       }
@@ -444,12 +446,44 @@ public final class KeptJobs<K, V> {
   }
 
   private OffsetAndMetadata commitOf(TopicPartition partition, Backlog backlog) {
-    return beforeSetAside(partition, backlog.commit(() -> places.orAny(partition)));
+    return forBroker(partition, backlog.commit(() -> places.orAny(partition)));
   }
 
-  private OffsetAndMetadata beforeSetAside(TopicPartition partition, OffsetAndMetadata offset) {
+  /** Every commit passes here. */
+  private OffsetAndMetadata forBroker(TopicPartition partition, OffsetAndMetadata offset) {
     SetAside aside = asides.get(partition);
-    return aside == null ? offset : aside.before(offset, cluster, () -> places.orAny(partition));
+    return cipher.groupKeys.addTo(
+        partition,
+        aside == null ? offset : aside.before(offset, cluster, () -> places.orAny(partition)));
+  }
+
+  /**
+   * No copy is made under a key until the broker has it, and the owner may have no commit to make.
+   */
+  void commitKeys() {
+    List<TopicPartition> due = cipher.groupKeys.takeDue(each -> backlogOf(each).hasPosition());
+    if (due.isEmpty()) {
+      return;
+    }
+    boolean isSent = false;
+    try {
+      Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+      due.forEach(partition -> commits.put(partition, commitOf(partition, backlogOf(partition))));
+      consumer.commitAsync(
+          commits,
+          (offsets, failure) -> {
+            if (failure != null) {
+              due.forEach(cipher.groupKeys::failed);
+            }
+          });
+      isSent = true;
+    } catch (ApiException unanswered) {
+      LOG.log(Level.DEBUG, "a later poll commits the keys of " + due, unanswered);
+    } finally {
+      if (!isSent) {
+        due.forEach(cipher.groupKeys::failed);
+      }
+    }
   }
 
   private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
@@ -458,6 +492,10 @@ public final class KeptJobs<K, V> {
     }
     if (hasCopies) {
       copier.takeOver(partition);
+    }
+    GroupKey key = GroupKey.in(committed);
+    if (key != null) {
+      cipher.groupKeys.inherit(partition, key, SpareCopies.endOf(consumer, partition));
     }
     if (committed == null) {
       finder.hasNoOffset(partition);
@@ -519,6 +557,7 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogs.remove(partition);
       places.forget(partition);
       finder.forget(partition);
+      cipher.groupKeys.forget(partition);
       withoutOffset.remove(partition);
       markers.forget(partition);
       if (asides.remove(partition) != null || (backlog != null && backlog.isInUse())) {
@@ -627,6 +666,9 @@ public final class KeptJobs<K, V> {
 
   private void copy(TopicPartition partition, Kind kind, long offset) {
     if (hasCopies) {
+      if (!cipher.hasRing()) {
+        cipher.groupKeys.need(partition, offset);
+      }
       copier.add(partition, kind, offset);
     }
   }

@@ -74,8 +74,26 @@ class RetentionTest {
   })
   void everyJobRunsInItsKeysOrder(String reset, boolean fails, boolean compacts, boolean hasBare)
       throws Exception {
+    runSeeds(ring, reset, fails, compacts, hasBare);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "latest, false, true, false",
+    "earliest, true, true, true",
+    "latest, true, false, true"
+  })
+  void soItDoesWithoutAKeyRing(
+      String reset, boolean fails, boolean compacts, boolean hasBare, @TempDir Path directory)
+      throws Exception {
+    runSeeds(KeyRing.following(directory.resolve("none")), reset, fails, compacts, hasBare);
+  }
+
+  private static void runSeeds(
+      KeyRing keys, String reset, boolean fails, boolean compacts, boolean hasBare)
+      throws Exception {
     for (int seed = 0; seed < SEEDS; seed++) {
-      var run = new Run(seed, reset);
+      var run = new Run(seed, reset, keys);
       run.broker.silencePercent = fails ? seed % 4 : 0;
       for (int step = 0; step < 300; step++) {
         switch (run.random.nextInt(16)) {
@@ -97,7 +115,7 @@ class RetentionTest {
   @Test
   @KnownBug(name = "new-owner-rereads-since-kept-job", failsWith = "the new owner's polls")
   void aNewOwnerSoonTakesNewJobs() throws Exception {
-    var run = new Run(0, "earliest");
+    var run = new Run(0, "earliest", ring);
     run.send(0, ticket(0), false);
     run.held.set(0);
     for (int i = 0; i < 1_000; i++) {
@@ -122,6 +140,7 @@ class RetentionTest {
     int repeats;
 
     private final int seed;
+    private final boolean hasRing;
     private final Map<String, Object> settings;
     private final Guard guard;
     private final List<Sent> sent = new ArrayList<>();
@@ -129,12 +148,13 @@ class RetentionTest {
     private GuardedConsumer<String, String> consumer;
     private boolean takesBare;
 
-    Run(int seed, String reset) {
+    Run(int seed, String reset, KeyRing keys) {
+      hasRing = keys.equals(ring);
       this.seed = seed;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       broker = new SeededBroker(random);
       broker.committed = reset.equals("latest") ? new OffsetAndMetadata(0) : null;
-      settings = Map.of("auto.offset.reset", reset, EncryptedRecords.KEY_RING_CONFIG, ring);
+      settings = Map.of("auto.offset.reset", reset, EncryptedRecords.KEY_RING_CONFIG, keys);
       guard =
           (Guard)
               Proxy.newProxyInstance(
@@ -187,7 +207,7 @@ class RetentionTest {
       byte[] name = ("key" + key).getBytes(US_ASCII);
       byte[] value = Integer.toString(sent.size()).getBytes(US_ASCII);
       var headers = new RecordHeaders();
-      if (ticket != null && encrypts) {
+      if (ticket != null && encrypts && hasRing) {
         value =
             new EncryptedRecords(guard, settings).encrypt(List.of(ticket), name, value, List.of());
         headers.add(EncryptedRecords.HEADER, new byte[0]);

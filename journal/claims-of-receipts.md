@@ -25,5 +25,5 @@ one is `receiver-gated`.
 
 ## What is left
 The rule for labels is written three times: in Java, in the second verifier and in the console. The second verifier
-shares no code with the first on purpose, and the console is served as plain files. A program that reads only the
-compact JSON does not see the modes. `kernel-timer` in a receipt from before 0.3.0 had no gate, and nothing in it says so.
+shares no code with the first on purpose, and the console is served as plain files. The compact JSON later got
+[an unsigned flag](bugs/receipt-omits-plain-topics.md). `kernel-timer` in a receipt from before 0.3.0 had no gate, and nothing in it says so.

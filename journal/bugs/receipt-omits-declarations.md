@@ -18,5 +18,10 @@ Nothing was built. Reading the code showed that one more text is not enough.
 - Members are hashed into each receipt, and older verifiers refuse a key that they do not know. Nearly every fleet
   declares something, so every full receipt would need the new verifier.
 
+Two designs that need no new format were weighed when [plain topics](receipt-omits-plain-topics.md) were mended. A member
+for each destination would multiply nearly every fleet's count of components. A suffix on `enforcement` holds about three
+destinations, and misses those that are declared later. With either, older verifiers would call every such component not
+fully guarded, which would hide the ones that are not.
+
 ## Test
 `OpenBugsIT.receiptListsWhatAComponentHasDeclared` is an expected failure.

@@ -52,6 +52,12 @@ def component_left_out(record: Record) -> None:
 
 
 @breaks("accounted")
+def wrong_about_its_guards(record: Record) -> None:
+    receipt = pick(record, "receipt")
+    receipt["fully_guarded"] = not receipt.get("fully_guarded", True)
+
+
+@breaks("accounted")
 def complete_with_one_pending(record: Record) -> None:
     pick(record, "receipt")["counts"]["pending"] = 1
 

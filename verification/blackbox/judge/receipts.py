@@ -68,6 +68,9 @@ def accounted(record: Record) -> Iterator[Violation]:
         answered = list(said.values()).count("acknowledged")
         counts = {"total": len(said), "acknowledged": answered, "fenced": len(said) - answered, "pending": 0}
         counts["blocked"] = list(said.values()).count("blocked_at_host")
+        guarded = all(member["enforcement"] in ("kernel-timer", "receiver-gated") for member in members)
+        if receipt.get("fully_guarded", True) != guarded:
+            yield Violation("accounted", f"receipt {i} is wrong about whether all were fully guarded")
         if receipt["state"] != "complete":
             yield Violation("recovers", f"receipt {i} never completed")
         elif {"blocked": 0} | receipt["counts"] != counts:

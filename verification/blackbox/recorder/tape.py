@@ -34,7 +34,7 @@ def digest(value: object) -> str:
 def receipt_digests(receipt: Json) -> Json:
     """What may never change once accepted, and once complete. Only some replies have the rest."""
     fixed = ("id", "target", "epoch", "known", "ended", "requested", "accepted", "registry_version")
-    extras = ("components", "proof", "repeated", "live_again", "still_live")
+    extras = ("components", "fully_guarded", "proof", "repeated", "live_again", "still_live")
     compact = {key: value for key, value in receipt.items() if key not in extras}
     return {
         "id": receipt["id"],

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param openWork the components whose work the receipt waited for, up to {@link #LIST_LIMIT}. The
  *     JSON leaves it out if it is empty. Receipts from before release 0.3.0 never have any.
  * @param absent the declared components that were not registered, if there were any
+ * @param fullyGuarded false if there are {@link WeakGuards}, and otherwise absent. The full form
+ *     never has it, since its signed components show them.
  * @param components every component of the registry version, in order of number
  */
 @Json
@@ -62,6 +64,7 @@ public record Receipt(
     List<ExpiredHost> expiredHosts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<OpenWork> openWork,
     @Nullable Absent absent,
+    @Nullable Boolean fullyGuarded,
     @Nullable List<Component> components,
     @Nullable Proof proof) {
   public static final int FORMAT = 5;
@@ -150,6 +153,7 @@ public record Receipt(
         summary.expiredHosts(),
         summary.openWork(),
         summary.roster().absentIn(format),
+        onlyIfFalse(summary.roster().isFullyGuarded()),
         null,
         null);
   }
@@ -201,8 +205,19 @@ public record Receipt(
         expiredHosts,
         openWork,
         absent,
+        components == null ? fullyGuardedIfCompact() : null,
         components,
         proof);
+  }
+
+  private @Nullable Boolean fullyGuardedIfCompact() {
+    return components == null
+        ? fullyGuarded
+        : onlyIfFalse(WeakGuards.among(components.stream().map(Component::member)).isEmpty());
+  }
+
+  private static @Nullable Boolean onlyIfFalse(boolean value) {
+    return value ? null : false;
   }
 
   public boolean isComplete() {
@@ -276,6 +291,7 @@ public record Receipt(
         expiredHosts,
         openWork,
         absent,
+        fullyGuardedIfCompact(),
         null,
         null);
   }

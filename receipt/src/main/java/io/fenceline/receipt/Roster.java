@@ -30,15 +30,18 @@ public final class Roster {
   private static final class Bucket {
     final Map<Integer, Member> members;
     final byte[] hash;
+    final boolean isFullyGuarded;
 
     Bucket(Map<Integer, Member> members) {
       this.members = Map.copyOf(members);
+      this.isFullyGuarded = WeakGuards.among(members.values().stream()).isEmpty();
       this.hash = Leaves.bucket(members.values().stream().sorted(BY_NUMBER).toList());
     }
   }
 
   private final List<Bucket> buckets;
   private final int size;
+  private final boolean isFullyGuarded;
   private final Declarations declarations;
   private final boolean countsOnce;
   private volatile @Nullable List<ExpiredHost> tables;
@@ -48,6 +51,7 @@ public final class Roster {
     this.declarations = declarations;
     this.buckets = buckets;
     this.size = size;
+    isFullyGuarded = buckets.stream().allMatch(bucket -> bucket.isFullyGuarded);
   }
 
   /** The registry version that a full receipt lists. */
@@ -155,6 +159,11 @@ public final class Roster {
 
   public int size() {
     return size;
+  }
+
+  /** Whether it has no {@link WeakGuards}. */
+  boolean isFullyGuarded() {
+    return isFullyGuarded;
   }
 
   /** Every member, in order of number. */

@@ -24,6 +24,8 @@ public record WeakGuards(List<Member> members) {
           "Observing: its guard reported writes outside guarded work, but let them through. Such a write may have carried this data at any time.",
           "no gate",
           "No gate: its guard held only the connections and files that were given to it, and could not see other writes.",
+          "unencrypted topic",
+          "Unencrypted topic: the component that is given as its owner has stored readable jobs there. A consumer without a guard can read the revoked ones until retention ends.",
           "trusted to stop itself",
           "Trusted to stop itself: nothing would have ended its work if it had overrun its deadline.");
 
@@ -42,6 +44,8 @@ public record WeakGuards(List<Member> members) {
       return Optional.of("only what passes its sidecar");
     } else if (enforcement.equals("self-reported")) {
       return Optional.of("trusted to stop itself");
+    } else if (enforcement.equals("unencrypted-topic")) {
+      return Optional.of("unencrypted topic");
     }
     return Optional.of("enforcement " + Wording.quote(enforcement));
   }

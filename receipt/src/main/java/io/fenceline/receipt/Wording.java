@@ -63,6 +63,9 @@ record Wording(String title, List<String> lead, List<Table> tables, List<String>
       lead.add(r.recovery().describe());
     }
     weak.warning().forEach(lead::add);
+    if (roster == null && Boolean.FALSE.equals(r.fullyGuarded())) {
+      lead.add("Some components were not fully guarded.");
+    }
     if (roster == null && r.counts().total() > 0) {
       lead.add(
           "This short form does not show whether a component was observing or had no gate. The full receipt does.");

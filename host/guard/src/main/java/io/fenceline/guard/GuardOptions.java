@@ -88,6 +88,9 @@ public record GuardOptions(
 
   /** What receipts say held this component's deadlines. */
   public String claim() {
+    if (kind.equals(PlainTopics.LABEL)) {
+      return PlainTopics.LABEL;
+    }
     if (!intercepts || observes) {
       return enforcement.label() + (intercepts ? "-observing" : "-sinks-only");
     }

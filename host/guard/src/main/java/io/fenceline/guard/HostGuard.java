@@ -55,6 +55,7 @@ final class HostGuard implements Guard, QuickCheck {
   private final Enforcement enforcement;
   private final Clock clock;
   private final Path directory;
+  private final PlainTopics plainTopics;
 
   /** Each signal opens it and puts up the next. With a lock, the guard would queue with waiters. */
   private final AtomicReference<CountDownLatch> nextSignal =
@@ -69,6 +70,7 @@ final class HostGuard implements Guard, QuickCheck {
     enforcement = options.enforcement();
     clock = options.clock();
     directory = options.directory();
+    plainTopics = new PlainTopics(options);
     if (enforcement == Enforcement.KERNEL_TIMER) {
       KernelTimer.checkUsable();
     }
@@ -277,6 +279,11 @@ final class HostGuard implements Guard, QuickCheck {
     return directory;
   }
 
+  @Override
+  public boolean disclosePlainTopic(String topic) throws Refused {
+    return plainTopics.isRegistered(topic);
+  }
+
   private Attachment attached() throws Refused {
     requireOpen();
     return attachedEvenIfClosing();
@@ -409,6 +416,7 @@ final class HostGuard implements Guard, QuickCheck {
       UnreadBytes.endWaitsForWhatIsRead();
     } finally {
       guardThread.close();
+      plainTopics.close();
     }
   }
 }

@@ -54,6 +54,7 @@ final class Delivery implements AutoCloseable {
   private static final long MAYBE_LATE_NANOS = TopicRules.WINDOW.minus(MARGIN).toNanos();
 
   private static final long MAX_PAUSE_MILLIS = 200;
+  private static final long DISCLOSURE_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** How often a partition that is missing is looked up again. */
   private static final long REFRESH_GAP_NANOS = 1_000_000_000;
@@ -263,14 +264,28 @@ final class Delivery implements AutoCloseable {
     }
 
     private boolean mustEncrypt(Encoded record, long version)
-        throws ExecutionException, InterruptedException {
+        throws Refused, ExecutionException, InterruptedException {
       // It asks for a deletion marker too, after which the topic would no longer count as new.
       boolean isMarked = encryptedTopics.include(record.topic(), version);
       boolean encrypts = isMarked || record.asksForEncryption();
       if (record.isPlainJob() && !encrypts) {
         encryptedTopics.requireLeftPlain(record.topic());
+        disclose(record.topic());
       }
       return record.isPlainJob() && encrypts;
+    }
+
+    /** No readable job is stored while receipts would leave its topic out. */
+    private void disclose(String topic) throws Refused, InterruptedException {
+      for (long sinceNanos = System.nanoTime(); !guard.disclosePlainTopic(topic); ) {
+        if (cover != null) {
+          cover.check();
+        }
+        if (System.nanoTime() - sinceNanos > DISCLOSURE_NANOS) {
+          throw Refused.leaseExpired("the unencrypted topic " + topic + " is not registered yet");
+        }
+        Thread.sleep(1);
+      }
     }
 
     private BrokerClock leadersClock(

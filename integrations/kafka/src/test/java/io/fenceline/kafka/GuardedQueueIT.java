@@ -1042,7 +1042,6 @@ class GuardedQueueIT {
   }
 
   @Test
-  @KnownBug(name = "receipt-omits-plain-topics", failsWith = "the receipt's components")
   void aReceiptNamesATopicWhoseRevokedJobsStayReadable() throws Exception {
     try (var listing = leavingPlain()) {
       listing.send(job(cluster.grant("ann", topic), "a"));
@@ -1050,6 +1049,29 @@ class GuardedQueueIT {
       assertThat(components).contains("queue");
       assertThat(components).as("the receipt's components").contains(topic);
     }
+  }
+
+  @Test
+  void suchATopicIsNamedForAsLongAsItsWriterAndAnEncryptedOneIsNot() throws Exception {
+    String longest = topic + "x".repeat(200);
+    var created = new NewTopic(longest, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+    admin.createTopics(List.of(created)).all().get();
+    var config =
+        Map.<String, Object>of("bootstrap.servers", kafka.address(), GuardedProducer.PLAIN_TOPICS_CONFIG, longest);
+    var text = new StringSerializer();
+    Ticket ticket = cluster.grant("ann", topic);
+    try (Guard writer = cluster.addHost("plain").guard("writer")) {
+      try (var listing = new GuardedProducer<>(writer, config, text, text)) {
+        listing.send(job(ticket, "encrypted"));
+        writer.run(ticket, permit -> listing.send(new ProducerRecord<>(longest, "plain")));
+      }
+      assertThat(cluster.revoke("ann", topic).components())
+          .filteredOn(each -> each.name().startsWith(topic))
+          .singleElement()
+          .extracting("name", "owner", "enforcement")
+          .containsExactly(longest.substring(0, 125) + "...", "writer", "unencrypted-topic");
+    }
+    await().until(() -> !cluster.revoke("ann", topic).components().toString().contains(topic));
   }
 
   /** MirrorMaker gives a mirror its topic's own settings, and each record its timestamp. */

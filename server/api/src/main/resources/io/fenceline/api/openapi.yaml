@@ -1755,6 +1755,9 @@ components:
               lifted_by: { type: string, format: date-time, description: "In place of stopped_by, if a lift had freed the work by then." }
               killed_by: { type: string, format: date-time, description: Present if its process ended as the deadline came. }
         absent: { $ref: "#/components/schemas/Absent" }
+        fully_guarded:
+          type: boolean
+          description: False if a component was not fully guarded, and otherwise absent. Only the compact form has it.
         components: { type: array, items: { $ref: "#/components/schemas/Component" } }
         proof: { type: object, description: What `fenceline verify` checks. }
     RollCall:

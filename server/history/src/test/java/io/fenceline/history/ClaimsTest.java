@@ -19,6 +19,8 @@ import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.ReceiptText;
 import java.nio.file.Files;
 import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 /** The readable forms and the second verifier claim no more than the evidence shows. */
@@ -61,6 +63,32 @@ class ClaimsTest extends Nodes {
     }
     assertThat(prose(ReceiptText.render(history.compact(1).orElseThrow())))
         .contains("only for guarded work", "does not show whether a component was observing");
+  }
+
+  @Test
+  void theCompactFormShowsThatAComponentOnlyObserves() throws Exception {
+    join("kernel-timer");
+    revoke();
+    join("kernel-timer-observing", "unencrypted-topic");
+    revoke();
+    script.seal(range(1, 2).setBlockedAtHost(true));
+    History history = open("n1", script);
+    Receipt compact = history.compact(2).orElseThrow();
+    Receipt full = history.full(2, SIGNER).orElseThrow();
+    String flag = "\"fully_guarded\":false";
+
+    assertThat(List.of(compact, full.with(null, null), full.withoutNames()))
+        .allSatisfy(each -> assertThat(jsonOf(each)).contains(flag));
+    assertThat(prose(ReceiptText.render(compact))).contains(WEAK);
+    assertThat(prose(ReceiptText.render(full))).contains("worker-3 (unencrypted topic)");
+    assertThat(jsonOf(history.compact(1).orElseThrow())).doesNotContain("fully_guarded");
+    assertThat(jsonOf(full)).as("what older verifiers get").doesNotContain("fully_guarded");
+    byte[] forged = ("{\"fully_guarded\":true," + jsonOf(full).substring(1)).getBytes(UTF_8);
+    assertThatThrownBy(() -> Script.VERIFIER.verify(forged)).hasMessageContaining("fully_guarded");
+  }
+
+  private static String jsonOf(Receipt receipt) {
+    return new String(ReceiptJson.write(receipt), UTF_8);
   }
 
   @Test

@@ -201,6 +201,7 @@ export function weakness({ enforcement }) {
   if (enforcement.endsWith("-observing")) return "observing";
   if (enforcement.endsWith("-sinks-only") || enforcement === "receiver") return "no gate";
   if (enforcement.endsWith("-sidecar")) return "only what passes its sidecar";
+  if (enforcement === "unencrypted-topic") return "unencrypted topic";
   return enforcement === "self-reported" ? "trusted to stop itself" : `enforcement "${enforcement}"`;
 }
 

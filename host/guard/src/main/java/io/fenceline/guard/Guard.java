@@ -144,7 +144,8 @@ public interface Guard extends AutoCloseable {
 
   /**
    * For an integration that is about to store readable jobs in a topic. Has receipts name that
-   * topic until this guard is closed, and returns whether they do so yet. A stand-in for a guard is in no receipt, and has nothing to do.
+   * topic until this guard is closed, and returns whether they do so yet. A stand-in for a guard is
+   * in no receipt, and has nothing to do.
    */
   default boolean disclosePlainTopic(String topic) throws Refused {
     return true;

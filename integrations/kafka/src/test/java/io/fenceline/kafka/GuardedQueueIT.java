@@ -1057,7 +1057,8 @@ class GuardedQueueIT {
     var created = new NewTopic(longest, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
     admin.createTopics(List.of(created)).all().get();
     var config =
-        Map.<String, Object>of("bootstrap.servers", kafka.address(), GuardedProducer.PLAIN_TOPICS_CONFIG, longest);
+        Map.<String, Object>of(
+            "bootstrap.servers", kafka.address(), GuardedProducer.PLAIN_TOPICS_CONFIG, longest);
     var text = new StringSerializer();
     Ticket ticket = cluster.grant("ann", topic);
     try (Guard writer = cluster.addHost("plain").guard("writer")) {

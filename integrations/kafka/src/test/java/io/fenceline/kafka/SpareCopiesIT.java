@@ -490,7 +490,7 @@ class SpareCopiesIT {
     admin.deleteConsumerGroups(List.of(topic)).all().get();
     expireBefore(1);
     try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> allCopies().size() > before);
+      pollUntil(consumer, () -> allCopies().stream().anyMatch(copy -> copy.offset() >= before));
       expireBefore(-1);
       lift(hold);
       pollUntil(consumer, () -> ran.contains("ann1"));

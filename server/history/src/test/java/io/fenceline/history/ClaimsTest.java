@@ -5,7 +5,9 @@ import static io.fenceline.history.Script.SIGNER;
 import static io.fenceline.history.Script.fence;
 import static io.fenceline.history.Script.grant;
 import static io.fenceline.history.Script.range;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.RollCall;
@@ -19,8 +21,6 @@ import io.fenceline.receipt.ReceiptJson;
 import io.fenceline.receipt.ReceiptText;
 import java.nio.file.Files;
 import java.util.List;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 /** The readable forms and the second verifier claim no more than the evidence shows. */

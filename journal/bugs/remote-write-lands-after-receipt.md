@@ -10,16 +10,30 @@ file system was not tried. Its client in the kernel sends cached pages later sti
 ## Cause
 A direct effect ends with its process, but the write goes on elsewhere.
 
-## Why no fix is possible
+## What is fixed
+`NetworkFiles` syncs each write under a permit to a file on NFS, SMB, CephFS or GlusterFS. A file that stays open so has
+nothing left to send when its permit closes, and a write that the server refuses fails at once.
+
+A refusal of such writes was rejected, since the manual has encrypted values and checked exports kept there. A sync in
+the background would take a failure that the program's own sync must see. One sync at an effect's end would be cheaper,
+but an abort could then wait for any amount of data, and get its process killed. Mounts of object stores are left out,
+because a sync may end or repeat their upload. `Files.copy` between paths is native, and is not synced.
+
+## Cost
+Each such write waits for the server, so small ones become far slower. Any other file costs one `statfs`, and a lookup
+for each write. Neither was timed.
+
+## Why no fix is possible for the rest
 Pause the server just after its last check of a request. Nothing that the sender does can reach it, and it stores the
 bytes when it goes on. The receipt could only wait for its answer, and would then have no deadline. A signed request
 that expires, or a sync under the permit, makes the window smaller but leaves that pause.
 
-The guard cannot refuse such writes either, because it cannot tell an object store from any other peer. It could tell a
-network file system by its type, and could sync or refuse there. That part was not tried.
+The guard cannot refuse such writes either, because it cannot tell an object store from any other peer.
 
 The manual now says that a safe client is no safe server, and asks for encrypted values in such stores. A late copy of
 one of those cannot be opened.
 
 ## Test
-`OpenBugsIT.storeThatIsSlowGetsNothingAfterTheReceipt` is an expected failure.
+`OpenBugsIT.storeThatIsSlowGetsNothingAfterTheReceipt` is an expected failure. `NetworkFilesIT` mounts a FUSE file
+under GlusterFS's name, which passes bytes on only at a sync or a close. No real network file system was at hand, so the
+other three are known only by their numbers in Linux's headers.

@@ -25,4 +25,5 @@ workers, and because writers that failed together loaded the same classes one by
 ## Test
 Three tests in `ContentionTest`, and `WatchdogLinkTest`, hold a lock while the guard's work must go on. All four failed
 without the fix. `LimitsIT.componentThatGetsNoProcessorToEndItsEffectsIsKilled` gives 16,384 effects the idle share of
-one busy processor, and asserts the kill.
+one busy processor, and asserts the kill. `starvedComponentThatWritesNothingLivesThroughARevoke` is the expected failure
+for the same case. It would pass if the kill timer ran only during writes, which is a new design and was not tried.

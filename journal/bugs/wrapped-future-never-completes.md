@@ -26,14 +26,18 @@ each `FutureTask` that it makes. Once a task's refusal has spoiled the job, thos
 
 The guard tells it in the same way of the task of `runAsync`, `supplyAsync` or `completeAsync`.
 
+A later stage's task, as of `thenRunAsync`, does not mark itself as started, and a second run could fail its future
+while its code was still running. So `StageExecutor` puts it into a `FutureTask` as it is submitted, and tells the job
+of that. It costs two objects for each such stage of a listener's, which was not timed.
+
 ## Why a part is open
 
-A later stage's task, as of `thenRunAsync`, does not mark itself as started. To run it a second time could fail its
-future while its code was still running, so that was not built.
+The code of a handler, as of `whenCompleteAsync`, is called even if it is refused. To run its task for it would call that
+code on a thread that its executor did not choose, which could race with state that is confined there. That was not built.
 
 ## Test
 
 `OffsetsIT.aRefusedTasksFutureCompletesBehindAWrappingExecutor` and `andBehindOneThatKeepsItInAList` each failed without
 its fix. `evenIfTheApplicationMadeTheFutureItself` was an expected failure until then, and so was
 `orAnExecutorPassesAFuturesTaskOnLater`.
-`orAnExecutorPassesAStagesTaskOnLater` is the one for what is open.
+So was `orAnExecutorPassesAStagesTaskOnLater`. `orAHandlersTask` is the one for what is open.

@@ -14,11 +14,18 @@ The task is now carried before it is wrapped: in Guava's future, and in `Abstrac
 libraries' executors extend. A refusal then fails the future. `submit` leaves a task with an interface of the
 application's as it is, since the pool may cast it.
 
-A task in a library's own queue, and an asynchronous client, stay refused, and that is still a known issue. The only
+Guava's sequential executor is hooked too, where a task enters its queue. An event loop is not: a carried task waits for
+a lease before it starts, which would stop every connection of that loop.
+
+A task in another library's queue, and an asynchronous client, stay refused, and that is still a known issue. The only
 object that reaches the JDK there is a worker that drains everyone's work, and to follow it would put one patient's
 bytes under another's permit.
 
 ## Test
 `HandOffsIT.taskThatALibraryWrapsWritesUnderItsEffectsTickets` was an expected failure.
-`OpenBugsIT.taskInALibrarysOwnQueueWritesUnderItsEffectsTickets` shows what is left. `GateIT`'s test of the refusal's
-remedy now uses such a queue.
+`OpenBugsIT.taskInALibrarysOwnQueueWritesUnderItsEffectsTickets` shows what is left, with Netty's executor. It
+used Guava's until `HandOffsIT.taskInGuavasQueueWritesUnderItsOwnEffectsTickets`, which failed without the hook, took that
+case over. `GateIT`'s test of the refusal's remedy uses a future that was made before its effect.
+
+## Cost
+A task of Guava's sequential executor is now an effect, and does not run once its ticket is revoked. That was not timed.

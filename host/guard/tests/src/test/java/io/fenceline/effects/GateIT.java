@@ -68,6 +68,8 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import java.util.zip.ZipOutputStream;
 import javax.xml.stream.XMLOutputFactory;
+import javax.xml.stream.XMLStreamException;
+import javax.xml.stream.XMLStreamWriter;
 import okio.BufferedSink;
 import okio.Okio;
 import org.junit.jupiter.api.Tag;
@@ -251,6 +253,33 @@ class GateIT extends OnCluster {
       assertThat(path).hasContent("early valid");
       assertRepeatable(failure.getCause());
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "ISO-8859-1"})
+  void andSoDoesOneThatKeepsATagToRepairItsNamespaces(String encoding) throws Exception {
+    Path path = directory.resolve("records");
+    var factory = XMLOutputFactory.newDefaultFactory();
+    factory.setProperty(XMLOutputFactory.IS_REPAIRING_NAMESPACES, true);
+    try (OutputStream file = Files.newOutputStream(path)) {
+      var shared = factory.createXMLStreamWriter(file, encoding);
+      guard.run(ticket, permit -> writeTag(shared, "early"));
+      try (Permit.Scope unit = enterUnit(List.of(othersTicket))) {
+        writeTag(shared, "valid");
+      }
+      guard.run(ticket, permit -> writeTag(shared, SECRET));
+      revoke();
+      Throwable failure =
+          catchThrowable(() -> guard.run(othersTicket, permit -> writeTag(shared, "repeated")));
+      assertThat(path).hasContent("<r v=\"early\"/><r v=\"valid\"/><");
+      assertRepeatable(failure.getCause());
+    }
+  }
+
+  private static void writeTag(XMLStreamWriter xml, String value) throws XMLStreamException {
+    xml.writeEmptyElement("r");
+    xml.writeAttribute("v", value);
+    xml.flush();
   }
 
   @ParameterizedTest

@@ -407,6 +407,28 @@ class HandOffsIT extends OnCluster {
   }
 
   @Test
+  void taskInGuavasQueueWritesUnderItsOwnEffectsTickets() throws Exception {
+    var worker = new CompletableFuture<Runnable>();
+    Executor guava = MoreExecutors.newSequentialExecutor(worker::complete);
+    List<List<Ticket>> seen = new ArrayList<>();
+    for (Ticket each : List.of(ticket, othersTicket)) {
+      Path path = directory.resolve(each.equals(ticket) ? "revoked" : "valid");
+      Runnable task =
+          () -> {
+            if (catchThrowable(() -> Files.writeString(path, "text")) == null) {
+              seen.add(Permit.current().tickets());
+            }
+          };
+      guard.run(each, permit -> guava.execute(task));
+    }
+    revoke();
+    worker.join().run();
+    assertThat(seen).containsExactly(List.of(othersTicket));
+    assertThat(directory.resolve("valid")).hasContent("text");
+    assertThat(directory.resolve("revoked")).doesNotExist();
+  }
+
+  @Test
   void taskOfTheMakersOtherCodeIsRefusedUntilThatIsListed() throws Exception {
     ApplicationCode.addPackage("org.example.service");
     guard.run(

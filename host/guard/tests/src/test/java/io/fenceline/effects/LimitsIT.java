@@ -9,6 +9,7 @@ import io.fenceline.guard.GuardOptions;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.internal.linux.Linux;
 import io.fenceline.harness.Child;
+import io.fenceline.harness.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -99,21 +100,38 @@ class LimitsIT extends OnCluster {
 
   @Test
   void componentThatGetsNoProcessorToEndItsEffectsIsKilled() throws Exception {
-    try (Child crowd =
-        Child.interactive(
-            Child.javaCommand(Crowd.class.getName(), host.directory(), "virtual", 1))) {
-      assertThat(crowd.ask("SLEEP " + ticket)).isEqualTo("open");
-      // It shares one processor with a loop, and gets a few thousandths of it.
-      String starve =
-          "cpu=$(cut -d' ' -f39 /proc/self/stat); taskset -acp $cpu $0; chrt -aip 0 $0;"
-              + " echo starving; ulimit -t 30; exec taskset -c $cpu sh -c 'while :; do :; done'";
-      List<String> command = List.of("sh", "-c", starve, "" + crowd.process().pid());
-      try (Child loop = Child.start(directory.resolve("log"), command)) {
-        loop.awaitOutput("starving");
-        revoke();
-      }
+    try (Child crowd = startCrowd()) {
+      revokeWhileStarved(crowd);
       assertThat(crowd.reply()).as("what the crowd said").isNull();
       assertThat(crowd.process().waitFor()).as("the component's status").isEqualTo(KILLED);
+    }
+  }
+
+  /** Its effects only sleep, so nothing of theirs could land late. */
+  @Test
+  @KnownBug(name = "starved-crowd-is-killed", failsWith = "how the effects ended")
+  void starvedComponentThatWritesNothingLivesThroughARevoke() throws Exception {
+    try (Child crowd = startCrowd()) {
+      revokeWhileStarved(crowd);
+      assertThat(crowd.reply()).as("how the effects ended").isNotNull();
+    }
+  }
+
+  private Child startCrowd() throws IOException {
+    return Child.interactive(
+        Child.javaCommand(Crowd.class.getName(), host.directory(), "virtual", 1));
+  }
+
+  private void revokeWhileStarved(Child crowd) throws Exception {
+    assertThat(crowd.ask("SLEEP " + ticket)).isEqualTo("open");
+    // It shares one processor with a loop, and gets a few thousandths of it.
+    String starve =
+        "cpu=$(cut -d' ' -f39 /proc/self/stat); taskset -acp $cpu $0; chrt -aip 0 $0;"
+            + " echo starving; ulimit -t 30; exec taskset -c $cpu sh -c 'while :; do :; done'";
+    List<String> command = List.of("sh", "-c", starve, "" + crowd.process().pid());
+    try (Child loop = Child.start(directory.resolve("log"), command)) {
+      loop.awaitOutput("starving");
+      revoke();
     }
   }
 

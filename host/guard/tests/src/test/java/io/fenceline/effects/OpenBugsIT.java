@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.util.LRUMap;
-import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.guard.Gate;
 import io.fenceline.guard.Guard;
 import io.fenceline.harness.KnownBug;
+import io.netty.util.concurrent.DefaultEventExecutor;
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 import java.net.StandardProtocolFamily;
@@ -19,8 +19,6 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.logging.MemoryHandler;
@@ -122,9 +120,9 @@ class OpenBugsIT extends OnCluster {
         () ->
             failure.complete(
                 catchThrowable(() -> Files.writeString(directory.resolve("valid"), "valid")));
-    ExecutorService pool = Executors.newSingleThreadExecutor();
-    guard.run(ticket, permit -> MoreExecutors.newSequentialExecutor(pool).execute(task));
-    pool.shutdown();
+    var loop = new DefaultEventExecutor();
+    guard.run(ticket, permit -> loop.execute(task));
+    var unused = loop.shutdownGracefully();
     assertThat(failure.get()).as("the valid task").isNull();
   }
 }

@@ -2,6 +2,7 @@ package io.fenceline.spring;
 
 import jakarta.persistence.EntityManagerFactory;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -60,6 +61,21 @@ interface EntityDatabase {
         throw new JDBCException(
             "the encrypted columns of a data source cannot be reached", failure);
       }
+    }
+  }
+
+  /** The same database under another role, which ends with each transaction. */
+  record AsRole(EntityDatabase database, String role) implements EntityDatabase {
+    @Override
+    public <T> T inTransaction(ReturningWork<T> step) {
+      return database.inTransaction(connection -> {
+        try (PreparedStatement set =
+            connection.prepareStatement("SELECT set_config('role', ?, true)")) {
+          set.setString(1, role);
+          set.execute();
+        }
+        return step.execute(connection);
+      });
     }
   }
 

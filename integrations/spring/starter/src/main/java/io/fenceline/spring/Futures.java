@@ -61,6 +61,7 @@ final class Futures {
   private static boolean isSubmittingFuture() {
     return STACK.walk(frames ->
         frames
+            .filter(frame -> !frame.getClassName().endsWith(".intercept.StageExecutor"))
             .takeWhile(frame -> !frame.getClassName().startsWith("io.fenceline.guard."))
             .filter(frame -> frame.getClassName().startsWith("java.util.concurrent."))
             .anyMatch(frame ->

@@ -117,6 +117,8 @@ final class StoredColumn {
     for (ColumnTable each : ColumnTable.allIn(other, column)) {
       if (each.isReadable() && each.isWritable() && met.add(each.identity())) {
         found.add(in(other, each));
+      } else if (each.otherRole() != null && met.add(each.identity())) {
+        found.add(in(new EntityDatabase.AsRole(other, each.otherRole()), each));
       }
     }
     return found;

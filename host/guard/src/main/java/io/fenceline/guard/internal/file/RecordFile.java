@@ -13,6 +13,7 @@ import io.fenceline.guard.internal.core.Origin;
 import io.fenceline.guard.internal.gate.Losses;
 import io.fenceline.guard.internal.gate.WriteGate;
 import io.fenceline.guard.internal.intercept.Layers;
+import io.fenceline.guard.internal.intercept.NetworkFiles;
 import io.fenceline.guard.spi.Syncs;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -176,6 +177,7 @@ public final class RecordFile extends OutputStream {
 
   private void append(byte[] bytes, int offset, int length) throws IOException {
     try (Permit.Scope open = OpenEffect.uninterrupted();
+        Permit.Scope synced = NetworkFiles.enterSink();
         Permit.Scope covered = Permit.outside()) {
       file.write(bytes, offset, length);
     }

@@ -49,8 +49,8 @@ final class GatePoints {
     held(hook, HookPoint.CIPHER, "write");
     held(GateHooks::writingZip, HookPoint.ZIP, "checkWritable");
     HookPoint.ZIP_ENTRIES.forEach(entry -> held(GateHooks::writingZip, entry, "write"));
-    held(hook, "java/io/FileOutputStream", "write");
-    held(hook, "java/io/RandomAccessFile", "write", "writeBytes", "writeChars");
+    ofFileStream("java/io/FileOutputStream", "write");
+    ofFileStream("java/io/RandomAccessFile", "write", "writeBytes", "writeChars");
     held(hook, NIO + "NioSocketImpl", "write", "sendUrgentData");
     held(hook, NIO + "SocketChannelImpl", "sendOutOfBandData");
     held(GateHooks::writingUnnamed, NIO + "sctp/SctpChannelImpl", "send");
@@ -60,11 +60,11 @@ final class GatePoints {
   private void addDescriptors() {
     HookPoint.Hook hook = GateHooks::writingDescriptor;
     if (Runtime.version().feature() >= 20) {
-      held(hook, NIO + "UnixFileDispatcherImpl", "write", "pwrite", "writev");
-      held(hook, NIO + "FileDispatcherImpl", "transferTo", "transferFrom");
+      ofFileChannel(NIO + "UnixFileDispatcherImpl", "write", "pwrite", "writev");
+      ofFileChannel(NIO + "FileDispatcherImpl", "transferTo", "transferFrom");
     } else {
-      held(hook, NIO + "FileDispatcherImpl", "write", "pwrite", "writev");
-      held(hook, NIO + "FileChannelImpl", "transferToDirectlyInternal");
+      ofFileChannel(NIO + "FileDispatcherImpl", "write", "pwrite", "writev");
+      ofFileChannel(NIO + "FileChannelImpl", "transferToDirectlyInternal");
     }
     held(hook, NIO + "SocketDispatcher", "write", "writev");
     held(hook, NIO + "DatagramDispatcher", "write", "writev");
@@ -85,6 +85,19 @@ final class GatePoints {
     points.add(
         at("sun/nio/fs/UnixChannelFactory", "newFileChannel")
             .onEnter(ALL_ARGUMENTS, GateHooks::opening));
+  }
+
+  private void ofFileStream(String owner, String... methods) {
+    held(GateHooks::writingStream, owner, methods);
+    points.add(at(owner, methods).afterwards(NetworkFiles::wroteStream));
+  }
+
+  private void ofFileChannel(String owner, String... methods) {
+    held(GateHooks::writingDescriptor, owner, methods);
+    points.add(
+        at(owner, methods)
+            .onEnter(ALL_ARGUMENTS, NetworkFiles::writingDescriptor)
+            .onExit(NetworkFiles::wroteDescriptor));
   }
 
   private void held(HookPoint.Observer hook, String owner, String... methods) {

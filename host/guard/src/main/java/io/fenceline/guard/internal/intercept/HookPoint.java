@@ -37,6 +37,8 @@ record HookPoint(
     DIVERTED,
     /** The first argument that is a task, a channel or a request. The hook's result replaces it. */
     ARGUMENT,
+    /** The first argument, which is an executor or null. The hook's result replaces it. */
+    EXECUTOR,
     /**
      * An array of the arguments, in which primitives other than {@code int} and {@code boolean} are
      * null.
@@ -133,6 +135,20 @@ record HookPoint(
           "writeChars",
           "writeUTF");
 
+  private static final HookPoint STAGES =
+      at(
+          FUTURE,
+          "uniApplyStage",
+          "uniAcceptStage",
+          "uniRunStage",
+          "uniComposeStage",
+          "biApplyStage",
+          "biAcceptStage",
+          "biRunStage",
+          "orApplyStage",
+          "orAcceptStage",
+          "orRunStage");
+
   /** These follow an effect's data. */
   private static final List<HookPoint> EFFECTS =
       List.of(
@@ -210,18 +226,9 @@ record HookPoint(
               .onEnter(Operand.ARGUMENT, TaskHooks::submitting),
           // Guava's, by the end of its name, since many libraries carry a renamed copy.
           tasks("/util/concurrent/TrustedListenableFutureTask", "create"),
-          tasks(
-              FUTURE,
-              "uniApplyStage",
-              "uniAcceptStage",
-              "uniRunStage",
-              "uniComposeStage",
-              "biApplyStage",
-              "biAcceptStage",
-              "biRunStage",
-              "orApplyStage",
-              "orAcceptStage",
-              "orRunStage"),
+          STAGES.onEnter(Operand.ARGUMENT, TaskHooks::makingFuture),
+          STAGES.onEnter(Operand.EXECUTOR, TaskHooks::staging),
+          tasks("com/google/common/util/concurrent/SequentialExecutor", "execute"),
           at(
                   FUTURE,
                   "uniHandleStage",
@@ -312,6 +319,7 @@ record HookPoint(
               JsonGenerators.points(),
               OkioSinks.points(),
               XmlWriters.points(),
+              XmlTags.points(),
               LibraryCaches.points(),
               ResultHooks.points(),
               ReaderHooks.points(),

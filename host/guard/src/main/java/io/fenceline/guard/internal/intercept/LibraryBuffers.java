@@ -56,7 +56,7 @@ final class LibraryBuffers {
     }
   }
 
-  private static boolean leadsOut(@Nullable Object target) {
+  static boolean leadsOut(@Nullable Object target) {
     return target instanceof GuardedFile
         || target instanceof GuardedSocketStream
         || Descriptors.beneath(target) != null;

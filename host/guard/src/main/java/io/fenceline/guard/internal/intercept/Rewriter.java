@@ -205,6 +205,7 @@ final class Rewriter {
           case NONE, AFTERWARDS, FAILURE -> observeReceiver();
           case DIVERTED -> divert();
           case ARGUMENT -> replace(receiverSlot, argumentSlot, String.valueOf(argument));
+          case EXECUTOR -> replace(0, 1, "java/util/concurrent/Executor");
           case ALL_ARGUMENTS -> observeArguments();
           case INSTEAD -> {
             super.visitVarInsn(ALOAD, 0);

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinTask;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -104,6 +105,20 @@ final class TaskHooks {
         owner.futureMade(future);
       }
     }
+  }
+
+  /** Follows {@link #makingFuture} for a stage. The JDK's own executors wrap no task. */
+  static @Nullable Object staging(@Nullable Object source, @Nullable Object executor) {
+    TaskOwner owner = MAKING.get();
+    if (owner == null) {
+      return executor;
+    }
+    MAKING.remove();
+    return executor instanceof Executor given
+            && !Callers.isJdk(given.getClass())
+            && owner.answersForEveryTask()
+        ? new StageExecutor(given, owner)
+        : executor;
   }
 
   /** A {@code HandOff} of a function cannot know how often it is to be called, but a stage does. */

@@ -125,6 +125,7 @@ class Tasks {
   @KafkaListener(id = "${topic}-buries", topics = "${topic}-buries", autoStartup = "false")
   @KafkaListener(id = "${topic}-defers", topics = "${topic}-defers", autoStartup = "false")
   @KafkaListener(id = "${topic}-postpones", topics = "${topic}-postpones", autoStartup = "false")
+  @KafkaListener(id = "${topic}-shelves", topics = "${topic}-shelves", autoStartup = "false")
   void queueWrapped(ConsumerRecord<String, String> job) {
     if (job.value() == null) {
       queue(job);
@@ -151,14 +152,16 @@ class Tasks {
       return;
     }
     List<Runnable> later = new ArrayList<>();
-    boolean isStage = job.topic().endsWith("postpones");
-    Executor first = isStage || job.topic().endsWith("defers") ? later::add : outer;
+    var source = CompletableFuture.completedFuture(true);
     Runnable code = () -> Clinic.say("ran " + job.key());
-    var unused =
-        (isStage
-                ? CompletableFuture.completedFuture(true).thenRunAsync(code, first)
-                : CompletableFuture.runAsync(code, first))
-            .whenComplete((none, failure) -> Clinic.say("completed " + job.key()));
+    CompletableFuture<?> future =
+        switch (job.topic().replaceFirst(".*-", "")) {
+          case "postpones" -> source.thenRunAsync(code, later::add);
+          case "shelves" -> source.whenCompleteAsync((result, failure) -> {}, later::add);
+          case "defers" -> CompletableFuture.runAsync(code, later::add);
+          default -> CompletableFuture.runAsync(code, outer);
+        };
+    var unused = future.whenComplete((none, failure) -> Clinic.say("completed " + job.key()));
     later.forEach(outer::execute);
     Clinic.say("took " + job.key());
   }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.KeyStores;
 import io.fenceline.base.Ticket;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.spring.archive.Archive;
 import java.io.IOException;
@@ -144,7 +143,6 @@ class KeyRotationIT {
   }
 
   @Test
-  @KnownBug(name = "column-purger-reaches-one-tenant", failsWith = "the other role's values")
   void andFromOneThatNeedsAnotherRole() throws Exception {
     // The sweep that purges the first value has ended once the third has been purged.
     for (int id = 300; id < 303; id++) {

@@ -421,9 +421,14 @@ class OffsetsIT extends ClinicWithBroker {
   }
 
   @Test
-  @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
   void orAnExecutorPassesAStagesTaskOnLater() throws Exception {
     assertRefusedFutureCompletes(Boot.BOOT4, "postpones");
+  }
+
+  @Test
+  @KnownBug(name = "wrapped-future-never-completes", failsWith = "ends of its future")
+  void orAHandlersTask() throws Exception {
+    assertRefusedFutureCompletes(Boot.BOOT4, "shelves");
   }
 
   private static void assertRefusedFutureCompletes(Boot boot, String name) throws Exception {

@@ -1,0 +1,77 @@
+package io.fenceline.guard.internal.intercept;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.OpenEffect;
+import io.fenceline.guard.internal.gate.Exemptions;
+import io.fenceline.guard.internal.linux.Descriptor;
+import io.fenceline.guard.internal.linux.NetworkFileSystems;
+import io.fenceline.guard.spi.Syncs;
+import java.io.FileDescriptor;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Syncs each write under a permit to a network file system, so that it has landed when it returns.
+ * The kernel would send it when it liked, even after its writer's death.
+ */
+public final class NetworkFiles {
+  private static final Syncs LOCAL = new Syncs();
+  private static final WeakIdentityMap<Syncs> KNOWN = new WeakIdentityMap<>();
+
+  /** That of the channel which this thread is writing to, if it needs a sync. */
+  private static final ThreadLocal<@Nullable FileDescriptor> WRITING = new ThreadLocal<>();
+
+  private static final ThreadLocal<Boolean> IN_SINK = ThreadLocal.withInitial(() -> false);
+
+  private NetworkFiles() {}
+
+  /** For a sink that is about to set its permit aside, so that no other hook sees its write. */
+  public static Permit.Scope enterSink() {
+    boolean before = IN_SINK.get();
+    IN_SINK.set(!Exemptions.isExempt());
+    return () -> IN_SINK.set(before);
+  }
+
+  static void wroteStream(@Nullable Object stream) throws IOException {
+    FileDescriptor descriptor = hasPermit() ? Descriptors.beneath(stream) : null;
+    if (descriptor != null && needsSync(descriptor)) {
+      syncsOf(descriptor).run(descriptor::sync);
+    }
+  }
+
+  static @Nullable Object writingDescriptor(@Nullable Object unused, @Nullable Object arguments)
+      throws IOException {
+    FileDescriptor descriptor = GateHooks.last(FileDescriptor.class, arguments);
+    if (descriptor != null && hasPermit() && needsSync(descriptor)) {
+      WRITING.set(descriptor);
+    }
+    return null;
+  }
+
+  static void wroteDescriptor(@Nullable Object result) throws IOException {
+    FileDescriptor descriptor = WRITING.get();
+    if (descriptor != null) {
+      WRITING.set(null);
+      syncsOf(descriptor).run(descriptor::sync);
+    }
+  }
+
+  private static boolean hasPermit() {
+    return IN_SINK.get()
+        || ((OpenEffect.inProgress() != null || HeldWrite.isUnderWay()) && !Exemptions.isExempt());
+  }
+
+  private static boolean needsSync(FileDescriptor descriptor) throws IOException {
+    return !syncsOf(descriptor).equals(LOCAL) && !Outputs.of(descriptor).isFree();
+  }
+
+  private static Syncs syncsOf(FileDescriptor descriptor) {
+    Syncs known = KNOWN.get(descriptor);
+    if (known != null) {
+      return known;
+    }
+    boolean isRemote =
+        NetworkFileSystems.have(new Descriptor(Descriptors.number(descriptor)).path());
+    return KNOWN.computeIfAbsent(descriptor, () -> isRemote ? new Syncs() : LOCAL);
+  }
+}

@@ -46,9 +46,14 @@ MiB, where the allowance was 64 MiB. Neither the memory nor the time was measure
 
 `SavedTableIT.soDoesOneThatIsKilled` fails on the jars of 0.5.0. No test covers a reboot without a disk.
 
+## A disk by default
+
+An agent that is given no directory now keeps a second copy under its user's state directory, if it can write there. The
+copy in the host directory stays, since a container's home may end with the container while the shared directory lasts.
+`byDefaultTheTableIsKeptOutsideTheDirectoryThatARebootEmpties` and `bothCopiesOfAKilledAgentShowTheRevoke` failed without
+this. Such an agent has one more thread, and writes each feed twice. Not timed.
+
 ## Why the rest stays open
 
-Hosts hear of a revoke only after its acceptance, so no design lets their tables show every accepted one. For a reboot,
-an agent needs a disk, and only the operator can name one: it may run with no home and a read-only root. Refusing to
-start without one would stop hosts that follow the manual of 0.5.0. Nothing further was built.
-`SavedTableIT.byDefaultTheTableIsKeptOutsideTheDirectoryThatARebootEmpties` is the expected failure.
+An agent with no lasting home still needs `--evidence-dir`. Hosts hear of a revoke only after its acceptance, so no design
+lets their tables show every accepted one. So there is no test that a right fix would pass.

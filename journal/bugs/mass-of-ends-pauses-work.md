@@ -54,3 +54,8 @@ Walking the `TreeSet` was the largest part of the profile. The receipts of the s
 core-second for 3 million on each node, so a large enough mass remains a limit. Lists on the hosts would make it constant, but need a new
 link, state in agents, and an amendment at each extension. They were not built. Other receipts during a mass, a slow network and a large
 fleet were not measured. `oneEntryTellsTheHostsOfAWholeMass` now passes.
+
+## The expected failure
+
+`EndDatesTest.aMassOfEndsCostsNoLeaseOnANodeThatTakesTwoSecondsForEachEntryOfEnds` shows what is left, on a clock that
+the test moves. Its 400,000 ends need three entries, and no renewal counts until the last. No further fix was tried.

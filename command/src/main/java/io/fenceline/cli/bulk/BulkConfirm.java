@@ -7,6 +7,7 @@ import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,15 +24,18 @@ public record BulkConfirm(
    * What a run did.
    *
    * @param contradicted grants that were confirmed earlier, with the time at which this export
-   *     shows a break
+   *     shows a break. There is a map for each gap, which holds for grants carried over that gap.
    */
-  public record Result(BulkSummary summary, Map<Target, Instant> contradicted) {}
+  public record Result(BulkSummary summary, List<Map<Target, Instant>> contradicted) {}
 
   /**
    * A grant that has stood only since one of these times had a break that the log may have lost.
+   *
+   * @param doubtful one for each gap, with the latest last
    */
-  public Result run(Range<Instant> doubtful) throws IOException {
-    Map<Target, Instant> contradicted = new LinkedHashMap<>();
+  public Result run(List<Range<Instant>> doubtful) throws IOException {
+    List<Map<Target, Instant>> contradicted =
+        doubtful.stream().<Map<Target, Instant>>map(_ -> new LinkedHashMap<>()).toList();
     RepeatedGrants repeated = new RepeatedGrants(file);
     BatchPipeline.run(
         file,
@@ -39,32 +43,41 @@ public record BulkConfirm(
         (_, rows) ->
             BatchSplitter.call(
                 rows.stream()
-                    .map(row -> standing(row, repeated.grant(row).ends(), doubtful.lowerEndpoint()))
+                    .map(row ->
+                        standing(
+                            row, repeated.grant(row).ends(), doubtful.getLast().lowerEndpoint()))
                     .toList(),
                 part -> client.confirm(part, exported, dryRun)),
         (rows, outcomes) -> {
           for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
             report.add(row, status(outcomes.get(i)), "");
-            Instant breaks = breakOf(row, repeated.grant(row).ends(), doubtful);
-            if (outcomes.get(i) == Recovered.Outcome.CONFIRMED_EARLIER && breaks != null) {
-              contradicted.put(row.canonicalTarget(), breaks);
+            boolean earlier = outcomes.get(i) == Recovered.Outcome.CONFIRMED_EARLIER;
+            for (int gap = 0; earlier && gap < doubtful.size(); gap++) {
+              Instant breaks =
+                  breakOf(row, repeated.grant(row).ends(), doubtful.subList(gap, doubtful.size()));
+              if (breaks != null) {
+                contradicted.get(gap).put(row.canonicalTarget(), breaks);
+              }
             }
           }
         });
-    if (!contradicted.isEmpty()) {
-      forEachStanding(doubtful.lowerEndpoint(), contradicted::remove);
+    for (int gap = 0; gap < doubtful.size(); gap++) {
+      if (!contradicted.get(gap).isEmpty()) {
+        forEachStanding(doubtful.get(gap).lowerEndpoint(), contradicted.get(gap)::remove);
+      }
     }
     return new Result(report.outcome(dryRun, null, null), contradicted);
   }
 
   /** An end before the gap may be an earlier period's, so it is a doubt and must end nothing. */
   private static @Nullable Instant breakOf(
-      Row row, @Nullable Instant latestEnd, Range<Instant> doubtful) {
-    if (latestEnd != null && !latestEnd.isAfter(doubtful.lowerEndpoint())) {
+      Row row, @Nullable Instant latestEnd, List<Range<Instant>> doubtful) {
+    if (latestEnd != null && !latestEnd.isAfter(doubtful.getLast().lowerEndpoint())) {
       return latestEnd;
     }
-    return row.since() != null && doubtful.contains(row.since()) ? row.since() : null;
+    Instant since = row.since();
+    return since != null && doubtful.stream().anyMatch(gap -> gap.contains(since)) ? since : null;
   }
 
   /** A grant may have several rows, and one that has stood since then is enough. */

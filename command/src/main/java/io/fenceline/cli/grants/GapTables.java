@@ -220,7 +220,9 @@ final class GapTables {
     if (ofGrants.size() <= MOST_HOLDS_OF_A_PATIENT) {
       return ofGrants;
     }
-    HashCode all = Hashing.murmur3_128().hashString(ofGrants.toString(), UTF_8);
+    // A grant is listed elsewhere once it has ended.
+    List<String> sorted = ofGrants.stream().map(Shown::toString).sorted().toList();
+    HashCode all = Hashing.murmur3_128().hashString(sorted.toString(), UTF_8);
     return List.of(new Shown(Targets.patient(patient), "gap-" + all));
   }
 

@@ -15,7 +15,6 @@ import io.fenceline.cli.grants.RecoveredGrants.Shown;
 import io.fenceline.client.Recovered;
 import io.fenceline.fhir.SharedZone;
 import io.fenceline.receipt.Printable;
-import io.fenceline.receipt.Recovery;
 import io.fenceline.receipt.Target;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -142,7 +141,7 @@ public final class RecoverCommands {
       }
       Recovered state = state();
       GapTables saved = new GapTables(client(), state, tables, dryRun, this::note);
-      Replay replay = new Replay(client(), evidence, this::note);
+      Replay replay = new Replay(client(), directory.layout(), evidence, this::note);
       Result result = new Result(replay.run(dryRun), saved.apply());
       while (!dryRun && !state.open()) {
         state = await(client().openRecovery()).orElseThrow();
@@ -228,16 +227,18 @@ public final class RecoverCommands {
 
     private Exit confirm(Path file) throws IOException {
       BulkFile rows = reading.checkExport(file, this::note);
-      Recovered state = state();
-      Recovery gap = state.recovery();
+      RecoveredGrants grants = new RecoveredGrants(client(), state());
       // A Consent counts from its last write, and an ordinary write after the gap is no break.
-      Range<Instant> doubtful =
-          consents ? Range.openClosed(gap.from(), gap.until()) : Range.greaterThan(gap.from());
+      List<Range<Instant>> doubtful =
+          grants.gaps().stream()
+              .map(gap -> consents ? gap : Range.greaterThan(gap.lowerEndpoint()))
+              .toList();
       BulkConfirm.Result result;
       try (RowReport rowReport = new RowReport(rows.rows(), report, this::note)) {
         result = new BulkConfirm(client(), rows, rowReport, exported, dryRun).run(doubtful);
       }
-      boolean held = !result.contradicted().isEmpty() && holdAgain(state, result.contradicted());
+      Map<Target, Instant> contradicted = grants.eachByItsGeneration(result.contradicted());
+      boolean held = !contradicted.isEmpty() && holdAgain(grants, contradicted);
       BulkSummary summary = result.summary();
       int left = state().unconfirmed();
       print(
@@ -247,8 +248,8 @@ public final class RecoverCommands {
     }
 
     /** Returns whether any is held. A hold that the operator has lifted is not placed again. */
-    private boolean holdAgain(Recovered state, Map<Target, Instant> starts) throws IOException {
-      RecoveredGrants grants = new RecoveredGrants(client(), state);
+    private boolean holdAgain(RecoveredGrants grants, Map<Target, Instant> starts)
+        throws IOException {
       List<Shown> shown =
           starts.entrySet().stream()
               .map(each -> new Shown(each.getKey(), "since-" + each.getValue().toEpochMilli()))

@@ -3,24 +3,34 @@ package io.fenceline.cli.grants;
 import static io.fenceline.client.FencelineClient.await;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
 import com.google.common.hash.Hashing;
 import io.fenceline.base.CarriedCells;
+import io.fenceline.base.Ticket;
 import io.fenceline.cli.bulk.SheetCheck;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
+import io.fenceline.client.HistoryGap;
 import io.fenceline.client.Problem;
 import io.fenceline.client.Recovered;
 import io.fenceline.client.Search;
 import io.fenceline.receipt.Receipt;
 import io.fenceline.receipt.Target;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists, revokes and holds recovered grants. Each call has a key, so a second run repeats none. */
@@ -105,15 +115,60 @@ record RecoveredGrants(FencelineClient client, Recovered state) {
         .size();
   }
 
-  /** Revokes the recovered grants that these canonical targets cover, and none given since. */
-  void revokeUnder(List<Target> targets) {
-    Set<Target> named = Set.copyOf(targets);
+  /** The gap of each lost log, with the latest last. A generation is an index in this list. */
+  List<Range<Instant>> gaps() {
+    List<Range<Instant>> gaps = new ArrayList<>();
+    int count = state.lostClusters().size();
+    if (count > 1) {
+      List<HistoryGap> all = await(client.restores());
+      for (HistoryGap gap : all.subList(all.size() - count, all.size() - 1)) {
+        Instant from = Objects.requireNonNullElse(gap.from(), Instant.EPOCH);
+        gaps.add(Range.openClosed(from, Comparators.max(from, gap.until())));
+      }
+    }
+    gaps.add(Range.openClosed(state.recovery().from(), state.recovery().until()));
+    return gaps;
+  }
+
+  /** The first gap that a live grant has been carried over. */
+  int generation(Recovered.Item grant) {
+    Ticket ticket = Ticket.parse(Objects.requireNonNull(grant.ticket()));
+    return Math.max(
+        0,
+        Iterables.indexOf(
+            state.lostClusters(), id -> ticket.isOf(HexFormat.fromHexDigitsToLong(id))));
+  }
+
+  /** Takes a map for each generation. It lists the grants only if those differ. */
+  <T> Map<Target, T> eachByItsGeneration(List<Map<Target, T>> maps) {
+    if (maps.stream().allMatch(maps.getLast()::equals)) {
+      return maps.getLast();
+    }
+    Map<Target, T> chosen = new LinkedHashMap<>();
+    for (Recovered.Page page : pages(false)) {
+      for (Recovered.Item grant : page.grants()) {
+        T value = maps.get(generation(grant)).get(grant.target());
+        if (value != null) {
+          chosen.put(grant.target(), value);
+        }
+      }
+    }
+    return chosen;
+  }
+
+  /**
+   * Revokes the recovered grants that these canonical targets cover, and none given since.
+   *
+   * @param lastGaps for each target, the last gap in which it was revoked
+   */
+  void revokeUnder(Map<Target, Integer> lastGaps) {
     for (Recovered.Page page : pages(false)) {
       revoke(
           page.grants().stream()
               .filter(grant ->
-                  named.contains(grant.target())
-                      || SheetCheck.widerThan(grant.target()).anyMatch(named::contains))
+                  Stream.concat(Stream.of(grant.target()), SheetCheck.widerThan(grant.target()))
+                      .map(lastGaps::get)
+                      .anyMatch(gap -> gap != null && generation(grant) <= gap))
               .toList());
     }
   }

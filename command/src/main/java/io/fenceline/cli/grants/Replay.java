@@ -4,6 +4,8 @@ import static io.fenceline.client.FencelineClient.await;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import io.fenceline.api.ClusterFiles;
 import io.fenceline.cli.bulk.BatchSplitter;
 import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.FencelineClient;
@@ -31,6 +33,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -103,16 +106,24 @@ final class Replay {
   private final Map<Proven, Instant> holds = new LinkedHashMap<>();
   private final Set<Long> closed = new HashSet<>();
 
-  /** Verifies every file before anything is sent. */
-  Replay(FencelineClient client, List<Path> files, Consumer<Object> notes) throws IOException {
+  /**
+   * Verifies every file before anything is sent.
+   *
+   * @param directory may have the public key of a directory that it replaced
+   */
+  Replay(FencelineClient client, ClusterFiles directory, List<Path> files, Consumer<Object> notes)
+      throws IOException {
     this.client = client;
     this.notes = notes;
-    Verifier verifier = Verifier.parse(await(client.publicKey()));
+    List<Verifier> verifiers = Lists.newArrayList(Verifier.parse(await(client.publicKey())));
+    for (Path key : directory.formerPublicKeyFiles()) {
+      verifiers.add(Verifier.parse(Files.readString(key)));
+    }
     for (Path file : files) {
       try {
         // A wildcard brings these along with their receipts.
         if (!file.toString().endsWith(".roll-call")) {
-          read(verifier, file);
+          readByAny(verifiers, file);
         }
       } catch (VerificationException e) {
         throw new IllegalStateException(
@@ -135,19 +146,23 @@ final class Replay {
     long sent = dropped.stream().filter(isRepeated).count();
     Recovered recovery = await(client.recovery()).orElse(null);
     if (recovery != null) {
-      Predicate<Proven> isOfGap =
-          one -> !requireNonNull(proven.get(one)).isBefore(recovery.recovery().from());
-      List<Proven> ofGap = dropped.stream().filter(isOfGap).toList();
+      RecoveredGrants grants = new RecoveredGrants(client, recovery);
+      List<Range<Instant>> gaps = grants.gaps();
+      int last = gaps.size() - 1;
       // An app's grants end one by one. Its own count would add to those that have ended already,
       // and so overtake the tickets that they got in the gap.
-      List<Target> byGrant =
-          ofGap.stream()
-              .map(Proven::target)
-              .filter(target -> recovery.open() || target.patient().isEmpty())
-              .toList();
-      if (!dryRun && !byGrant.isEmpty()) {
-        new RecoveredGrants(client, recovery).revokeUnder(byGrant);
+      Map<Target, Integer> byGrant = new HashMap<>();
+      for (Proven one : dropped) {
+        int gap = gapOf(one, gaps);
+        if (gap >= 0 && (gap < last || recovery.open() || one.target.patient().isEmpty())) {
+          byGrant.merge(one.target, gap, Math::max);
+        }
       }
+      if (!dryRun && !byGrant.isEmpty()) {
+        grants.revokeUnder(byGrant);
+      }
+      Predicate<Proven> isOfGap = one -> gapOf(one, gaps) >= (dryRun ? 0 : last);
+      List<Proven> ofGap = dropped.stream().filter(isOfGap).toList();
       if (dryRun || !recovery.open()) {
         List<Proven> left = ofGap.stream().filter(isRepeated.negate()).toList();
         sent += dryRun ? left.size() : sendWhole(left);
@@ -160,6 +175,12 @@ final class Replay {
     }
     long held = droppedHolds.stream().filter(hold -> holdAgain(hold, earlier, dryRun)).count();
     return new Result(dryRun, proven.size(), sent, lacking - sent, held);
+  }
+
+  /** The last gap that had begun when it was accepted, or -1. */
+  private int gapOf(Proven revoke, List<Range<Instant>> gaps) {
+    Instant accepted = requireNonNull(proven.get(revoke));
+    return (int) gaps.stream().filter(gap -> !accepted.isBefore(gap.lowerEndpoint())).count() - 1;
   }
 
   private EarlierRuns earlierRuns(List<Proven> dropped) {
@@ -188,6 +209,18 @@ final class Replay {
           .forEach(Revocation::await);
     }
     return ofGap.size();
+  }
+
+  private void readByAny(List<Verifier> verifiers, Path file)
+      throws IOException, VerificationException {
+    try {
+      read(verifiers.getLast(), file);
+    } catch (VerificationException e) {
+      if (verifiers.size() == 1) {
+        throw e;
+      }
+      readByAny(verifiers.subList(0, verifiers.size() - 1), file);
+    }
   }
 
   private void read(Verifier verifier, Path file) throws IOException, VerificationException {

@@ -116,7 +116,8 @@ public final class RevokeCommand extends TargetCommand {
       return super.run();
     }
     allowOnly("--evidence", "--dry-run");
-    Replay.Result result = new Replay(client(), evidence, this::note).run(file.dryRun);
+    Replay.Result result =
+        new Replay(client(), directory.layout(), evidence, this::note).run(file.dryRun);
     print(result, result::describe);
     return result.grantedSince() == 0 ? Exit.DONE : Exit.LOOK_AGAIN;
   }

@@ -53,15 +53,14 @@ public final class AgentCommand extends BaseCommand {
   boolean drainOnStop;
 
   /**
-   * Lets a recovery use this host's table after a reboot, which empties the usual host directory.
-   * An agent otherwise needs no disk. The shipped units set it. See
-   * journal/bugs/killed-agent-saves-no-table.md.
+   * Names the disk for an agent whose user has no lasting home, and saves the copy in the host
+   * directory. The shipped units set it. See journal/bugs/killed-agent-saves-no-table.md.
    */
   @Option(
       names = "--evidence-dir",
       paramLabel = "DIR",
       description =
-          "Where to keep the table for 'fenceline recover apply'. Default: the host directory.")
+          "Where to keep the table for 'fenceline recover apply'. Default: the host directory, and under ~/.local/state/fenceline.")
   @Nullable Path evidence;
 
   @Option(

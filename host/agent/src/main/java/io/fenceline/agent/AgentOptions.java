@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param threads an event loop shared with other agents, or null for one of its own
  * @param feeders the feeders that stand between it and the log, or none. It uses three of them
  * @param site where the host stands, as the log's nodes there name it, or empty
- * @param evidence where it keeps its table for a recovery, or null for nowhere. That is the host
- *     directory by default, and a directory on a disk outlasts a reboot too
+ * @param evidence where it keeps its table for a recovery, or null for nowhere. By default that is
+ *     under the user's state directory, and the host directory then has a copy too
  */
 public record AgentOptions(
     Path directory,
@@ -52,7 +52,15 @@ public record AgentOptions(
   public static AgentOptions of(
       Path directory, List<InetSocketAddress> logs, Credential credential) {
     return new AgentOptions(
-        directory, logs, credential, Pace.DEFAULT, Clock.system(), null, List.of(), "", directory);
+        directory,
+        logs,
+        credential,
+        Pace.DEFAULT,
+        Clock.system(),
+        null,
+        List.of(),
+        "",
+        EvidencePlaces.usual(directory));
   }
 
   public AgentOptions withPace(Pace value) {

@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One start of an agent: its core, wired to files, connections and a timer on one event loop. */
 final class Incarnation implements Links.Listener, AutoCloseable {
@@ -29,7 +28,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   private final Links links;
   private final AgentCore core;
   private final TroubleLog troubles;
-  private final @Nullable TableOnDisk onDisk;
+  private final List<TableOnDisk> onDisk;
 
   private final TickTimer timer;
   private long tendedNanos = System.nanoTime() - TEND_NANOS;
@@ -57,8 +56,11 @@ final class Incarnation implements Links.Listener, AutoCloseable {
     this.onFailure = onFailure;
     troubles = new TroubleLog(options.directory());
     resources = new HostResources(recovery);
-    Path evidence = options.evidence();
-    onDisk = evidence == null ? null : new TableOnDisk(resources.table.writer.table(), evidence);
+    var table = resources.table.writer.table();
+    onDisk =
+        EvidencePlaces.of(options).stream()
+            .map(place -> new TableOnDisk(table, place, !place.equals(options.directory())))
+            .toList();
     timer = new TickTimer(loop, this::tick);
     List<InetSocketAddress> feeders = options.ownFeeders();
     links = new Links(feeders, options.feeders().size(), options.logs(), credential, loop, this);
@@ -136,8 +138,8 @@ final class Incarnation implements Links.Listener, AutoCloseable {
             directory);
       }
       core.received(node, message);
-      if (onDisk != null) {
-        onDisk.advanced(resources.table.writer.position(), message.getFeed());
+      for (TableOnDisk copy : onDisk) {
+        copy.advanced(resources.table.writer.position(), message.getFeed());
       }
       if (message.hasClockQuestion()) {
         // Its answer is worth less for every moment that it waits.
@@ -213,9 +215,7 @@ final class Incarnation implements Links.Listener, AutoCloseable {
   @Override
   public void close() {
     stopped = true;
-    if (onDisk != null) {
-      onDisk.close();
-    }
+    onDisk.forEach(TableOnDisk::close);
     links.close();
     resources.close();
   }

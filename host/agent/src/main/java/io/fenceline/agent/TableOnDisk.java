@@ -47,10 +47,12 @@ final class TableOnDisk implements AutoCloseable {
   private volatile boolean isClosed;
 
   // Its own thread owns these.
+  private boolean makesDirectory;
   private long savedThrough;
   private long foldAtBytes;
 
-  TableOnDisk(Table table, Path directory) {
+  TableOnDisk(Table table, Path directory, boolean makesDirectory) {
+    this.makesDirectory = makesDirectory;
     this.table = table;
     this.directory = directory;
     reached = table.position();
@@ -100,6 +102,10 @@ final class TableOnDisk implements AutoCloseable {
         next.add(feed);
         savedThrough = feed.getThrough();
       }
+    }
+    if (makesDirectory && wanted > 0 && table.tags() != null) {
+      Files.createDirectories(directory);
+      makesDirectory = false;
     }
     Path file = RecoveredLog.fileOf(table, directory);
     if (!next.isEmpty()) {

@@ -1,9 +1,9 @@
 package io.fenceline.agent;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.TicketTags;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.LostTable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,12 +41,24 @@ class SavedTableIT extends OnLiveHost {
   }
 
   @Test
-  @KnownBug(name = "killed-agent-saves-no-table", failsWith = "where the table is kept")
   void byDefaultTheTableIsKeptOutsideTheDirectoryThatARebootEmpties() {
     assertThat(host.options().evidence())
         .as("where the table is kept")
         .isNotNull()
         .isNotEqualTo(host.directory);
+  }
+
+  @Test
+  void bothCopiesOfAKilledAgentShowTheRevoke() throws IOException {
+    revokeAndLoseTheLog();
+    Path onDisk = requireNonNull(host.options().evidence()).resolve(savedTable().getFileName());
+    await().until(() -> Files.exists(onDisk) && Files.exists(savedTable()));
+
+    host.agent().halt();
+
+    assertThat(LostTable.read(savedTable()).ofGrant(REVOKED)).isOne();
+    Files.delete(savedTable());
+    assertThat(LostTable.read(onDisk).ofGrant(REVOKED)).isOne();
   }
 
   @Test

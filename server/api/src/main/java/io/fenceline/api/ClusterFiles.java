@@ -378,9 +378,23 @@ public record ClusterFiles(Path directory) {
 
   /** The authority's certificate, and those that it has replaced, as far as they are still here. */
   List<Path> authorityFiles() throws IOException {
-    List<Path> all = new ArrayList<>(List.of(authorityFile()));
-    try (var replaced = Files.newDirectoryStream(directory, "replaced-*")) {
-      replaced.forEach(each -> all.add(each.resolve(Authority.CERTIFICATE_FILE)));
+    return Stream.concat(
+            Stream.of(authorityFile()).filter(Files::exists),
+            replacedFiles(Authority.CERTIFICATE_FILE).stream())
+        .toList();
+  }
+
+  /** The receipt keys of lost directories, which the operator has put into this new one. */
+  public List<Path> formerPublicKeyFiles() throws IOException {
+    return replacedFiles(NodeKeys.PUBLIC_KEY_FILE);
+  }
+
+  private List<Path> replacedFiles(String name) throws IOException {
+    List<Path> all = new ArrayList<>();
+    if (Files.isDirectory(directory) && Files.isReadable(directory)) {
+      try (var replaced = Files.newDirectoryStream(directory, "replaced-*")) {
+        replaced.forEach(each -> all.add(each.resolve(name)));
+      }
     }
     return all.stream().filter(Files::exists).toList();
   }

@@ -29,7 +29,11 @@ final class Remains implements AutoCloseable {
       DataOwner.requireAmong(source, files.authorityFiles());
     } else {
       Backups.check(source);
-      Backups.checkOwner(source, Files.readString(files.publicKeyFile()));
+      StringBuilder keys = new StringBuilder(Files.readString(files.publicKeyFile()));
+      for (Path former : files.formerPublicKeyFiles()) {
+        keys.append('\n').append(Files.readString(former));
+      }
+      Backups.checkOwner(source, keys.toString());
       Backups.checkTables(source);
     }
     remains.close();

@@ -62,14 +62,13 @@ final class ArchiveCheck {
 
   private boolean isSound(Era era) {
     boolean inTime = System.nanoTime() - beganNanos < READING.toNanos();
-    List<Path> places = archives.directories();
     if (inTime && into != null) {
       Path target = era.fileIn(into);
-      if (places.stream().anyMatch(at -> copy(at, era, target))) {
+      if (archives.sources().stream().anyMatch(at -> copy(at, era, target))) {
         return true;
       }
     }
-    return places.stream().anyMatch(at -> isSound(at, era, inTime));
+    return archives.directories().stream().anyMatch(at -> isSound(at, era, inTime));
   }
 
   private boolean isSound(Path directory, Era era, boolean readWhole) {

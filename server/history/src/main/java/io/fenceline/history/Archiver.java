@@ -116,19 +116,21 @@ final class Archiver {
         // Its segment would lack records, and displace the sound ones of other nodes.
         continue;
       }
+      boolean inFull =
+          (scrub >= 0 && scrub % old.size() == era.number() - 1)
+              || earlierTrouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()));
       try {
         if (!era.archived()) {
           if (unfit.isEmpty()) {
             archive(era, dropper);
           }
-        } else if ((scrub >= 0 && scrub % old.size() == era.number() - 1)
-            || earlierTrouble.stream().anyMatch(cause -> cause.startsWith(era.segmentName()))
+        } else if (inFull
             || !copies(era).stream()
                 .allMatch(copy -> TableFiles.opens(copy) && !Files.exists(doubt(copy)))) {
           repair(era);
         }
         if (era.archived() && unfit.isEmpty()) {
-          settleOwnCopy(era, trouble);
+          settleOwnCopy(era, inFull, trouble);
         }
       } catch (IOException | RocksDBException | HistoryException e) {
         trouble.add(era.segmentName() + ": " + e.getMessage());
@@ -203,14 +205,15 @@ final class Archiver {
   }
 
   /** Fetches this node's copy of a dropped era if it needs one, and deletes it if it does not. */
-  private void settleOwnCopy(Era era, List<String> trouble) throws IOException, RocksDBException {
+  private void settleOwnCopy(Era era, boolean inFull, List<String> trouble)
+      throws IOException, RocksDBException {
     Path copy = era.fileIn(own);
     if (dropping == Dropping.ONCE_ARCHIVED && Files.exists(copy)) {
       repair(era);
       Files.delete(copy);
-    } else if (dropping == Dropping.ONCE_BACKED_UP && !TableFiles.opens(copy)) {
+    } else if (dropping == Dropping.ONCE_BACKED_UP && (inFull || !TableFiles.opens(copy))) {
       FileStore disk = Files.getFileStore(store.directory());
-      if (disk.getUsableSpace() < disk.getTotalSpace() / 2) {
+      if (!TableFiles.opens(copy) && disk.getUsableSpace() < disk.getTotalSpace() / 2) {
         trouble.add("this node has no room for a second copy of its old history; set an archive");
         return;
       }

@@ -174,6 +174,11 @@ public final class History implements AutoCloseable {
     return archives.directories();
   }
 
+  /** Where this node keeps its own copies of old eras while there is no archive. */
+  public Path ownCopies() {
+    return archives.own();
+  }
+
   /** The files that alone hold some receipts, which it takes to be sound. */
   public List<ArchivedFile> archivedFiles() {
     return writer.head().eras().stream()

@@ -337,6 +337,34 @@ class ArchiveTest extends Nodes {
     script.assertHeldBy(first, 97);
   }
 
+  @Test
+  void aBackupTakesTheNodesOwnCopiesIfTheStorageHasNone() throws Exception {
+    archiveBoth(List.of(archives.getLast()), Dropping.ONCE_BACKED_UP);
+    List<Path> stored = files(archives.getLast(), ".seg");
+    for (Path copy : stored) {
+      Files.delete(copy);
+    }
+    Path backup = Files.createDirectory(temp.resolve("backup"));
+
+    assertThat(first.copyArchive(backup, Long.MAX_VALUE))
+        .isNotEmpty()
+        .allMatch(ArchivedFile::sound);
+    assertThat(files(backup, ".seg")).hasSameSizeAs(stored);
+  }
+
+  @Test
+  void aScrubMendsRotInTheNodesOwnCopy() throws Exception {
+    archiveBoth(List.of(archives.getLast()), Dropping.ONCE_BACKED_UP);
+    String name = first.archivedFiles().getFirst().name();
+    flip(temp.resolve("n1-eras").resolve(name), 2_000);
+
+    first.archiveRound(0);
+
+    Files.delete(archives.getLast().resolve(name));
+    first.archiveRound(NO_SCRUB);
+    assertThat(first.checkArchive()).allMatch(ArchivedFile::sound);
+  }
+
   private void archiveBoth(List<Path> directories, Dropping dropping) {
     first.archiveTo(directories, dropping);
     second.archiveTo(directories, dropping);

@@ -51,7 +51,7 @@ public final class Backups {
             backup
                 + " is another cluster's backup: its "
                 + PUBLIC_KEY
-                + " differs from this cluster's");
+                + " differs from this cluster's. If this directory replaces that cluster's lost one, copy that file into a new directory replaced-lost in it");
       }
     }
   }

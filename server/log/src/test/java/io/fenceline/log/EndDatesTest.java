@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.fenceline.base.CellValues;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.time.ClockJumps;
 import io.fenceline.protocol.RunReader;
@@ -215,6 +216,26 @@ class EndDatesTest extends OnOneNode {
     node.pass(1_000);
     assertThat(revoked()).hasSize(400_000).doesNotHaveDuplicates();
     assertHasTheLedgersCells(agent);
+  }
+
+  @Test
+  @KnownBug(name = "mass-of-ends-pauses-work", failsWith = "renewals within a lease")
+  void aMassOfEndsCostsNoLeaseOnANodeThatTakesTwoSecondsForEachEntryOfEnds() {
+    grantMass(400_000, _ -> 1_000);
+    OneNode.Agent agent = subscribed();
+    passUntil(999);
+    node.nanosPerExpiry = 2_000_000_000L;
+    node.commits = false;
+    passUntil(1_600);
+
+    List<Long> inTime = List.of();
+    for (int request = 1; node.wallMicros() < 4_500_000 && inTime.isEmpty(); request++) {
+      inTime = leasePositions(agent);
+      agent.say(FromAgent.newBuilder().setRenew(Renew.newBuilder().setRequest(request)));
+      node.passOneEntry();
+    }
+
+    assertThat(inTime).as("renewals within a lease").isNotEmpty();
   }
 
   @Test

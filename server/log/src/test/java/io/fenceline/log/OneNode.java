@@ -75,6 +75,9 @@ final class OneNode implements ReplicatedLog, Clock {
   /** How far the clock moves while a revoke is applied. */
   long nanosPerRevoke;
 
+  /** The same for an entry of ends. */
+  long nanosPerExpiry;
+
   private int applied;
   private long nanos;
   private long term = 1;
@@ -211,7 +214,9 @@ final class OneNode implements ReplicatedLog, Clock {
   }
 
   void apply(Replica.Entry entry) {
-    core.apply(Committed.decode(entry, ledger::readAhead));
+    Committed committed = Committed.decode(entry, ledger::readAhead);
+    nanos += committed.entry().hasExpiry() ? nanosPerExpiry : 0;
+    core.apply(committed);
   }
 
   CompletableFuture<Reply> offer(Request request) {

@@ -24,11 +24,15 @@ record Recovery(Site site) {
 
   /** The same, up to where the nodes would start. */
   void prepare(Path backup) throws Exception {
+    loseEveryNode();
+    site.ok("restore " + backup);
+  }
+
+  void loseEveryNode() throws Exception {
     site.kill(FOUNDERS);
     Path lost = Files.createTempDirectory(site.file(""), "lost");
     for (String node : FOUNDERS) {
       Files.move(site.data(node), lost.resolve(node));
     }
-    site.ok("restore " + backup);
   }
 }

@@ -127,11 +127,15 @@ final class Site {
   }
 
   void found(List<String> nodes, String... options) throws Exception {
+    init(nodes, options);
+    launch(nodes);
+  }
+
+  void init(List<String> nodes, String... options) throws Exception {
     StringBuilder words = new StringBuilder("init");
     List.of(options).forEach(option -> words.append(" " + option));
     nodes.forEach(node -> words.append(" --node " + node + "=" + address(node, 0)));
     ok(words.toString());
-    launch(nodes);
   }
 
   /** Starts the nodes without waiting for them. */

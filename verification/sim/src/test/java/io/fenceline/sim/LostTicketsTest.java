@@ -117,6 +117,20 @@ class LostTicketsTest {
   }
 
   @Test
+  @KnownBug(name = "gaps-hold-meets-former-owner", failsWith = "the cells that show his hold")
+  void aHoldOnHimInTheGapDoesNotShowInTheCellThatWasHers() {
+    log.save();
+    log.revoke(ADA);
+    log.sealAndRestart();
+    raiseWaitingNumbers();
+    log.grant(BOB);
+
+    log.hold(BOB);
+
+    assertThat(log.lastFed()).as("the cells that show his hold").doesNotContain(number);
+  }
+
+  @Test
   void receiptsStillWaitForWorkUnderHerRecoveredTicket() {
     log.save();
     log.recover();

@@ -182,7 +182,7 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
             attempt(
                 call,
                 () ->
-                    CompletableFuture.runAsync(() -> copyFromFormerStorages(storage), STORAGE)
+                    CompletableFuture.runAsync(() -> copyWhatIsMissing(storage), STORAGE)
                         .thenCompose(_ -> log.service().backUp(false))
                         .thenApplyAsync(backup -> move(backup, storage), STORAGE)))
         .compose(backup ->
@@ -224,12 +224,14 @@ public record AdminEndpoints(String node, Signer signer, LogClient log, HistoryR
     }
   }
 
-  private void copyFromFormerStorages(Path storage) {
+  /** Takes it from this node's own copies, or else from the former storages. */
+  private void copyWhatIsMissing(Path storage) {
+    List<Path> sources = new ArrayList<>(List.of(receipts.history().ownCopies()));
+    formerStorages().reversed().forEach(each -> sources.add(ArchiveList.copiesIn(Path.of(each))));
     List<ArchivedFile> files = receipts.history().archivedFiles();
     try {
-      for (String former : formerStorages().reversed()) {
-        var there =
-            new ArchiveList(List.of(ArchiveList.copiesIn(Path.of(former)).toString()), files);
+      for (Path source : sources) {
+        var there = new ArchiveList(List.of(source.toString()), files);
         if (there.missingFrom(List.of(ArchiveList.copiesIn(storage))).isEmpty()) {
           return;
         }

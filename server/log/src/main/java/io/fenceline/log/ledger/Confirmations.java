@@ -267,15 +267,23 @@ record Confirmations(
                 .build();
         page.addGrants(listed);
         bytes += listed.getSerializedSize();
-      } else if (!unconfirmed
-          && Epochs.hasNumber(grant)
-          && grant.getNumber() < epochs.head().getRecoveryOrBuilder().getPinnedNumbers()) {
+      } else if (!unconfirmed && recoveredNumber(grant) != Epochs.NO_NUMBER) {
         Target target = recoveries.targetOf(patient, grant);
-        page.addEndedBuilder().setTarget(target).setNumber(grant.getNumber());
+        page.addEndedBuilder().setTarget(target).setNumber(recoveredNumber(grant));
         bytes += target.getSerializedSize();
       }
     }
     return bytes;
+  }
+
+  /** The number that the last recovery found it with, even if it has been given anew since. */
+  private int recoveredNumber(GrantRow grant) {
+    int pinned = epochs.head().getRecoveryOrBuilder().getPinnedNumbers();
+    int number =
+        grant.getNumber() >= pinned && grant.hasFormerNumber()
+            ? grant.getFormerNumber()
+            : grant.getNumber();
+    return number < pinned ? number : Epochs.NO_NUMBER;
   }
 
   private static Instant time(long micros) {

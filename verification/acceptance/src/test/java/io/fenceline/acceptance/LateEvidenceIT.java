@@ -1,0 +1,129 @@
+package io.fenceline.acceptance;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.client.Grant;
+import io.fenceline.client.Hold;
+import io.fenceline.client.Targets;
+import io.fenceline.harness.Wait;
+import io.fenceline.protocol.LostTable;
+import io.fenceline.receipt.Receipt;
+import io.fenceline.receipt.Target;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import org.assertj.core.api.SoftAssertions;
+import org.junit.jupiter.api.Test;
+
+/** What is known of a gap still counts after other things have changed. */
+class LateEvidenceIT extends OnSite {
+  private static final Instant LONG_AGO = Instant.parse("2020-01-01T00:00:00Z");
+
+  private final SoftAssertions softly = new SoftAssertions();
+
+  @Test
+  void theFirstGapStillCountsAfterASecondRecovery() throws Exception {
+    List.of("ann", "bob").forEach(this::grant);
+    Path backup = new Recovery(site).backUp();
+    export(client.revoke(Targets.patient("ann")).await());
+    Instant inFirstGap = Instant.now();
+    recover(backup);
+    site.ok("recover apply --no-table");
+    String later = client.grant(new Grant(Targets.grant("ann", "sleep", "notes"), 0)).get();
+    grant("cy");
+    recover(new Recovery(site).backUp());
+
+    site.run(4, "recover apply --no-table --evidence gap.json");
+    softly.assertThat(client.lookUp(labs("ann")).get().ticket()).isNull();
+    softly
+        .assertThat(client.lookUp(Targets.grant("ann", "sleep", "notes")).get().ticket())
+        .isEqualTo(later);
+
+    site.run(0, confirming(LONG_AGO, "bob", "cy"));
+    softly.check(() -> site.run(4, confirming(inFirstGap, "bob", "cy")));
+    softly.assertThat(held()).containsExactly(labs("bob"));
+    softly.assertAll();
+  }
+
+  @Test
+  void aLiftedHoldOfAWholePatientStaysLiftedWhenTheirGrantsChange() throws Exception {
+    site.addHost("h1");
+    site.guard("h1");
+    for (int i = 0; i < 201; i++) {
+      client.grant(Grant.of("ann", "sleep", "s" + i)).get();
+    }
+    Path backup = new Recovery(site).backUp();
+    Receipt hold = client.hold(Targets.patient("ann"), "k", "stolen account").get();
+    Path table = site.shared("h1").resolve("lost-table-" + hold.cluster());
+    Wait.until(
+        "the saved table",
+        Site.PATIENCE,
+        () -> Files.exists(table) && LostTable.read(table).position() == hold.id());
+    site.kill(List.of("h1"));
+    recover(backup);
+    site.ok("recover apply --table " + table);
+    assertThat(held()).containsExactly(Targets.patient("ann"));
+    client.lift(client.holds(0, null).get().holds().getFirst().id(), "cleared").get();
+
+    Target one = Targets.grant("ann", "sleep", "s3");
+    client.revoke(one).await();
+    site.ok("recover apply --table " + table);
+    assertThat(held()).as("after a revoke").isEmpty();
+    client.grant(new Grant(one, 1)).get();
+    site.ok("recover apply --table " + table);
+    assertThat(held()).as("after a new grant").isEmpty();
+  }
+
+  @Test
+  void aBackupIsRecoveredAlthoughTheClustersDirectoryIsLost() throws Exception {
+    String ticket = grant("ann").toString();
+    grant("bob");
+    Receipt early = client.revoke(Targets.patient("nobody")).await();
+    Path backup = new Recovery(site).backUp();
+    export(client.revoke(labs("bob")).await());
+    site.kill(FOUNDERS);
+    Files.move(site.file(".fenceline"), site.file("lost"));
+
+    site.init(FOUNDERS);
+    String start = "recover start --old-log-is-off " + backup;
+    assertThat(site.run(2, start)).contains("another cluster's backup");
+    Path former = Files.createDirectory(site.file(".fenceline/replaced-lost"));
+    Files.copy(backup.resolve("receipt.pub"), former.resolve("receipt.pub"));
+    site.run(0, start);
+    site.startNodes(FOUNDERS);
+    openClient();
+    site.ok("recover apply --no-table --evidence gap.json");
+    site.run(0, confirming(LONG_AGO, "ann"));
+
+    assertThat(client.lookUp(labs("ann")).get().ticket()).isEqualTo(ticket);
+    assertThat(client.lookUp(labs("bob")).get().ticket()).isNull();
+    assertServed(List.of(early), FOUNDERS);
+  }
+
+  private static Target labs(String patient) {
+    return Targets.grant(patient, "sleep", "labs");
+  }
+
+  private void export(Receipt receipt) throws Exception {
+    Files.write(site.file("gap.json"), client.receiptFile(receipt.id()).get());
+  }
+
+  private String confirming(Instant since, String... patients) throws Exception {
+    StringBuilder rows = new StringBuilder("patient,app,scope,since\n");
+    List.of(patients).forEach(patient -> rows.append(patient + ",sleep,labs," + since + "\n"));
+    Files.writeString(site.file("export.csv"), rows);
+    return "recover confirm export.csv --exported " + Instant.now();
+  }
+
+  private void recover(Path backup) throws Exception {
+    new Recovery(site).loseEveryNode();
+    site.run(0, "recover start --old-log-is-off " + backup);
+    site.startNodes(FOUNDERS);
+    openClient();
+  }
+
+  private List<Target> held() throws Exception {
+    return client.holds(0, null).get().holds().stream().map(Hold::target).toList();
+  }
+}

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Grants a file's rows. It needs no record of its progress: a grant names the epoch that it
  * expects, so a repeat changes nothing, and cannot undo a revoke that came in between. Only its
- * ends need {@link GrantedBatches}.
+ * ends need {@link GrantedBatches}, and having none counts as one.
  */
 public final class BulkGrant {
   /** The hold is one that covers the row's live grant. */
@@ -69,9 +69,6 @@ public final class BulkGrant {
   }
 
   private CompletableFuture<List<Result>> start(long batch, List<Row> rows, boolean again) {
-    if (!mayExtend && rows.stream().allMatch(row -> row.ends() == null)) {
-      return start(rows, UUID.randomUUID().toString());
-    }
     GrantedBatches batches = new GrantedBatches(client, file.digest());
     return batches
         .read(batch)

@@ -84,6 +84,17 @@ class InterruptedGrantsIT {
   }
 
   @Test
+  void aRepeatOfRowsWithoutEndsExtendsOnlyThoseThatItsFirstRunNamed() throws Exception {
+    Grant other = Grant.of(grant.target().patient(), "coach", "labs");
+    read("patient,app,scope\n%s,diary,labs\n%<s,coach,labs".formatted(other.target().patient()));
+    run(false, false);
+    await(client.grant(other.until(year(2035))));
+    run(true, false);
+    assertThat(await(client.lookUp(other.target())).ends()).isEqualTo(year(2035));
+    assertThat(await(client.lookUp(grant.target())).ends()).isNull();
+  }
+
+  @Test
   void aRepeatThatMayExtendSetsAnEndThatTheFirstRunCouldNot() throws Exception {
     await(client.grant(grant.until(year(2035))));
     run(false, true);

@@ -78,6 +78,7 @@ final class BulkWithdrawals {
   void overwritten(ClientModel client) {
     lose(client, client.getClientId(), " ");
     dropOutdatedWhere("g.clientId = :key", client.getId());
+    new LostGrants(entities).keepForSuccessorOf(client);
   }
 
   private void lose(ClientModel client, String oldName, String keptName) {

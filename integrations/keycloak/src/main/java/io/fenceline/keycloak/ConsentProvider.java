@@ -116,6 +116,12 @@ final class ConsentProvider extends JpaUserProvider {
   }
 
   @Override
+  public Stream<UserConsentModel> getConsentsStream(RealmModel realm, String userId) {
+    new OrphanedConsents(grants.entities).dropOf(userId);
+    return super.getConsentsStream(realm, userId);
+  }
+
+  @Override
   public boolean removeUser(RealmModel realm, UserModel user) {
     // The caller's copy may be from the cache.
     UserModel stored = user.getFederationLink() == null ? getUserById(realm, user.getId()) : null;
@@ -157,7 +163,7 @@ final class ConsentProvider extends JpaUserProvider {
   }
 
   /** An import runs in a session of its own, which shows nothing of its request. */
-  private static boolean isImporting() {
+  static boolean isImporting() {
     return StackWalker.getInstance()
         .walk(frames ->
             frames.anyMatch(
@@ -185,10 +191,10 @@ final class ConsentProvider extends JpaUserProvider {
     new NameLocks(grants.entities).awaitGrantsOf(ClientEntity.class, client.getId());
     if (isImporting()) {
       grants.bulk.overwritten(client);
-      return;
+    } else {
+      grants.bulk.withdrawUnusedWhere(realm, "c.clientId = :key", client.getId());
+      grants.bulk.withdrawWhere("g.clientId = :key", client.getId());
     }
-    grants.bulk.withdrawUnusedWhere(realm, "c.clientId = :key", client.getId());
-    grants.bulk.withdrawWhere("g.clientId = :key", client.getId());
     super.preRemove(realm, client);
   }
 

@@ -43,6 +43,9 @@ public class GrantEntity {
   /** Takes its place in the id of the row that revokes such a grant after all. */
   static final String ONCE_LOST = "w";
 
+  /** The same for a user's No, if the grant may have been given again to a namesake. */
+  static final String CONTESTED = "x";
+
   /** In place of a ticket, comes before the time of a user's own withdrawal. */
   private static final String DECIDED = "!";
 
@@ -147,8 +150,8 @@ public class GrantEntity {
 
   /** Sends a withdrawn row's revoke: see {@link Outbox#settled}. */
   Revocation<Receipt> revoke(FencelineClient fenceline) {
-    if (id.startsWith(ONCE_LOST)) {
-      return new LostConsent(fenceline, this).unlessGivenAgain(() -> end(fenceline));
+    if (id.startsWith(ONCE_LOST) || id.startsWith(CONTESTED)) {
+      return new LostConsent(fenceline, this).unlessLifted(() -> end(fenceline));
     }
     return isLost() ? new LostConsent(fenceline, this).holdInstead() : end(fenceline);
   }

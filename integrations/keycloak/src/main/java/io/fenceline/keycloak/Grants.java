@@ -77,6 +77,7 @@ final class Grants {
   /** The user's consents as the database has them, which no other request can change from now. */
   List<UserConsentModel> lockConsents(RealmModel realm, String userId) {
     entities.flush();
+    new OrphanedConsents(entities).dropOf(userId);
     List<UserConsentEntity> locked =
         entities
             .createNamedQuery("userConsentsByUser", UserConsentEntity.class)
@@ -487,7 +488,7 @@ final class Grants {
 
   private void withdrawLost(
       UserModel user, ClientModel client, List<String> patients, Predicate<LostEntity> which) {
-    lost.take(user.getId(), patients, which.and(row -> row.clientId.equals(client.getId())))
+    lost.withdraw(user.getId(), patients, which.and(row -> row.clientId.equals(client.getId())))
         .forEach(this::withdraw);
   }
 
@@ -500,7 +501,7 @@ final class Grants {
             .filter(Objects::nonNull)
             .distinct()
             .toList();
-    lost.take(
+    lost.withdraw(
             user.getId(),
             patients,
             row ->
@@ -561,7 +562,6 @@ final class Grants {
     }
     lost.take(
             user.getId(),
-            List.of(),
             row -> {
               ClientScopeModel scope = realm.getClientScopeById(row.scopeId);
               return scope != null

@@ -17,6 +17,8 @@ import java.util.function.Supplier;
  */
 record LostConsent(FencelineClient fenceline, GrantEntity row) {
   private static final String WHY = "Keycloak has lost the consent, which nobody withdrew";
+  private static final String NAMESAKE =
+      "the user has withdrawn from an app or a scope that once had this name";
 
   /**
    * It fails as a revoke does that spares a newer grant. If the log takes no hold, that is left to
@@ -31,20 +33,34 @@ record LostConsent(FencelineClient fenceline, GrantEntity row) {
             }));
   }
 
-  /** The hold's key shows whether someone has lifted it since, and so has given the grant again. */
-  Revocation<Receipt> unlessGivenAgain(Supplier<Revocation<Receipt>> revoke) {
+  /** The hold's key shows whether it has been lifted, as it is when the grant is given again. */
+  Revocation<Receipt> unlessLifted(Supplier<Revocation<Receipt>> revoke) {
     return Outbox.once(
         row.id,
-        hold()
-            .thenCompose(taken ->
-                fenceline
-                    .lookUp(row.target())
-                    .thenApply(state -> {
-                      if (taken && state.ticket() != null && state.hold() == null) {
-                        throw Problem.Kind.NOT_DONE.because("the grant has been given again");
-                      }
-                      return revoke.get();
-                    })));
+        Lookups.of(fenceline, row.target())
+            .thenCompose(this::spare)
+            .thenApply(spared -> {
+              if (spared) {
+                throw Problem.Kind.NOT_DONE.because("the grant may have been given again");
+              }
+              return revoke.get();
+            }));
+  }
+
+  private CompletableFuture<Boolean> spare(GrantState state) {
+    if (!mayBeLive(state)) {
+      return completedFuture(false);
+    }
+    CompletableFuture<Long> hold = ask(state);
+    return Holds.isTaken(hold)
+        .thenCompose(taken -> {
+          boolean lifted = taken && hold.isCompletedExceptionally();
+          return lifted && row.id.startsWith(GrantEntity.CONTESTED)
+              ? fenceline
+                  .beginHoldIn(row.target(), state.epoch(), Hold.IN_DOUBT, NAMESAKE, row.id)
+                  .thenApply(id -> true)
+              : completedFuture(lifted);
+        });
   }
 
   /** Yields whether nothing more is owed, as it is not if the grant has ended already. */
@@ -53,10 +69,15 @@ record LostConsent(FencelineClient fenceline, GrantEntity row) {
   }
 
   private CompletableFuture<Boolean> hold(GrantState state) {
-    return Grants.hidesItsTicket(state) || row.mayHave(state)
-        ? Holds.isTaken(
-            fenceline.beginHoldIn(
-                row.target(), state.epoch(), Hold.UNCONFIRMED, WHY, "lost-" + row.id.substring(1)))
-        : completedFuture(true);
+    return mayBeLive(state) ? Holds.isTaken(ask(state)) : completedFuture(true);
+  }
+
+  private boolean mayBeLive(GrantState state) {
+    return Grants.hidesItsTicket(state) || row.mayHave(state);
+  }
+
+  private CompletableFuture<Long> ask(GrantState state) {
+    return fenceline.beginHoldIn(
+        row.target(), state.epoch(), Hold.UNCONFIRMED, WHY, "lost-" + row.id.substring(1));
   }
 }

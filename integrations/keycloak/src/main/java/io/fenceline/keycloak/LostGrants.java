@@ -1,10 +1,15 @@
 package io.fenceline.keycloak;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import jakarta.persistence.EntityManager;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.keycloak.models.ClientModel;
 
 /**
  * The {@link LostEntity} rows, within one transaction. A withdrawal knows only the present names,
@@ -40,21 +45,76 @@ record LostGrants(EntityManager entities) {
         .executeUpdate();
   }
 
+  /** An import makes the client again under its name, but with another id. */
+  void keepForSuccessorOf(ClientModel overwritten) {
+    move(overwritten.getId(), standIn(overwritten));
+  }
+
+  void passTo(ClientModel imported) {
+    move(standIn(imported), imported.getId());
+  }
+
+  private static String standIn(ClientModel client) {
+    String name = client.getRealm().getId() + " " + client.getClientId();
+    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
+  }
+
+  private void move(String from, String to) {
+    entities
+        .createQuery("UPDATE LostEntity g SET g.clientId = :next WHERE g.clientId = :key")
+        .setParameter("key", from)
+        .setParameter("next", to)
+        .executeUpdate();
+  }
+
+  /** Takes some of a user's out, and returns their revokes, to be stored. */
+  List<GrantEntity> take(String userId, Predicate<LostEntity> which) {
+    return taken(userId, List.of(), which).map(row -> as(GrantEntity.ONCE_LOST, row)).toList();
+  }
+
   /**
-   * Takes some of a user's out, and returns their revokes, to be stored.
+   * The same for a withdrawal or a user's deletion, which ends an app's grants whoever gave them.
    *
    * @param patients whose rows count too, since a user whom Keycloak has imported anew has a new id
    */
-  List<GrantEntity> take(String userId, Collection<String> patients, Predicate<LostEntity> which) {
+  List<GrantEntity> withdraw(
+      String userId, Collection<String> patients, Predicate<LostEntity> which) {
+    return taken(userId, patients, which)
+        .map(row ->
+            mayBeAnothers(row)
+                ? as(GrantEntity.CONTESTED, row)
+                : row.asRow(UUID.randomUUID().toString()))
+        .toList();
+  }
+
+  /** Whether another client or scope has taken a name that the row's own has given up. */
+  private boolean mayBeAnothers(LostEntity row) {
+    return hasPassedOn("ClientEntity n WHERE n.clientId", row.app, row.clientId)
+        || hasPassedOn("ClientScopeEntity n WHERE n.name", row.scope, row.scopeId);
+  }
+
+  private boolean hasPassedOn(String column, @Nullable String name, @Nullable String ownId) {
+    List<String> bearers =
+        entities
+            .createQuery("SELECT n.id FROM " + column + " = :name", String.class)
+            .setParameter("name", name)
+            .getResultList();
+    return !bearers.isEmpty() && !bearers.contains(ownId);
+  }
+
+  private static GrantEntity as(String kind, LostEntity row) {
+    return row.asRow(kind + row.id.substring(1));
+  }
+
+  private Stream<LostEntity> taken(
+      String userId, Collection<String> patients, Predicate<LostEntity> which) {
     return Stream.concat(
             where("g.userId = :key", userId),
             patients.stream().flatMap(patient -> where("g.patient = :key", patient)))
         .filter(which)
         .toList()
         .stream()
-        .filter(row -> deleteWhere("g.id = :key", row.id) > 0)
-        .map(row -> row.asRow(GrantEntity.ONCE_LOST + row.id.substring(1)))
-        .toList();
+        .filter(row -> deleteWhere("g.id = :key", row.id) > 0);
   }
 
   /** Stores the revokes of the rows {@code g} that meet the condition. */

@@ -23,6 +23,10 @@ public final class Renames implements EventListenerProviderFactory {
         TicketMapper.grants(renamed.getKeycloakSession())
             .bulk
             .renamed(renamed.getUpdatedClient(), renamed.getPreviousClientId());
+      } else if (event instanceof ClientModel.ClientUpdatedEvent made
+          && ConsentProvider.isImporting()) {
+        new LostGrants(Database.entities(made.getKeycloakSession()))
+            .passTo(made.getUpdatedClient());
       }
     });
   }

@@ -24,3 +24,8 @@ destroy data on a guess. `aRefusedDenialStopsAccess` stays an expected failure.
 
 ## Cost
 Two more calls for each load, and for each server every 10 s. The doubts have 3.2 MB of room. Nothing was timed.
+
+## At a patient's limit of holds
+That limit now refuses a connector's hold only on a grant that is held already: see
+[the fix and its test](failed-commit-still-revokes.md#at-a-patients-limit-of-holds). A grant that has been held 2,047
+times still stays live, since its cell has no room to say otherwise.

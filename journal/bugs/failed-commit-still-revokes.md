@@ -44,3 +44,23 @@ with live access.
 ### Cost
 By count, a write takes about seven more calls to the log and one read of its provider, and a withdrawal makes two more
 receipts. Each server reads 50 records a second. None of this was timed.
+
+## At a patient's limit of holds
+
+### Fix
+Past a patient's 1,000 open holds, the log still takes three holds of connectors on each live grant. The client's
+`holdsOf` now reads every page. A place for one hold on the whole patient was the first idea. It would have stopped the
+patient's other apps, and needed a second kind of pause on the record.
+
+### Test
+`HapiServerIT.aPatientAtTheLimitOfHoldsLosesNoTicketToAFailedWriteAndIsHeldInDoubt` lost its ticket without the fix.
+`HoldsTest` checks the new limit.
+
+### What is left
+The bug stays before the declaration, after 2,047 holds of one grant, and for a fourth doubt about one grant of a
+patient who is at the limit. Refusing the write there was weighed and not built. After 2,047 failed commits the patient
+could then never withdraw through that server.
+
+### Cost
+Entries have version 7, rows version 8, and the history format 7. A patient's row can have 31,000 marks of holds.
+Nothing was timed.

@@ -38,3 +38,8 @@ that the delayed request is refused.
 A node can now tell that a request was sent after a hold. That does not help. The patient may have agreed before the
 withdrawal, and the portal sent the request after it, which is just what the epoch must refuse. So no fix is possible
 for a portal that sends only the epoch, as long as an epoch counts revokes. Nothing was built.
+
+## A third look
+Having the hold raise the epoch was proposed again, and was not built. It breaks the promise that an epoch counts the
+revokes that covered a grant, and after a lift one ticket would serve two epochs. While those promises stand, a lookup
+under the hold must give the epoch from before it, so the new request and the delayed one stay the same.

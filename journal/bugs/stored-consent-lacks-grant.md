@@ -46,3 +46,23 @@ then nothing to read by. A search by patient might find the Consent, and I had n
 
 ### Cost
 See [failed-commit-still-revokes](failed-commit-still-revokes.md).
+
+## A Consent that had no id
+
+### Fix
+`PostedConsents` searches the provider by patient for a Consent that says the same, whose id the log does not know, and
+that is not stamped before the write. It notes that id in the write, which then goes on as any other.
+
+### Test
+`aConsentThatHadNoIdWhenItsServerDiedGetsItsGrant` is no longer an expected failure. It failed without the fix, as did
+`aConsentThatWasFoundByItsPatientEndsWithItsDeletion` and `aDenialWithoutAnIdIsNotTakenForAnEarlierOneThatSaysTheSame`.
+
+### What is left
+A provider that has no such search cannot be asked at all. HAPI's own provider stamps nothing, which I had not expected.
+There, a Consent from before the interceptor looks like a new one that says the same. If the write counts from its own
+time, taking one for the other could revoke on a guess, or undo a revoke. Such a write gives nothing, and its holds
+stay. `anUndatedConsentThatHadNeitherIdNorStampGetsItsGrant` is the expected failure.
+
+### Cost
+Each server makes about ten searches in the first ten minutes of such a write, and twelve more in its 30 days. Nothing
+was timed.

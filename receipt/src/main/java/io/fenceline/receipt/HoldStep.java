@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Set;
 
 /**
  * What a receipt's request did to a hold. A plain revoke has none.
@@ -21,6 +22,13 @@ public record HoldStep(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) String reason) {
   /** The case of a hold that stands for a withdrawal, and will most likely become its revoke. */
   public static final String OF_A_WITHDRAWAL = "(withdrawn)";
+
+  public static final String OF_A_DOUBT = "(in doubt)";
+  public static final String OF_AN_UNCONFIRMED_GRANT = "(unconfirmed)";
+
+  /** The cases that are kept for the holds of connectors, each on one grant. */
+  public static final Set<String> OF_CONNECTORS =
+      Set.of(OF_A_WITHDRAWAL, OF_A_DOUBT, OF_AN_UNCONFIRMED_GRANT);
 
   /** Each has its own kind of leaf, so that no proof of one holds for another. */
   public enum Action {

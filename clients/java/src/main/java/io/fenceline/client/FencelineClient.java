@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.security.PublicKey;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -292,9 +293,19 @@ public final class FencelineClient implements AutoCloseable {
    * be none yet.
    */
   public CompletableFuture<List<Hold>> holdsOf(String patient) {
-    byte[] body = ApiProtocol.encode(Map.of("patient", patient));
+    return holdsOf(patient, 0, new ArrayList<>());
+  }
+
+  private CompletableFuture<List<Hold>> holdsOf(String patient, long after, List<Hold> found) {
+    byte[] body = ApiProtocol.encode(Map.of("patient", patient, "after", after));
     return bulk(query(Exchange.post("/v1/holds/list", body), Hold.Page.class))
-        .thenApply(Hold.Page::holds);
+        .thenCompose(page -> {
+          found.addAll(page.holds());
+          Long next = page.next();
+          return next == null
+              ? CompletableFuture.completedFuture(found)
+              : holdsOf(patient, next, found);
+        });
   }
 
   /**

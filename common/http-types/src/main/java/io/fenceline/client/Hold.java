@@ -29,10 +29,10 @@ public record Hold(
    * The case of a connector's hold on one grant that may have to end. If that grant has ended, the
    * hold does not keep it from being given again.
    */
-  public static final String IN_DOUBT = "(in doubt)";
+  public static final String IN_DOUBT = HoldStep.OF_A_DOUBT;
 
   /** The same for a grant that may rest on no consent. Granting it again lifts the hold. */
-  public static final String UNCONFIRMED = "(unconfirmed)";
+  public static final String UNCONFIRMED = HoldStep.OF_AN_UNCONFIRMED_GRANT;
 
   /**
    * The same for a grant that is withdrawn, unless a replacement turns up. Lookups give no ticket
@@ -41,7 +41,7 @@ public record Hold(
   public static final String WITHDRAWN = HoldStep.OF_A_WITHDRAWAL;
 
   /** The cases whose holds a request to grant can close, by naming them. */
-  public static final Set<String> OF_CONNECTORS = Set.of(IN_DOUBT, UNCONFIRMED, WITHDRAWN);
+  public static final Set<String> OF_CONNECTORS = HoldStep.OF_CONNECTORS;
 
   /**
    * Open holds in order of id. A page may be short, or even empty, and not be the last.

@@ -1,5 +1,6 @@
 package io.fenceline.fhir;
 
+import io.fenceline.client.FencelineClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,10 @@ record IdRecord(
     Map<String, Version> patients, @Nullable Version emptied, @Nullable Version suspended) {
   static final IdRecord EMPTY = new IdRecord(Map.of(), null, null);
   static final int MAX_PATIENTS = 100;
+
+  static RecordStore<IdRecord> store(FencelineClient client) {
+    return new RecordStore<>(client, "Consent/", IdRecord.class, EMPTY);
+  }
 
   boolean hasRoomFor(Consent version) {
     return version.patient().isEmpty()

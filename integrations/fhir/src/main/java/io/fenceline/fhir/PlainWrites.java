@@ -50,25 +50,16 @@ final class PlainWrites {
     private Open(WriteSet begun, Intent intent, boolean isFollowed) {
       this.begun = begun;
       this.intent = intent;
-      hadIds = intent.consents().stream().noneMatch(one -> one.id().isEmpty());
+      hadIds = intent.hasIds();
       this.isFollowed = isFollowed;
     }
 
     /** The provider may have given a Consent its id since the write began. */
     void committing(List<Write> writes, WriteSet read) {
       Intent first = intent;
-      var late = new LateWrites(read.versions(), first.writes().extensions());
-      intent = new Intent(first.base(), first.tenant(), first.begun(), expected(writes), late);
+      intent = first.with(expected(writes), read.versions());
       if (!intent.consents().equals(first.consents())) {
-        Sweeps.attempt(
-            "note a Consent's id",
-            () -> {
-              if (note() && !intent.topic().equals(first.topic())) {
-                var unused =
-                    intents.change(
-                        first.topic(), name.id(), old -> intent.equals(old) ? old : null);
-              }
-            });
+        Sweeps.attempt("note a Consent's id", () -> renote(name.id(), first, intent));
       }
     }
 
@@ -83,9 +74,7 @@ final class PlainWrites {
     void answered(WriteSet read) {
       boolean overwritten = hadIds && find(intent) != Found.STORED;
       if (overwritten) {
-        Intent last = intent;
-        var late = new LateWrites(begun.versions(), last.writes().extensions());
-        intent = new Intent(last.base(), last.tenant(), last.begun(), last.consents(), late);
+        intent = intent.with(intent.consents(), begun.versions());
       }
       stored(overwritten ? begun : read);
     }
@@ -188,7 +177,8 @@ final class PlainWrites {
 
   private boolean sendIfStored(String id, boolean mayRead) {
     Open open = own.get(id);
-    Intent intent = open == null ? intents.all().get(id) : open.intent;
+    Intent noted = open == null ? intents.all().get(id) : open.intent;
+    Intent intent = noted != null && mayRead ? withIds(id, noted) : noted;
     if (intent == null
         || !((open != null && open.end == Found.STORED)
             || (mayRead && find(intent) == Found.STORED))) {
@@ -196,6 +186,32 @@ final class PlainWrites {
     }
     send(id, intent);
     return true;
+  }
+
+  /** Notes the ids that it finds, since a search no longer counts one that the log knows. */
+  private Intent withIds(String id, Intent noted) {
+    Open open = own.get(id);
+    if (noted.hasIds() || isUnderWay(id) || (open != null && open.end == Found.NOT_STORED)) {
+      return noted;
+    }
+    Intent found =
+        Sweeps.attempt(
+            "search for a Consent that had no id",
+            () -> new PostedConsents(client, providers).withIds(noted),
+            noted);
+    if (found.hasIds()) {
+      renote(id, noted, found);
+      if (open != null) {
+        open.intent = found;
+      }
+    }
+    return found;
+  }
+
+  private void renote(String id, Intent first, Intent next) {
+    if (intents.change(next.topic(), id, old -> next) && !next.topic().equals(first.topic())) {
+      var unused = intents.change(first.topic(), id, old -> next.equals(old) ? old : null);
+    }
   }
 
   private Found find(Intent intent) {
@@ -220,13 +236,20 @@ final class PlainWrites {
           int age = earlier.getOrDefault(id, -1) + 1;
           now.put(id, age);
           // A write is left to its own request until the next sweep.
-          if ((age > 0 || (open != null && open.end != null)) && Sweeps.isDue(age)) {
+          if ((age > 0 || (open != null && open.end != null))
+              && (Sweeps.isDue(age) || isSearchDue(age))) {
             Sweeps.attempt("tell what became of a write", () -> settle(id, one.getValue(), age));
           }
         });
   }
 
-  private void settle(String id, Intent intent, int age) {
+  /** A search may cost its provider much, so the wait for the next one doubles. */
+  private static boolean isSearchDue(int age) {
+    return Integer.bitCount(age) <= 1;
+  }
+
+  private void settle(String id, Intent noted, int age) {
+    Intent intent = isSearchDue(age) ? withIds(id, noted) : noted;
     Open open = own.get(id);
     Found end = open == null ? null : open.end;
     Found found = end == Found.STORED ? end : find(intent);

@@ -1,18 +1,30 @@
 package io.fenceline.fhir;
 
+import ca.uhn.fhir.rest.api.QualifiedParamList;
+import ca.uhn.fhir.rest.api.RequestTypeEnum;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
 import ca.uhn.fhir.rest.server.RestfulServer;
 import ca.uhn.fhir.rest.server.exceptions.ResourceGoneException;
 import ca.uhn.fhir.rest.server.exceptions.ResourceNotFoundException;
+import ca.uhn.fhir.rest.server.method.IParameter;
+import ca.uhn.fhir.rest.server.method.MethodMatchEnum;
 import ca.uhn.fhir.rest.server.method.ReadMethodBinding;
+import ca.uhn.fhir.rest.server.method.SearchMethodBinding;
+import ca.uhn.fhir.rest.server.method.SearchParameter;
+import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.hl7.fhir.instance.model.api.IBaseResource;
 import org.jspecify.annotations.Nullable;
 
 /** Asks plain servers' own providers what has become of a write. */
@@ -25,6 +37,8 @@ final class Providers {
 
   /** A caller can choose the address by a header. */
   private static final int MOST_ADDRESSES = 1_000;
+
+  private static final int MOST_RESULTS = 10_000;
 
   private final Map<String, RestfulServer> byBase = new ConcurrentHashMap<>();
 
@@ -44,7 +58,7 @@ final class Providers {
   Found find(Intent intent) {
     RestfulServer own = byBase.get(intent.base());
     Set<Found> found = EnumSet.noneOf(Found.class);
-    for (RestfulServer server : own == null ? Set.copyOf(byBase.values()) : Set.of(own)) {
+    for (RestfulServer server : serversOf(intent)) {
       for (Intent.Expected expected : intent.consents()) {
         // Another server may lack the Consent because it has a store of its own.
         Optional<String> present =
@@ -70,26 +84,17 @@ final class Providers {
 
   /** Empty if the Consent cannot be asked for. */
   private static Optional<String> digest(RestfulServer server, String id, @Nullable String tenant) {
-    return server.getResourceBindings().stream()
-        .filter(type -> "Consent".equals(type.getResourceName()) && !id.isEmpty())
-        // The type of these differs between HAPI's releases.
-        .<Object>flatMap(type -> type.getMethodBindings().stream())
-        .filter(ReadMethodBinding.class::isInstance)
+    return methods(server, ReadMethodBinding.class)
         .findFirst()
-        .map(read -> digest(server, (ReadMethodBinding) read, id, tenant));
+        .filter(read -> !id.isEmpty())
+        .map(read -> digest(server, read, id, tenant));
   }
 
   private static String digest(
       RestfulServer server, ReadMethodBinding read, String id, @Nullable String tenant) {
-    SystemRequestDetails request = new SystemRequestDetails();
-    request.setServer(server);
-    request.setTenantId(tenant);
-    request.setResourceName("Consent");
+    RequestDetails request = request(server, tenant);
     request.setId(server.getFhirContext().getVersion().newIdType("Consent", id));
-    Object[] arguments =
-        Arrays.stream(read.getMethod().getParameterTypes())
-            .map(type -> type.isInstance(request) ? request : null)
-            .toArray();
+    Object[] arguments = arguments(read.getMethod(), request);
     try {
       return read.invokeServer(server, request, arguments).getResources(0, 1).stream()
           .filter(Objects::nonNull)
@@ -99,5 +104,70 @@ final class Providers {
     } catch (ResourceNotFoundException | ResourceGoneException absent) {
       return "";
     }
+  }
+
+  /** What a search by patient serves, which may include others' Consents. */
+  List<IBaseResource> search(Intent intent, String patient) {
+    return serversOf(intent).stream()
+        .flatMap(server -> search(server, "Patient/" + patient, intent.tenant()).stream())
+        .filter(Write::isConsent)
+        .toList();
+  }
+
+  private static List<IBaseResource> search(
+      RestfulServer server, String patient, @Nullable String tenant) {
+    RequestDetails request = request(server, tenant);
+    request.setRequestType(RequestTypeEnum.GET);
+    request.setParameters(new HashMap<>(Map.of("patient", new String[] {patient})));
+    SearchMethodBinding search =
+        methods(server, SearchMethodBinding.class)
+            .filter(one -> one.incomingServerRequestMatchesMethod(request) != MethodMatchEnum.NONE)
+            .max(
+                Comparator.comparing(
+                    one -> one.getParameters().stream().anyMatch(Providers::isPatient)))
+            .orElse(null);
+    if (search == null) {
+      return List.of();
+    }
+    Object[] arguments = arguments(search.getMethod(), request);
+    for (int i = 0; i < arguments.length; i++) {
+      if (search.getParameters().get(i) instanceof SearchParameter one && isPatient(one)) {
+        arguments[i] =
+            one.parse(server.getFhirContext(), List.of(QualifiedParamList.singleton(patient)));
+      }
+    }
+    return search.invokeServer(server, request, arguments).getResources(0, MOST_RESULTS);
+  }
+
+  private static boolean isPatient(IParameter parameter) {
+    return parameter instanceof SearchParameter one && one.getName().equals("patient");
+  }
+
+  private Set<RestfulServer> serversOf(Intent intent) {
+    RestfulServer own = byBase.get(intent.base());
+    return own == null ? Set.copyOf(byBase.values()) : Set.of(own);
+  }
+
+  private static <T> Stream<T> methods(RestfulServer server, Class<T> kind) {
+    return server.getResourceBindings().stream()
+        .filter(type -> "Consent".equals(type.getResourceName()))
+        // The type of these differs between HAPI's releases.
+        .<Object>flatMap(type -> type.getMethodBindings().stream())
+        .filter(kind::isInstance)
+        .map(kind::cast);
+  }
+
+  private static RequestDetails request(RestfulServer server, @Nullable String tenant) {
+    SystemRequestDetails request = new SystemRequestDetails();
+    request.setServer(server);
+    request.setTenantId(tenant);
+    request.setResourceName("Consent");
+    return request;
+  }
+
+  private static Object[] arguments(Method method, RequestDetails request) {
+    return Arrays.stream(method.getParameterTypes())
+        .map(type -> type.isInstance(request) ? request : null)
+        .toArray();
   }
 }

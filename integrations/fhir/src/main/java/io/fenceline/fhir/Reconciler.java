@@ -136,7 +136,7 @@ final class Reconciler {
     this.standing = standing;
     this.outcome = outcome;
     gap = new RestoreGap(client);
-    ids = new RecordStore<>(client, "Consent/", IdRecord.class, IdRecord.EMPTY);
+    ids = IdRecord.store(client);
     patients = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
   }
 

@@ -55,7 +55,7 @@ final class Write {
   }
 
   @SuppressWarnings("JavaUtilDate") // HAPI has no other type for it.
-  private static @Nullable Instant lastUpdated(IBaseResource resource) {
+  static @Nullable Instant lastUpdated(IBaseResource resource) {
     Date time = resource.getMeta().getLastUpdated();
     return time == null ? null : Instant.ofEpochMilli(time.getTime());
   }

@@ -8,8 +8,13 @@ import ca.uhn.fhir.context.FhirContext;
 import ca.uhn.fhir.interceptor.api.IAnonymousInterceptor;
 import ca.uhn.fhir.interceptor.api.IInterceptorService;
 import ca.uhn.fhir.interceptor.api.Pointcut;
+import ca.uhn.fhir.rest.annotation.OptionalParam;
+import ca.uhn.fhir.rest.annotation.RequiredParam;
+import ca.uhn.fhir.rest.annotation.Search;
 import ca.uhn.fhir.rest.api.server.RequestDetails;
 import ca.uhn.fhir.rest.api.server.SystemRequestDetails;
+import ca.uhn.fhir.rest.param.ReferenceParam;
+import ca.uhn.fhir.rest.param.TokenParam;
 import ca.uhn.fhir.rest.server.RestfulServer;
 import ca.uhn.fhir.rest.server.interceptor.auth.AuthorizationInterceptor;
 import ca.uhn.fhir.rest.server.interceptor.auth.IAuthRule;
@@ -36,6 +41,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
 import org.apache.catalina.startup.Tomcat;
 import org.awaitility.Awaitility;
 import org.hl7.fhir.instance.model.api.IBaseResource;
@@ -359,9 +365,6 @@ class HapiServerIT {
   }
 
   @Test
-  @KnownBug(
-      name = "stored-consent-lacks-grant",
-      failsWith = "the grant of a Consent that is served")
   void aConsentThatHadNoIdWhenItsServerDiedGetsItsGrant() throws Exception {
     var posted = dieWhileCreating(consent().without("id"));
     posted.setId(patient);
@@ -373,6 +376,106 @@ class HapiServerIT {
                 .until(() -> state(observations).ticket() != null))
         .as("the grant of a Consent that is served")
         .doesNotThrowAnyException();
+  }
+
+  @Test
+  @KnownBug(
+      name = "stored-consent-lacks-grant",
+      failsWith = "the grant of a Consent that is served")
+  void anUndatedConsentThatHadNeitherIdNorStampGetsItsGrant() throws Exception {
+    var posted = dieWhileCreating(consent("/dateTime").without("id"));
+    posted.setId(patient);
+    provider.store(posted);
+    send(request().GET(), 200);
+    assertThatCode(() ->
+            Awaitility.await()
+                .atMost(RETRY_LIMIT)
+                .until(() -> state(observations).ticket() != null))
+        .as("the grant of a Consent that is served")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void aConsentThatWasFoundByItsPatientEndsWithItsDeletion() throws Exception {
+    var posted = dieWhileCreating(consent().without("id"));
+    posted.setId(patient);
+    provider.store(posted);
+    send(request().GET(), 200);
+    Awaitility.await().atMost(RETRY_LIMIT).until(() -> state(observations).ticket() != null);
+    send(request().DELETE(), 204);
+    assertThat(state(observations).ticket()).isNull();
+  }
+
+  @Test
+  void aProvidersOwnSearchIsGivenThePatient() throws Exception {
+    var other = new RestfulServer(R4);
+    other.registerProvider(new SearchingProvider());
+    other.init();
+    var request = new SystemRequestDetails();
+    request.setServer(other);
+    request.setFhirServerBase("other");
+    Providers providers = new Providers();
+    var none = new LateWrites(List.of(), null);
+    var intent = new Intent(providers.meet(request), null, Instant.now(), List.of(), none);
+    assertThat(providers.search(intent, patient))
+        .extracting(found -> found.getIdElement().getIdPart())
+        .containsExactly(patient);
+  }
+
+  /** It also inherits a search that takes any parameter, and ignores it. */
+  public static final class SearchingProvider
+      extends HashMapResourceProvider<org.hl7.fhir.r4.model.Consent> {
+    SearchingProvider() {
+      super(R4, org.hl7.fhir.r4.model.Consent.class);
+    }
+
+    @Search
+    public List<IBaseResource> ofPatient(
+        @RequiredParam(name = "patient") ReferenceParam patient,
+        @OptionalParam(name = "status") TokenParam status) {
+      return List.of(new org.hl7.fhir.r4.model.Consent().setId(patient.getIdPart()));
+    }
+  }
+
+  @Test
+  void aDenialWithoutAnIdIsNotTakenForAnEarlierOneThatSaysTheSame() throws Exception {
+    ObjectNode denial =
+        consent(
+            DENIAL, "/dateTime", "/meta={'lastUpdated':'" + Instant.now().plusSeconds(60) + "'}");
+    send(request().PUT(HttpRequest.BodyPublishers.ofString(denial.toString())), 201);
+    String ticket = await(client.grant(new Grant(observations, state(observations).epoch())));
+    Thread.sleep(100);
+    var posted = dieWhileCreating(denial.without("id"));
+    Awaitility.await()
+        .during(Duration.ofSeconds(3))
+        .atMost(RETRY_LIMIT)
+        .until(() -> state(observations), now -> ticket.equals(now.ticket()) && now.hold() != null);
+    posted.setId("again" + patient);
+    provider.store(posted);
+    Awaitility.await("a later search")
+        .atMost(Duration.ofSeconds(45))
+        .until(() -> state(observations).hold() == null);
+    assertThat(state(observations).ticket()).isNull();
+  }
+
+  @Test
+  void aPatientAtTheLimitOfHoldsLosesNoTicketToAFailedWriteAndIsHeldInDoubt() throws Exception {
+    put(201);
+    GrantState before = state(observations);
+    Target other = Targets.grant(patient, "coach", "labs");
+    for (int i = 0; i < 1_000; i += 50) {
+      IntStream.range(i, i + 50)
+          .mapToObj(n -> cluster.client().beginHold(other, "full", "a doubt", patient + n))
+          .toList()
+          .forEach(FencelineClient::await);
+    }
+    var failing = new HookedWrites(new PlainWrites(client), new WriteReader(client), true);
+    failing.storing(
+        new Write(parse(consent()), parse(consent("/status='inactive'")), ofThisServer()));
+    failing.failed();
+    assertThat(state(observations)).isEqualTo(before);
+    assertThat(put(422, "/provision/type='deny'")).contains("HELD");
+    assertThat(state(observations).hold()).isNotNull();
   }
 
   @Test

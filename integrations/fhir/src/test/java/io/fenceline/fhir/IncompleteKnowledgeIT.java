@@ -7,7 +7,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.List;
@@ -328,9 +327,6 @@ class IncompleteKnowledgeIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(
-      name = "deletion-on-incomplete-page-stays-held",
-      failsWith = "a deleted Consent's grants")
   void aWholeExportRevokesWhatADeletionLeftHeldForAMissingPage() {
     load(consent("a", V1));
     var page = (ObjectNode) firstOfTwoPages(consent("b", V1, GOALS));
@@ -343,6 +339,24 @@ class IncompleteKnowledgeIT extends OnePatient {
     assertThat(usable()).doesNotContain(diary);
     load(consent("b", V1, GOALS));
     assertThat(live()).as("a deleted Consent's grants").doesNotContain(diary);
+  }
+
+  @Test
+  void aDeletedConsentsGrantWaitsForAnExportThatLacksNothing() {
+    load(consent("a", V1));
+    GrantState before = state();
+    var page = (ObjectNode) firstOfTwoPages(consent("b", V1, GOALS));
+    page.withArrayProperty("entry")
+        .addObject()
+        .putObject("request")
+        .put("method", "DELETE")
+        .put("url", "Consent/a" + patient);
+    loadPart(page);
+    loadPart(consent("b", V1, GOALS));
+    load(consent("c", V1, GOALS));
+    assertThat(usable()).doesNotContain(diary);
+    load(consent("b", V1, GOALS), consent("c", V1, GOALS), consent("successor", V1));
+    assertThat(state()).isEqualTo(before);
   }
 
   private static String aheadAs(int number) {

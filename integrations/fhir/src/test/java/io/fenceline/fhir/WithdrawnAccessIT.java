@@ -11,8 +11,10 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.GrantState;
+import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.KnownBug;
+import io.fenceline.log.Limits;
 import io.fenceline.receipt.Target;
 import java.time.Clock;
 import java.time.Instant;
@@ -407,8 +409,14 @@ class WithdrawnAccessIT extends OnePatient {
         .limit(1_000)
         .toList()
         .forEach(FencelineClient::await);
+    for (int i = 0; i < Limits.CONNECTORS_HOLDS_PER_GRANT; i++) {
+      await(client.beginHold(diary, Hold.IN_DOUBT, "to fill a kept place", patient + i));
+    }
     assertThat(loadPart(consent("a", written(2), INACTIVE)).holds).isEmpty();
-    assertThat(state()).isEqualTo(new GrantState(1, null));
+    assertThat(butForHolds(state())).isEqualTo(new GrantState(1, null));
+    assertThat(await(client.holdsOf(patient)))
+        .hasSize(1_000 + Limits.CONNECTORS_HOLDS_PER_GRANT)
+        .allMatch(hold -> hold.reason().startsWith("to fill"));
   }
 
   @Test

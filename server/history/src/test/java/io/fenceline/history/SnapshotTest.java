@@ -105,8 +105,8 @@ class SnapshotTest extends Nodes {
 
   @Test
   void anotherFormatIsRefusedByName() {
-    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(7).finish()))
-        .hasMessageContaining("history format 7");
+    assertThatThrownBy(() -> EventRecorder.restore(new Packer().number(Key.FORMAT + 1).finish()))
+        .hasMessageContaining("history format " + (Key.FORMAT + 1));
   }
 
   @Test

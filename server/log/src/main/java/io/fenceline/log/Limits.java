@@ -47,6 +47,9 @@ public final class Limits {
   /** The open holds that name one patient. */
   public static final int HOLDS_PER_PATIENT = 1_000;
 
+  /** Past that limit, each live grant still has room for so many holds of connectors. */
+  public static final int CONNECTORS_HOLDS_PER_GRANT = 3;
+
   /** The open holds and bars of whole apps, which every node keeps in memory. */
   public static final int APP_HOLDS = 100_000;
 

@@ -18,6 +18,7 @@ import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.Target;
 import io.fenceline.raft.Replica;
+import io.fenceline.receipt.HoldStep;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
@@ -209,6 +210,23 @@ class HoldsTest extends OnOneNode {
     hold("a", LABS);
     assertThat(stateOf(again)).isEqualTo("held");
     assertThat(states()).startsWith("revoked");
+  }
+
+  @Test
+  void aPatientAtTheLimitKeepsPlacesForConnectorsOnEachLiveGrant() {
+    ask(holding("a", Collections.nCopies(Limits.HOLDS_PER_PATIENT, OTHER).toArray(Target[]::new)));
+    Target absent = target("p1", "diary", "never granted");
+    ask(holding("a", Collections.nCopies(Limits.HOLDS_PER_PATIENT, absent).toArray(Target[]::new)));
+    assertThat(ask(holding("a", LABS)).hasRejection()).isTrue();
+    assertThat(ask(holding(HoldStep.OF_A_DOUBT, absent)).hasRejection()).isTrue();
+    for (Target grant : List.of(LABS, NOTES, OTHER)) {
+      for (int i = 0; i < Limits.CONNECTORS_HOLDS_PER_GRANT; i++) {
+        assertThat(hold(HoldStep.OF_A_DOUBT, grant)).isPositive();
+      }
+      assertThat(ask(holding(HoldStep.OF_A_WITHDRAWAL, grant)).getRejection().getReason())
+          .contains("1000 open holds");
+    }
+    assertThat(states()).containsOnly("held");
   }
 
   static Request.Builder holding(String reference, Target... targets) {

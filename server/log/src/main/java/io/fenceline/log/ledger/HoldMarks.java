@@ -32,6 +32,12 @@ final class HoldMarks {
         .mapToLong(HoldMark::getId);
   }
 
+  long ofConnectorsOn(String app, String scope) {
+    return marks.get(new Key(app, scope)).stream()
+        .filter(mark -> HoldStep.OF_CONNECTORS.contains(mark.getCaseReference()))
+        .count();
+  }
+
   void add(HoldMark mark) {
     marks.put(new Key(mark.getApp(), mark.getScope()), mark);
   }

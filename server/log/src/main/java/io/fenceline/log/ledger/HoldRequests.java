@@ -21,6 +21,7 @@ import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Revoked;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Target;
+import io.fenceline.receipt.HoldStep;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +38,8 @@ record HoldRequests(
     RevokeRequests revokes,
     EndDates ends,
     RequestCosts costs) {
+
+  private static final int FIRST_VERSION_OF_KEPT_PLACES = 7;
 
   boolean isRepeat(HoldRequest request) {
     HashedKey key = HashedKey.of(request);
@@ -66,7 +69,7 @@ record HoldRequests(
             answer)) {
       return;
     }
-    requireRoom(targets, patients);
+    requireRoom(request, patients);
     for (int i = 0; i < targets.size(); i++) {
       holds.open(
           holds.timed(opened(event, i, targets.get(i), request.getRank()), accepted),
@@ -152,13 +155,15 @@ record HoldRequests(
     }
   }
 
-  private void requireRoom(List<Target> targets, Patients patients) throws Rejected {
+  private void requireRoom(HoldRequest request, Patients patients) throws Rejected {
+    List<Target> targets = request.getTargetsList();
     Multiset<String> added = HashMultiset.create(Lists.transform(targets, Target::getPatient));
     holds.requireRoomForApps(added.count(""));
     for (int i = 0; i < targets.size(); i++) {
       String patient = targets.get(i).getPatient();
       if (!patient.isEmpty()
-          && patients.of(i).holdCount() + added.count(patient) > Limits.HOLDS_PER_PATIENT) {
+          && patients.of(i).holdCount() + added.count(patient) > Limits.HOLDS_PER_PATIENT
+          && !hasKeptPlace(request, patients.of(i))) {
         throw Grants.full(i, "a patient can have " + Limits.HOLDS_PER_PATIENT + " open holds");
       }
       if (!cells.canHold(targets.get(i), patients.of(i))) {
@@ -168,6 +173,19 @@ record HoldRequests(
                 .formatted(CellValues.MAX_HOLDS, CellValues.MAX_COUNT_HELD));
       }
     }
+  }
+
+  /** A connector that cannot hold must revoke or leave a grant live, so no others crowd it out. */
+  private boolean hasKeptPlace(HoldRequest request, Patient patient) {
+    Epochs epochs = cells.epochs();
+    Target grant = request.getTargets(0);
+    return RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_KEPT_PLACES
+        && HoldStep.OF_CONNECTORS.contains(request.getCaseReference())
+        && request.getTargetsCount() == 1
+        && !grant.getScope().isEmpty()
+        && epochs.find(patient, grant).stream().map(patient::get).anyMatch(epochs::isLive)
+        && patient.holds().ofConnectorsOn(grant.getApp(), grant.getScope())
+            < Limits.CONNECTORS_HOLDS_PER_GRANT;
   }
 
   void lift(LiftRequest request, Moment accepted, Answer.Builder answer) throws Rejected {

@@ -49,7 +49,7 @@ public final class Ledger {
   public static final String MEMBER_TURN = "member-turn/";
 
   /** Of the log's entries and the messages between log nodes. Earlier entries still apply. */
-  public static final int FORMAT_VERSION = 6;
+  public static final int FORMAT_VERSION = 7;
 
   /**
    * How much is remembered.

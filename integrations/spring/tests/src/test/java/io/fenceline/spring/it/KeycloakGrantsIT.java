@@ -431,16 +431,24 @@ class KeycloakGrantsIT {
     keycloak.addScope(scope, APP);
     login(scope).accessToken();
     GrantState given = state(APP, scope);
-    List<Long> holds =
-        IntStream.range(0, Limits.HOLDS_PER_PATIENT)
-            .mapToObj(i ->
-                await(
-                    client.beginHold(
-                        Targets.grant(patient, APP, "s" + i), "full", "a doubt", patient + i)))
+    Target grant = Targets.grant(patient, APP, scope);
+    List<Long> inTheKeptPlaces =
+        IntStream.range(0, Limits.CONNECTORS_HOLDS_PER_GRANT)
+            .mapToObj(i -> await(client.beginHold(grant, Hold.IN_DOUBT, "a doubt", i + patient)))
             .toList();
+    IntStream.range(inTheKeptPlaces.size(), Limits.HOLDS_PER_PATIENT)
+        .forEach(i ->
+            await(
+                client.beginHold(
+                    Targets.grant(patient, APP, "s" + i), "full", "a doubt", patient + i)));
+    List<Hold> holds = await(client.holdsOf(patient));
     endInTheBackground("scope renamed", APP, scope);
-    assertThat(state(APP, scope)).isEqualTo(given);
-    await(client.lift(holds.get(0), ""));
+    assertThat(state(APP, scope))
+        .usingRecursiveComparison()
+        .ignoringFields("hold")
+        .isEqualTo(given);
+    assertThat(await(client.holdsOf(patient))).isEqualTo(holds);
+    inTheKeptPlaces.forEach(id -> await(client.lift(id, "")));
     awaitHeld(APP, scope);
   }
 
@@ -575,6 +583,80 @@ class KeycloakGrantsIT {
     keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
     assertThat(state(app, LABS).epoch()).isZero();
     assertThat(state(app, LABS).hold()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app deleted", "consented again"})
+  void theUsersOfAnOverwrittenAppCanStillDecide(String then) throws Exception {
+    String app = "app-" + patient;
+    keycloak.addApp(app, true);
+    new Login(keycloak, patient, app, LABS).accessToken();
+    login(LABS).accessToken();
+    GrantState given = state(app, LABS);
+    var definition = (ObjectNode) keycloak.admin("GET", "/clients/" + keycloak.clientId(app), "");
+    keycloak.admin(
+        "POST",
+        "/partialImport",
+        "{\"ifResourceExists\":\"OVERWRITE\",\"clients\":[" + definition.without("id") + "]}");
+    awaitHeld(app, LABS);
+    assertThat(keycloak.account(patient, "DELETE", CONSENT, "").statusCode()).isEqualTo(204);
+    assertThat(state(APP, LABS).ticket()).isNull();
+    if (then.equals("app deleted")) {
+      endInTheBackground(then, app, LABS);
+      assertThat(live()).isEmpty();
+    } else {
+      new Login(keycloak, patient, app, LABS).accessToken();
+      assertThat(state(app, LABS)).isEqualTo(given);
+    }
+  }
+
+  @Test
+  void aConsentThatAnEarlierReleaseLeftWithoutItsAppStopsNoWithdrawal() throws Exception {
+    String app = "app-" + patient;
+    keycloak.addApp(app, true);
+    new Login(keycloak, patient, app, LABS).accessToken();
+    login(LABS).accessToken();
+    execute(
+        "UPDATE user_consent SET client_id = 'gone' WHERE client_id = '%s'"
+            .formatted(keycloak.clientId(app)));
+    assertThat(keycloak.account(patient, "DELETE", CONSENT, "").statusCode()).isEqualTo(204);
+    assertThat(state(APP, LABS).ticket()).isNull();
+    assertThat(keycloak.admin("GET", "/users/" + patient + "/consents", "")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,false", "false,false", "false,true"})
+  void aUsersNoStopsAnOldNamesGrantWhoseHoldWasLifted(boolean deleted, boolean namesake)
+      throws Exception {
+    String app = "app-" + patient;
+    keycloak.addApp(app, true);
+    new Login(keycloak, patient, app, LABS).accessToken();
+    endInTheBackground("app renamed", app, LABS);
+    await(client.lift(await(client.holdsOf(patient)).get(0).id(), "only a rename"));
+    if (namesake) {
+      keycloak.addApp(app, true);
+    }
+    if (deleted) {
+      keycloak.admin("DELETE", "/users/" + patient, "");
+    } else {
+      keycloak.account(patient, "DELETE", "/applications/new-" + app + "/consent", "");
+    }
+    assertThat(state(app, LABS).epoch()).isEqualTo(namesake ? 0 : 1);
+    assertThat(await(client.holdsOf(patient)))
+        .map(Hold::caseReference)
+        .isEqualTo(namesake ? List.of(Hold.IN_DOUBT) : List.of());
+  }
+
+  @Test
+  void anotherHoldDoesNotHideThatAnOldNamesGrantWasGivenAgain() throws Exception {
+    String app = "app-" + patient;
+    keycloak.addApp(app, true);
+    new Login(keycloak, patient, app, LABS).accessToken();
+    endInTheBackground("app renamed", app, LABS);
+    String again = await(client.grant(Grant.of(patient, app, LABS)));
+    await(client.hold(Targets.patient(patient), "another case", "a doubt"));
+    endInTheBackground("app deleted", "new-" + app, LABS);
+    assertThat(state(app, LABS).ticket()).isEqualTo(again);
   }
 
   @Test

@@ -1,4 +1,4 @@
-# Open: a partition stalls after a nack in a cooperative rebalance
+# A partition stalled after a nack in a cooperative rebalance
 
 ## Who found it
 
@@ -12,17 +12,19 @@ One partition of a Spring listener took no more jobs.
 
 It matches a fault in Spring Kafka, which that project's pull request 4980 fixed. A partition that arrives during a
 `nack`'s sleep is not paused. If one of its records is nacked too, the container forgets the partitions that it paused
-first, and never resumes them. The jars of 3.3.16 and 4.2.0, which the tests use, lack a variable that the fix brought.
-The stall was not reproduced, so the match is by its symptom.
+first, and never resumes them. The test shows that stall with Spring Kafka 3.3.16 and 4.2.0. The tester's own run was not
+repeated, so the match is by its symptom.
 
 ## Fix
 
-None was made here. It needs a Spring Kafka with that fix.
+The container gives its consumer the very set that it later resumes. The starter already stands between the two, and now
+puts the forgotten partitions back. It knows that call by the name of Spring's method, and does nothing if that changes.
 
 ## Test
 
-There is none, since it would test only Spring.
+`OffsetsIT.aPartitionThatArrivesDuringANacksSleepStallsNoOther`. The first sleep lasts an hour, so there is no race. A
+Spring Kafka that has its own fix pauses the new partition too, and then the test and `NackSleeps` should both go.
 
-## Cost and what is left
+## Cost
 
-No job is lost, and a restart of the listener ends the stall.
+A pause may walk a few frames of the stack. That was not timed.

@@ -46,6 +46,7 @@ final class HeldOffsets implements MethodInterceptor {
   private final Redeliveries redeliveries = new Redeliveries();
   private final OwnCommits ownCommits = new OwnCommits();
   private final ListenerSends sends = new ListenerSends();
+  private final NackSleeps nackSleeps = new NackSleeps();
   private final Membership membership;
 
   /** The last poll that had jobs. */
@@ -196,6 +197,7 @@ final class HeldOffsets implements MethodInterceptor {
   }
 
   @Override
+  @SuppressWarnings("unchecked")
   public @Nullable Object invoke(MethodInvocation call) throws Throwable {
     switch (call.getMethod().getName()) {
       case "poll" -> {
@@ -217,6 +219,8 @@ final class HeldOffsets implements MethodInterceptor {
           arguments[1] = new Rebalances(container);
         }
       }
+      case "pause" -> nackSleeps.beforePause((Collection<TopicPartition>) call.getArguments()[0]);
+      case "resume" -> nackSleeps.forget((Collection<TopicPartition>) call.getArguments()[0]);
       case "unsubscribe" -> leave();
       case "close" -> {
         membership.stopWatching();
@@ -263,6 +267,7 @@ final class HeldOffsets implements MethodInterceptor {
         container.onPartitionsRevoked(partitions);
       } finally {
         membership.gaveUp(partitions);
+        nackSleeps.forget(partitions);
         redeliveries.suspend(partitions);
         if (!HeldOffsets.this.equals(POLLED.get())) {
           // The consumer is leaving, so no assignment follows.
@@ -278,6 +283,7 @@ final class HeldOffsets implements MethodInterceptor {
         container.onPartitionsLost(partitions);
       } finally {
         membership.gaveUp(partitions);
+        nackSleeps.forget(partitions);
         redeliveries.abandon(partitions::contains);
       }
     }

@@ -2,8 +2,11 @@ package io.fenceline.spring.clinic;
 
 import io.fenceline.guard.Guard;
 import io.fenceline.spring.Work;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
@@ -16,6 +19,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.kafka.annotation.KafkaListener;
+import org.springframework.kafka.support.Acknowledgment;
 import org.springframework.stereotype.Component;
 import org.springframework.transaction.support.TransactionTemplate;
 
@@ -27,6 +31,7 @@ class Offsets {
   private final Charts charts;
   private final TransactionTemplate transactions;
   private final Jobs.Background background;
+  private final Set<Integer> nacked = ConcurrentHashMap.newKeySet();
   private final Semaphore room = new Semaphore(2);
   private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
 
@@ -83,6 +88,26 @@ class Offsets {
     if (job.value().equals("hold")) {
       Clinic.say("holding " + job.topic());
       Clinic.until(() -> Thread.currentThread().isInterrupted());
+    }
+  }
+
+  /** It nacks each job once, for as many milliseconds as the job says. */
+  @KafkaListener(
+      id = "${topic}-sleeps",
+      topics = "${topic}-sleeps",
+      autoStartup = "false",
+      containerFactory = "manual",
+      properties = {
+        "metadata.max.age.ms=200",
+        "partition.assignment.strategy=org.apache.kafka.clients.consumer.CooperativeStickyAssignor"
+      })
+  void nackOnce(ConsumerRecord<String, String> job, Acknowledgment done) {
+    if (nacked.add(job.partition())) {
+      done.nack(Duration.ofMillis(Long.parseLong(job.value())));
+      Clinic.say("nacked " + job.topic() + " " + job.partition());
+    } else {
+      Clinic.say("ran " + job.topic() + " " + job.partition());
+      done.acknowledge();
     }
   }
 

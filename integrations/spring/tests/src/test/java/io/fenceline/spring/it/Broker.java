@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -134,6 +135,12 @@ final class Broker implements AutoCloseable {
 
   void createWithPartitions(String topic, int partitions) throws Exception {
     admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1))).all().get();
+  }
+
+  /** Gives a topic its second partition, with one job. */
+  void addPartition(String topic, String value, Ticket ticket) throws Exception {
+    admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(2))).all().get();
+    send(topic, 1, "key", value, ticket.toString());
   }
 
   /** Waits until all that was sent is stored. */

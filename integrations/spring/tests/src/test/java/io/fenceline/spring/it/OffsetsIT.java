@@ -762,6 +762,20 @@ class OffsetsIT extends ClinicWithBroker {
         });
   }
 
+  /** The second nack's short sleep takes the place of the first one's. */
+  @ParameterizedTest
+  @EnumSource
+  void aPartitionThatArrivesDuringANacksSleepStallsNoOther(Boot boot) throws Exception {
+    String topic = newTopic(boot, "sleeps");
+    Patient patient = site.patient();
+    queue(topic, patient, "3600000");
+    listen(boot, topic);
+    site.app(boot).awaitSaid("nacked " + topic + " 0");
+    broker.addPartition(topic, "1", patient.ticket());
+    awaitRan(boot, topic, 1, 0);
+    awaitCommitted(boot, topic, 1);
+  }
+
   private interface TopicStep {
     void run(Boot boot, String topic) throws Exception;
   }

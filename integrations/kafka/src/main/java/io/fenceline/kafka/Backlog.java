@@ -481,8 +481,9 @@ final class Backlog {
   private long firstUnfinished() {
     if (lanes.size() <= FEW || staleness > lanes.size() / 8) {
       summary = inherited == null ? new KeptSummary() : inherited.from(unread);
-      lanes.forEach((key, lane) -> summary.add(key, lane.from));
-      lent.forEach(loan -> summary.add(loan.job().lane(), loan.job().offset()));
+      lanes.forEach((key, lane) -> summary.add(key, lane.from, lane.last));
+      lent.forEach(
+          loan -> summary.add(loan.job().lane(), loan.job().offset(), loan.job().offset()));
       staleness = 0;
     }
     return Math.min(done, summary.first());
@@ -572,7 +573,7 @@ final class Backlog {
   private void note(QueuedJob job) {
     isInUse = true;
     apps.set(job.apps());
-    summary.add(job.lane(), job.offset());
+    summary.add(job.lane(), job.offset(), job.offset());
   }
 
   private @Nullable Lane laneOf(QueuedJob job) {

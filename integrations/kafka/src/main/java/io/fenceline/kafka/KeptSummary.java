@@ -1,5 +1,7 @@
 package io.fenceline.kafka;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Base64;
@@ -40,6 +42,10 @@ final class KeptSummary {
   private final Map<Integer, Long> listed = new TreeMap<>();
 
   private @Nullable BitSet filter;
+
+  /** Null unless the lanes are few, and all of them are known exactly. */
+  private @Nullable LaneSpans spans = new LaneSpans();
+
   private long first = Long.MAX_VALUE;
 
   /** These five are only for a summary that was read. */
@@ -68,6 +74,7 @@ final class KeptSummary {
       if (fields.group(3).equals("filter")) {
         read.filter = BitSet.valueOf(lanes);
       }
+      read.spans = read.filter == null ? LaneSpans.parse(lanes.duplicate(), read.first) : null;
       while (read.filter == null && lanes.hasRemaining()) {
         read.listed.put(lanes.getInt(), read.first + Integer.toUnsignedLong(lanes.getInt()));
       }
@@ -101,7 +108,8 @@ final class KeptSummary {
 
   /** Where to go on from this offset, past a stretch that holds only finished jobs. */
   long skipFrom(long offset) {
-    return offset > lastAside ? Math.max(offset, firstKept) : offset;
+    long next = spans == null ? firstKept : Math.min(spans.next(offset), end);
+    return offset > lastAside ? Math.max(offset, next) : offset;
   }
 
   boolean mayNameJobAt(long offset) {
@@ -113,6 +121,7 @@ final class KeptSummary {
     ByteBuffer list = ByteBuffer.allocate(2 * Integer.BYTES * listed.size());
     listed.forEach(
         (lane, from) -> list.putInt(lane).putInt((int) Math.min(from - first, Integer.MAX_VALUE)));
+    byte[] exact = spans == null ? null : spans.format(first);
     Base64.Encoder text = Base64.getEncoder();
     return String.join(
         " ",
@@ -120,7 +129,8 @@ final class KeptSummary {
         place + "@" + first,
         Long.toString(finishedBefore),
         filter == null ? "list" : "filter",
-        text.encodeToString(filter == null ? list.array() : filter.toByteArray()),
+        text.encodeToString(
+            filter == null ? requireNonNullElse(exact, list.array()) : filter.toByteArray()),
         text.encodeToString(keptApps.toByteArray()),
         ".");
   }
@@ -139,8 +149,11 @@ final class KeptSummary {
     return apps;
   }
 
-  /** Names the lane's jobs from that offset on. */
-  void add(long lane, long from) {
+  /** Names the lane's jobs from that offset on, of which none lies after the other. */
+  void add(long lane, long from, long last) {
+    if (spans != null && !spans.add(lane, from, last)) {
+      spans = null;
+    }
     if (lane == QueuedJob.ANY_LANE) {
       // The next owner may know the key's bytes.
       asFilter().set(0, FILTER_BITS);
@@ -161,6 +174,7 @@ final class KeptSummary {
   KeptSummary from(long offset) {
     var rest = new KeptSummary();
     rest.first = offset;
+    rest.spans = spans == null ? null : spans.from(offset);
     rest.filter = filter == null ? null : (BitSet) filter.clone();
     listed.forEach((lane, from) -> rest.put(lane, Math.max(from, offset)));
     return rest;
@@ -174,6 +188,10 @@ final class KeptSummary {
     if (job.offset() >= end || job.offset() < firstKept || !hasLaneOf(job)) {
       return false;
     }
+    if (job.lane() == QueuedJob.ANY_LANE) {
+      // It may be a finished job, whose key has later ones anywhere.
+      spans = null;
+    }
     boolean isNamed = apps.get(job.apps()) || claimed.contains(job.lane());
     if (isNamed && claimed.size() < MAX_CLAIMED) {
       claimed.add(job.lane());
@@ -184,6 +202,9 @@ final class KeptSummary {
   }
 
   private boolean hasLaneOf(QueuedJob job) {
+    if (spans != null && job.lane() != QueuedJob.ANY_LANE) {
+      return spans.name(job);
+    }
     int lane = shortened(job.lane());
     return job.lane() == QueuedJob.ANY_LANE
         || (filter == null

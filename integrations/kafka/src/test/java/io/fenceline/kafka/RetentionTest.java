@@ -113,7 +113,6 @@ class RetentionTest {
   }
 
   @Test
-  @KnownBug(name = "new-owner-rereads-since-kept-job", failsWith = "the new owner's polls")
   void aNewOwnerSoonTakesNewJobs() throws Exception {
     var run = new Run(0, "earliest", ring);
     run.send(0, ticket(0), false);
@@ -125,6 +124,34 @@ class RetentionTest {
     run.restart(false);
     run.send(1, ticket(1), false);
     assertThat(run.pollsUntilLastJob()).as("the new owner's polls").isLessThan(20);
+  }
+
+  @Test
+  void itAlsoSkipsWhatLiesBetweenTheKeptJobsOfSeveralKeys() throws Exception {
+    restartBehindKeptKeys(2);
+  }
+
+  @Test
+  @KnownBug(name = "new-owner-rereads-since-kept-job", failsWith = "the new owner's polls")
+  void evenIfOverAHundredKeysWait() throws Exception {
+    restartBehindKeptKeys(101);
+  }
+
+  private static void restartBehindKeptKeys(int keys) throws Exception {
+    var run = new Run(0, "earliest", ring);
+    for (int key = 1; key <= keys; key++) {
+      run.send(key, ticket(0), false);
+      for (int i = 0; key >= keys - 1 && i < 500; i++) {
+        run.send(0, ticket(1), false);
+      }
+    }
+    run.held.set(0);
+    assertThat(run.pollsUntilLastJob()).isLessThan(1_000);
+    run.restart(false);
+    run.send(0, ticket(1), false);
+    assertThat(run.pollsUntilLastJob()).as("the new owner's polls").isLessThan(20 + keys);
+    run.finish();
+    assertThat(run.repeats).isZero();
   }
 
   private static Ticket ticket(int grant) {

@@ -34,4 +34,5 @@ is not for the group's plain offset.
 ## Test
 
 `GuardedQueueIT.metadataThatBelongsElsewhereSkipsNoJob` has a mirror, a topic made again, a reset and the old form. All
-four failed before the fix. No test makes a topic again under a running consumer.
+four failed before the fix. A topic that is made again under a running consumer had
+[a fault of its own](remade-topic-skips-jobs.md).

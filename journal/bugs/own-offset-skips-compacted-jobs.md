@@ -22,4 +22,4 @@ A seek counts so only if it goes before the first job that the last owner kept.
 
 ## Cost and what is left
 
-A listener that seeks further back still gets only what the compacted topic holds.
+That mended only one case, and [a second fix](own-offset-skips-kept-jobs.md) replaced it.

@@ -41,10 +41,12 @@ final class CopyFinder implements AutoCloseable {
     /** Earlier owners have kept no job from here on. */
     long inheritedBefore = Long.MAX_VALUE;
 
-    /** Whether the owner chose where to read, so that no hole is due to the group's offset. */
-    boolean isRewound;
+    /** An owner that chose to read before this offset gets no values there that were replaced. */
+    long dueFrom;
 
-    long firstInherited = Long.MAX_VALUE;
+    /** Where the group was at the takeover. */
+    long groupsOffset;
+
     boolean hadNoOffset;
     @Nullable CopyShelf index;
     long indexedUntilNanos;
@@ -121,13 +123,14 @@ final class CopyFinder implements AutoCloseable {
     }
   }
 
-  void inherits(TopicPartition partition, long firstKept) {
-    trailOf(partition).firstInherited = firstKept;
+  void hasOffset(TopicPartition partition, long offset) {
+    trailOf(partition).groupsOffset = offset;
   }
 
   /** An owner that stores its own offsets seeks to where it left off, and needs its kept jobs. */
   void rewound(TopicPartition partition, long offset) {
-    trailOf(partition).isRewound = offset < trailOf(partition).firstInherited;
+    // Only a seek to either end has no number.
+    trailOf(partition).dueFrom = offset < 0 ? Long.MAX_VALUE : trailOf(partition).groupsOffset;
   }
 
   /** Kafka may reset a position in a stretch that proved empty, and to any later offset. */
@@ -161,7 +164,10 @@ final class CopyFinder implements AutoCloseable {
       return from;
     }
     // An owner that reads a compacted topic afresh must not be given values that were replaced.
-    boolean hasCopy = !trail.isRewound && trail.index != null && trail.index.next(from) < end;
+    boolean hasCopy =
+        trail.dueFrom < end
+            && trail.index != null
+            && trail.index.next(Math.max(from, trail.dueFrom)) < end;
     return hasCopy || trail.kept.next(from) < end ? from : end;
   }
 
@@ -177,13 +183,15 @@ final class CopyFinder implements AutoCloseable {
       // After retention, Kafka may also have reset the position past jobs that are still there.
       boolean isExpired = start < earliest(partition);
       long end = isExpired ? Math.max(from, trail.earliest) : endOfHole;
-      boolean wasDue = !(trail.hadNoOffset || trail.isRewound) || trail.kept.next(from) < end;
+      boolean wasDue = (!trail.hadNoOffset && trail.dueFrom < end) || trail.kept.next(from) < end;
       trail.indexedUntilNanos = around.nanoTime();
       if (!catchUp(partition, isExpired && wasDue)) {
         return null;
       }
+      long first =
+          isExpired ? from : Math.max(from, Math.min(trail.dueFrom, trail.kept.next(from)));
       List<ConsumerRecord<byte[], byte[]>> jobs =
-          trail.index == null ? List.of() : trail.index.read(reader(), from, end);
+          trail.index == null || first >= end ? List.of() : trail.index.read(reader(), first, end);
       if (!isExpired) {
         reportCompacted(partition, from, end);
       } else if (wasDue || !jobs.isEmpty()) {

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.ClusterResource;
 import org.apache.kafka.common.ClusterResourceListener;
@@ -55,6 +56,9 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
   private final Set<String> exceptTopics;
   private final boolean isKey;
   private @Nullable Deserializer<T> inner;
+
+  /** How often the consumer has got metadata from its brokers. */
+  final AtomicLong metadataVersion = new AtomicLong();
 
   /**
    * Stands before a deserializer.
@@ -149,6 +153,7 @@ public final class Decrypting<T> implements Deserializer<T>, ClusterResourceList
 
   @Override
   public void onUpdate(ClusterResource cluster) {
+    metadataVersion.incrementAndGet();
     if (inner instanceof ClusterResourceListener listener) {
       listener.onUpdate(cluster);
     }

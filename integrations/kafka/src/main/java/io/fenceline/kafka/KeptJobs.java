@@ -76,6 +76,7 @@ public final class KeptJobs<K, V> {
   private final Surroundings around;
   private final Consumer<K, V> consumer;
   private final Places places;
+  private final RemadeTopics remade;
   private final CopyCipher cipher;
   private final Copier copier;
   private final CopyFinder finder;
@@ -151,6 +152,12 @@ public final class KeptJobs<K, V> {
     startsAtEarliest = "earliest".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
     neverResets = "none".equals(settings.get(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG));
     places = around.places(settings);
+    remade =
+        new RemadeTopics(
+            settings,
+            deserializers != null && deserializers.values() instanceof Decrypting<?> values
+                ? values.metadataVersion::get
+                : () -> 0);
     hasCopies = deserializers != null;
     Predicate<String> opensTopic =
         topic ->
@@ -298,6 +305,7 @@ public final class KeptJobs<K, V> {
 
   ConsumerRecords<K, V> poll(Duration timeout) {
     takeovers.beforePoll();
+    remade.find().forEach(this::startAgain);
     finder.fetches();
     if (around.nanoTime() - nextLookNanos >= 0) {
       lookForResets();
@@ -316,7 +324,8 @@ public final class KeptJobs<K, V> {
       originals = polled.isEmpty() ? originals : noted;
       return polled;
     } catch (RecordDeserializationException garbled) {
-      if (!goesBackFrom(garbled.topicPartition(), garbled.offset())) {
+      if (!remade.find().contains(garbled.topicPartition())
+          && !goesBackFrom(garbled.topicPartition(), garbled.offset())) {
         throw garbled;
       }
       return ConsumerRecords.empty();
@@ -331,6 +340,25 @@ public final class KeptJobs<K, V> {
     } finally {
       count();
     }
+  }
+
+  /**
+   * Nothing that is known of the earlier topic counts, and nor do the owner's commits from then.
+   */
+  private void startAgain(TopicPartition partition) {
+    if (!consumer.assignment().contains(partition)) {
+      return;
+    }
+    removed.forget(partition);
+    consumer.seek(partition, 0);
+    LOG.log(
+        Level.WARNING,
+        "the topic of " + partition + " was made again, so it is read from its start");
+    forget(List.of(partition));
+    remade.follow(partition);
+    leftUnfinished.add(partition);
+    withoutOffset.add(partition);
+    backlogOf(partition).startAt(0);
   }
 
   /** Kafka resets a position that retention has passed, and no record need follow to show it. */
@@ -369,7 +397,7 @@ public final class KeptJobs<K, V> {
       TopicPartition partition,
       List<? extends ConsumerRecord<?, ?>> records,
       List<QueuedJob> jobs) {
-    if (goesBackFrom(partition, jobs.get(0).offset())) {
+    if (remade.find().contains(partition) || goesBackFrom(partition, jobs.get(0).offset())) {
       return new BitSet();
     }
     int count = 1;
@@ -487,6 +515,7 @@ public final class KeptJobs<K, V> {
   }
 
   private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
+    remade.follow(partition);
     if (needsPlaces) {
       var unused = places.of(partition);
     }
@@ -496,6 +525,9 @@ public final class KeptJobs<K, V> {
     GroupKey key = GroupKey.in(committed);
     if (key != null) {
       cipher.groupKeys.inherit(partition, key, SpareCopies.endOf(consumer, partition));
+    }
+    if (committed != null) {
+      finder.hasOffset(partition, committed.offset());
     }
     if (committed == null) {
       finder.hasNoOffset(partition);
@@ -541,7 +573,6 @@ public final class KeptJobs<K, V> {
     backlog.startAt(committed.offset());
     if (summary != null) {
       backlog.inherit(summary);
-      finder.inherits(partition, committed.offset());
       copier.follow(partition);
     }
   }
@@ -556,6 +587,7 @@ public final class KeptJobs<K, V> {
     for (TopicPartition partition : partitions) {
       Backlog backlog = backlogs.remove(partition);
       places.forget(partition);
+      remade.forget(partition);
       finder.forget(partition);
       cipher.groupKeys.forget(partition);
       withoutOffset.remove(partition);
@@ -570,6 +602,7 @@ public final class KeptJobs<K, V> {
   void close() {
     try (finder;
         copier;
+        remade;
         places) {
       forget(List.copyOf(backlogs.keySet()));
     }

@@ -650,6 +650,38 @@ class GuardedQueueIT {
     assertThat(events).endsWith("b", "c", "d");
   }
 
+  /** The consumer does not poll while the topic is gone, so it may get no new assignment. */
+  @ParameterizedTest
+  @CsvSource({"none, 2", "none, 8", "kept, 2", "kept, 8", "aside, 2", "aside, 8"})
+  void aTopicThatIsMadeAgainUnderARunningConsumerLosesNoJob(String first, int jobs)
+      throws Exception {
+    Ticket ticket = cluster.grant("free", topic);
+    if (first.equals("kept")) {
+      producer.send(job(cluster.grant("held", topic), "held", "held"));
+      hold("held");
+    }
+    producer.send(job(ticket, "a"));
+    if (first.equals("aside")) {
+      plain.send(new ProducerRecord<>(topic, "bare")).get();
+    }
+    producer.sendAll(List.of(job(ticket, "b"), job(ticket, "c")));
+    List<String> values = IntStream.range(0, jobs).mapToObj(i -> "new" + i).toList();
+    try (var consumer = consumer(guard, Map.of("max.poll.interval.ms", 300_000))) {
+      if (first.equals("aside")) {
+        assertThatThrownBy(() -> pollUntil(consumer, guard, false, () -> false))
+            .hasMessageStartingWith("cannot run");
+      }
+      pollUntil(consumer, guard, false, () -> events.contains("c"));
+      admin.deleteTopics(List.of(topic)).all().get();
+      await().until(() -> !admin.listTopics().names().get().contains(topic));
+      var again = new NewTopic(topic, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+      admin.createTopics(List.of(again)).all().get();
+      producer.sendAll(values.stream().map(value -> job(ticket, value)).toList());
+      pollUntil(consumer, guard, false, () -> events.containsAll(values));
+    }
+    assertThat(events).endsWith(values.toArray(String[]::new));
+  }
+
   /** A guard to which every ticket is another cluster's. */
   private static Guard misled() {
     return (Guard)

@@ -281,6 +281,35 @@ class SpareCopiesIT {
     assertThat(ran).containsSubsequence(held);
   }
 
+  /** No job has finished behind them. With 1, a revoked job lies between the two offsets. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void andIfThatOffsetIsAtOrBeforeTheFirstKeptJob(int before) throws Exception {
+    var unused = send("first", 0, 1);
+    unused = send("gone", 0, 1);
+    cluster.revoke("gone", topic);
+    List<String> held = send("ann", 0, 3);
+    long hold = hold("ann");
+    try (var consumer = consumer(Map.of())) {
+      pollUntil(consumer, () -> !ran.isEmpty() && copies("ann") >= held.size());
+    }
+    compact();
+    lift(hold);
+    try (var owner = assignedOwner()) {
+      owner
+          .committed(owner.assignment())
+          .forEach((each, at) -> owner.seek(each, at.offset() - before));
+      Wait.until(
+          "the last job",
+          MINUTE,
+          () -> {
+            owner.poll(Duration.ofMillis(20)).forEach(job -> ran.add(job.value()));
+            return ran.contains("ann2");
+          });
+    }
+    assertThat(ran).containsSubsequence(held);
+  }
+
   @Test
   void anOwnerCommitsTheFirstJobThatItKeeps() throws Exception {
     var unused = send("ann", 0, 1);

@@ -25,7 +25,7 @@ only sets to null what is revoked. It takes no superuser's role, and none that a
 ## Test
 
 `KeyRotationIT.revokedValuesArePurgedFromEveryTargetAndSchema`. `andFromOneThatNeedsAnotherRole` was an
-expected failure.
+expected failure, and `evenIfAPolicyBindsThatRole` is one.
 
 ## Cost and what is left
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.KeyStores;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.spring.archive.Archive;
 import java.io.IOException;
@@ -144,12 +145,33 @@ class KeyRotationIT {
 
   @Test
   void andFromOneThatNeedsAnotherRole() throws Exception {
+    assertPurgedFrom("leased", 300);
+  }
+
+  @Test
+  @KnownBug(name = "column-purger-reaches-one-tenant", failsWith = "the other role's values")
+  void evenIfAPolicyBindsThatRole() throws Exception {
+    site.postgres.execute(
+        """
+        CREATE SCHEMA bound; GRANT USAGE ON SCHEMA bound TO lessee;
+        CREATE TABLE bound.memo (LIKE memo); GRANT ALL ON bound.memo TO lessee;
+        ALTER TABLE bound.memo ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON bound.memo TO lessee USING (true)
+        """);
+    try {
+      assertPurgedFrom("bound", 310);
+    } finally {
+      site.postgres.execute("DROP SCHEMA bound CASCADE");
+    }
+  }
+
+  private static void assertPurgedFrom(String schema, int first) throws Exception {
     // The sweep that purges the first value has ended once the third has been purged.
-    for (int id = 300; id < 303; id++) {
-      revokeAValueIn(Boot.BOOT4, id, "branch", id == 300 ? "leased" : "annex");
+    for (int id = first; id < first + 3; id++) {
+      revokeAValueIn(Boot.BOOT4, id, "branch", id == first ? schema : "annex");
       Wait.until("the purge", MINUTE, () -> valuesIn("annex") + valuesIn("branch") == 0);
     }
-    assertThat(valuesIn("leased")).as("the other role's values").isZero();
+    assertThat(valuesIn(schema)).as("the other role's values").isZero();
   }
 
   private static void revokeAValueIn(Boot boot, int id, String... schemas) throws Exception {

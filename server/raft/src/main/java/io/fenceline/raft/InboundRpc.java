@@ -93,7 +93,7 @@ record InboundRpc(
                 return null;
               });
       case KIND_PROOF -> {
-        if (gate.isOpen()) {
+        if (gate.hasCaughtUp()) {
           call.answer(mark.proof().toMessage());
         } else {
           call.refuse("the start gate is shut");
@@ -106,7 +106,7 @@ record InboundRpc(
       case KIND_VOTE -> vote(call, RequestVoteRequest.parseFrom(body), Candidacy.parseFrom(body));
       case KIND_TIMEOUT_NOW -> {
         TimeoutNowRequest request = TimeoutNowRequest.parseFrom(body);
-        if (admit(call, request.getServerId(), gate.isOpen())) {
+        if (admit(call, request.getServerId(), gate.hasCaughtUp())) {
           probes.handedOver(call.from());
           offload(call, later -> raft.handleTimeoutNowRequest(request, later));
         }

@@ -15,7 +15,7 @@ import io.fenceline.raft.jraft.SnapshotSender;
 import io.fenceline.raft.service.PauseShare;
 import io.fenceline.raft.service.ThreadPace;
 import io.fenceline.raft.service.TrialRunner;
-import io.fenceline.raft.startup.Farewell;
+import io.fenceline.raft.startup.Acquaintance;
 import io.fenceline.raft.startup.HearsayInquiry;
 import io.fenceline.raft.startup.ImageCheck;
 import io.fenceline.raft.startup.ProofInquiry;
@@ -85,7 +85,7 @@ public final class RaftLog implements ReplicatedLog {
   private final AdaptiveTimeout timeout = new AdaptiveTimeout();
   private final MarkFiles marks;
   private final Peers peers;
-  private final Farewell farewell;
+  private final Acquaintance acquaintance;
   private final JRaftNode jraft;
   private final PeerProbes probes;
   private final Election election;
@@ -152,7 +152,7 @@ public final class RaftLog implements ReplicatedLog {
     peers = new Peers(options, timeout, images, replica::mayBeWithdrawn);
     parts.push(peers);
     ProofInquiry proofs = new ProofInquiry(self.member(), mark, peers);
-    farewell = new Farewell(self.member(), mark, proofs);
+    acquaintance = new Acquaintance(self.member(), mark, proofs, timeout);
     Storage storage =
         Storage.open(
             directory,
@@ -183,7 +183,7 @@ public final class RaftLog implements ReplicatedLog {
             self,
             gate,
             mark,
-            new RecoveryNode(jraft, peers, directory, timeout, trust, replica),
+            new RecoveryNode(jraft, peers, directory, timeout, trust, replica, acquaintance),
             millis);
     driver = new ReplicaDriver(self.member(), replica, storage.snapshots(), commits, fatalErrors);
     Standing standing = new Standing(options, driver::appliedIndex, millis);
@@ -414,7 +414,7 @@ public final class RaftLog implements ReplicatedLog {
         if (gate.isLearned()) {
           // After a pause of this node's own, the last answers would make sound nodes look gone.
           probes.askAll();
-          farewell.awaitRemembered(RestartMark.ANSWERING_MILLIS + timeout.extraMillis());
+          acquaintance.awaitRemembered();
         }
         silentAtStop = probes.silentMillis();
         leaderTransfer.transferBeforeStop();

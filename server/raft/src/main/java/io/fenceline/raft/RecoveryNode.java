@@ -4,6 +4,7 @@ import io.fenceline.raft.group.LogEnd;
 import io.fenceline.raft.group.Member;
 import io.fenceline.raft.group.Membership;
 import io.fenceline.raft.jraft.JRaftNode;
+import io.fenceline.raft.startup.Acquaintance;
 import io.fenceline.raft.startup.PeerState;
 import io.fenceline.raft.startup.StartupRecovery;
 import io.fenceline.raft.startup.TrustRequest;
@@ -16,6 +17,7 @@ import io.fenceline.raft.transport.pb.Kind;
 import io.fenceline.raft.transport.pb.PeerStateReply;
 import io.fenceline.raft.transport.pb.PeerStateRequest;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -26,7 +28,8 @@ record RecoveryNode(
     DataDirectory directory,
     AdaptiveTimeout timeout,
     TrustRequest trust,
-    Replica replica)
+    Replica replica,
+    Acquaintance acquaintance)
     implements StartupRecovery.Node {
 
   @Override
@@ -104,6 +107,16 @@ record RecoveryNode(
   @Override
   public void repaired() throws IOException {
     directory.repaired();
+  }
+
+  @Override
+  public void meetOthers() throws IOException {
+    try {
+      acquaintance.awaitMutual();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the node is stopping");
+    }
   }
 
   @Override

@@ -2,9 +2,13 @@ package io.fenceline.raft;
 
 import static io.fenceline.raft.TestCluster.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.CompletableFuture.delayedExecutor;
+import static java.util.concurrent.CompletableFuture.runAsync;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.fenceline.harness.KnownBug;
 import io.fenceline.protocol.DurableFiles;
@@ -320,6 +324,79 @@ class RestartMarkTest {
 
       await().until(() -> node.log.leader().isPresent());
       cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  /** The same hold. A kill cannot wait, so the start must. */
+  @Test
+  void aNodeThatIsKilledJustAfterItsStartCanUseItsMark() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node lost = cluster.leader();
+      Node node = cluster.others(lost).getFirst();
+      Node late = cluster.others(lost).getLast();
+      node.stop();
+      node.loseMemory();
+      Files.delete(node.directory.resolve("stopped"));
+      cluster.proxy(late, node).hold();
+      node.start();
+      await().until(() -> node.trouble().matches("null|.*catching up"));
+
+      var healed = runAsync(cluster::heal, delayedExecutor(200, MILLISECONDS));
+      await().until(() -> node.viewOf(node).trouble() == null);
+
+      assertThat(late.mark().getPeersMap()).containsEntry(node.name, node.mark().getLineage());
+      assertThat(node.mark().getPeersMap()).containsEntry(late.name, late.mark().getLineage());
+      healed.join();
+      var _ = node.stopAsInACrash();
+      lost.stop();
+      node.start();
+      await().until(() -> node.log.leader().isPresent());
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  @Test
+  void aPeerThatPausesBrieflyDuringAStopCanConfirmItsMark() throws Exception {
+    try (TestCluster cluster = settled(3)) {
+      Node lost = cluster.leader();
+      Node node = cluster.others(lost).getFirst();
+      Node paused = cluster.others(lost).getLast();
+      cluster.proxy(node, paused).hold();
+
+      Thread stopping = Thread.ofPlatform().start(node::stop);
+      var _ = stopping.join(Duration.ofMillis(RestartMark.ANSWERING_MILLIS + 50));
+      cluster.heal();
+      stopping.join();
+
+      assertThat(node.mark().getHoldersList()).contains(paused.name);
+      lost.stop();
+      node.start();
+      await().until(() -> node.log.leader().isPresent());
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+    }
+  }
+
+  @Test
+  @KnownBug(name = "reboot-beside-a-loss-stops-the-log", failsWith = "three of four members resume")
+  void aRemovalAndALossDuringARebootDoNotStopTheLog() throws Exception {
+    try (TestCluster cluster = settled(5)) {
+      Node rebooted = cluster.nodes.get(0);
+      Node removed = cluster.nodes.get(1);
+      rebooted.stop();
+      rebooted.loseMemory();
+      removed.stop();
+      cluster.commit(1);
+      cluster.leader().log.removeNode(removed.name).get(20, SECONDS);
+      cluster.assertAgree(cluster.running(), cluster.commit(1));
+      cluster.nodes.get(2).stop();
+      await().until(() -> cluster.running().stream().noneMatch(Node::leads));
+
+      rebooted.start();
+
+      Throwable timeout =
+          catchThrowable(
+              () -> await().atMost(5, SECONDS).until(() -> rebooted.log.leader().isPresent()));
+      assertThat(timeout).as("three of four members resume").isNull();
     }
   }
 

@@ -28,7 +28,7 @@ public record ProofInquiry(Member self, RestartMark mark, Peers peers) {
     return mark.proof().membership().all().stream().filter(each -> !each.equals(self)).toList();
   }
 
-  /** Waits for the answers. Only a node whose gate is open gives one. */
+  /** Waits for the answers. Only a node that has caught up gives one. */
   Map<Member, MarkProof> ask(long timeoutMillis) throws InterruptedException {
     Map<Member, MarkProof> proofs = new HashMap<>();
     for (var asked : Maps.toMap(members(), each -> ask(each, timeoutMillis)).entrySet()) {

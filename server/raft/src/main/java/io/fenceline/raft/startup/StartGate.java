@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>Shut: it takes no part in Raft.
  *   <li>Learned: it takes entries, and votes as if its log had reached the floor.
- *   <li>Open: its log has reached the floor.
+ *   <li>Caught up: its log has reached the floor.
+ *   <li>Open: it has also made the others' {@link Acquaintance}.
  * </ol>
  */
 public final class StartGate {
+  private static final String MEETING = "start gate shut: meeting the others after catching up";
+
   private record State(RecoveryQuorum.@Nullable Floor floor, @Nullable String trouble) {}
 
   private volatile State state = new State(null, "start gate shut: asking the other nodes");
@@ -28,6 +31,15 @@ public final class StartGate {
   /** The node's term must already be at least the floor's. */
   public void learn(RecoveryQuorum.Floor floor, String waitingFor) {
     state = new State(floor, "start gate shut: " + waitingFor);
+  }
+
+  void catchUp(long floorTerm) {
+    state = new State(new RecoveryQuorum.Floor(floorTerm, LogEnd.EMPTY), MEETING);
+  }
+
+  public boolean hasCaughtUp() {
+    String trouble = state.trouble();
+    return trouble == null || trouble.equals(MEETING);
   }
 
   public void open(long floorTerm) {

@@ -78,6 +78,9 @@ public final class StartupRecovery {
 
     void repaired() throws IOException;
 
+    /** Waits as {@link Acquaintance#awaitMutual} does. Safety does not depend on it. */
+    default void meetOthers() throws IOException {}
+
     /** Whether an operator has asked to start without the absent members. It must be answered. */
     boolean takeTrustRequest() throws IOException;
 
@@ -133,6 +136,8 @@ public final class StartupRecovery {
     if (floor != null && node.syncedLogEnd().reaches(floor.last())) {
       node.repaired();
       mark.open(node.membership());
+      gate.catchUp(floor.term());
+      node.meetOthers();
       gate.open(floor.term());
       LOG.info("{}: the start gate is open, in term {}", self.name(), node.term());
     } else if (floor != null) {

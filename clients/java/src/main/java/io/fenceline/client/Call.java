@@ -47,6 +47,11 @@ interface Call {
     return false;
   }
 
+  /** Whether a revoke of it has been accepted, and so is not sent again. */
+  default boolean isAccepted() {
+    return onlyWaits();
+  }
+
   /** Whether it only waits for a receipt by now, which takes nothing of a node's window. */
   default boolean onlyWaits() {
     return false;

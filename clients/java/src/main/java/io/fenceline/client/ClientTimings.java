@@ -41,5 +41,8 @@ final class ClientTimings {
 
   static final long SEARCH_TICK = SEARCH_PROBE / 2;
 
+  /** A receipt that a follower has not given by now is asked of the leader, which has it first. */
+  static final long LATE_RECEIPT = 1_000;
+
   private ClientTimings() {}
 }

@@ -21,9 +21,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries calls to the best node, and moves them when that changes. One event loop owns it.
  *
- * <p>A failover with thousands of calls open must not cause a retry storm. So a call is never sent
- * again for being slow, and never twice at once to one node; an answer counts whichever attempt it
- * belongs to; sending is paced; and the loop's own delays are not held against a node.
+ * <p>A failover with thousands of calls open must not cause a retry storm. So only the wait for a
+ * receipt is sent again for being slow, from a follower to the leader; a call is never twice at
+ * once at one node; an answer counts whichever attempt it belongs to; sending is paced; and the
+ * loop's own delays are not held against a node.
  */
 final class Lane {
   /** After sending this many, the loop reads its sockets before it sends more. */
@@ -215,8 +216,10 @@ final class Lane {
         forget(entry);
       } else if (nowNanos - entry.deadlineNanos > 0) {
         giveUp(entry);
-      } else if (shouldMove(entry)) {
+      } else if (shouldMove(entry, nowNanos)) {
         retry(entry);
+      } else {
+        links.whyNone(entry.route).ifPresent(why -> fail(entry, UNAVAILABLE.because(why)));
       }
     }
     // While no node answers, only a queue's head is looked at, and that may always be a live call.
@@ -226,10 +229,16 @@ final class Lane {
     }
   }
 
-  private boolean shouldMove(Open entry) {
+  private boolean shouldMove(Open entry, long nowNanos) {
     return entry.current != null
         && !(entry.route instanceof Route.Only)
-        && links.shouldLeave(entry.current);
+        && (links.shouldLeave(entry.current)
+            || (links.hasLeader() && !entry.current.isLeader() && hasLateReceipt(entry, nowNanos)));
+  }
+
+  private boolean hasLateReceipt(Open entry, long nowNanos) {
+    long ageNanos = nowNanos - entry.deadlineNanos + patience.toNanos();
+    return ageNanos > MILLISECONDS.toNanos(ClientTimings.LATE_RECEIPT) && entry.call.isAccepted();
   }
 
   private void giveUp(Open entry) {

@@ -1,5 +1,6 @@
 package io.fenceline.client;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.fenceline.base.WithdrawnNodes;
@@ -73,6 +74,19 @@ final class NodeSelector {
    */
   boolean shouldLeave(NodeLink link) {
     return best != null && !link.equals(best) && (link.isLeader() || !healthy.contains(link));
+  }
+
+  /** Why no link will ever take this route, once each has shown that it is another node's. */
+  Optional<String> whyNone(Route route) {
+    if (route instanceof Route.Only only
+        && all.stream().allMatch(link -> link.readiness() != null && !link.is(only.node()))) {
+      String names =
+          all.stream().map(link -> requireNonNull(link.readiness()).node()).collect(joining(", "));
+      return Optional.of(
+          "%s is not among this client's nodes, which are %s; add its address to 'nodes' in client.json"
+              .formatted(only.node(), names));
+    }
+    return Optional.empty();
   }
 
   String describe() {

@@ -54,14 +54,16 @@ final class RevokeGroupCall implements Call {
   /** One bad revoke must not fail its neighbours, and accepted ones only wait again. */
   @Override
   public List<Call> parts(@Nullable Problem refusal) {
-    boolean apart =
-        refusal == null
-            ? revokes.stream().anyMatch(revoke -> revoke.revocation().acceptance() != null)
-            : refusal.is(INVALID) || refusal.is(TOO_LARGE);
+    boolean apart = refusal == null ? isAccepted() : refusal.is(INVALID) || refusal.is(TOO_LARGE);
     return revokes.stream()
         .filter(revoke -> apart && !revoke.revocation().isSettled())
         .map(SingleRevoke::alone)
         .toList();
+  }
+
+  @Override
+  public boolean isAccepted() {
+    return revokes.stream().anyMatch(revoke -> revoke.revocation().acceptance() != null);
   }
 
   /** Reads one attempt's lines: every revoke's outcome, and then receipts as they complete. */

@@ -271,6 +271,32 @@ class ClientFailoverTest {
         .containsExactlyInAnyOrder(Exchange.receiptWait(41), Exchange.receiptWait(42));
   }
 
+  /** A follower can say that it is healthy, and yet get the seals seconds after the leader. */
+  @Test
+  void lateReceiptsThatAFailoverLeftAtAFollowerAreAskedOfTheLeaderToo() {
+    lane.submit(revoke("before").alone(), Route.HEALTHY);
+    time.pass(0);
+    n2.last().line(accepted(41));
+    time.pass(1);
+    n2.pause();
+    time.pass(400);
+    SingleRevoke during = revoke("during");
+    RevokeGroupCall.submit(lane, List.of(during));
+    time.pass(0);
+    n1.last()
+        .line(new GroupReplies.Outcomes(List.of(new GroupReplies.Outcome(accepted(42), null))));
+    submit();
+    assertThat(requestCounts()).containsExactly(3, 1, 0);
+
+    elect(n3);
+    time.pass(300);
+    assertThat(n3.requests).as("before any receipt is late").isEmpty();
+    time.pass(3_000);
+
+    assertThat(n3.requests.stream().map(request -> request.exchange))
+        .containsExactlyInAnyOrder(Exchange.receiptWait(41), Exchange.receiptWait(42));
+  }
+
   @Test
   void afterAFailoverNewRevokesGoAheadOfOlderWaitsForReceipts() {
     RevokeGroupCall.submit(lane, List.of(revoke("key-1"), revoke("key-2")));
@@ -377,6 +403,20 @@ class ClientFailoverTest {
     time.pass(5_000);
 
     assertThat(requestCounts()).containsExactly(0, 0, 1);
+  }
+
+  @Test
+  void aCallForANodeThatIsNotListedFailsOnceEveryNodeHasGivenItsName() {
+    n3.kill();
+    Query<byte[]> query = new Query<>(Exchange.get("/v1/status"), json -> json);
+    lane.submit(query, new Route.Only("n4"));
+    time.pass(3_000);
+    assertThat(query.result()).as("it may be the one that is down").isNotDone();
+
+    n3.restart();
+    time.pass(1_000);
+
+    assertThat(problem(query.result()).detail()).contains("n4", "n1, n2, n3", "client.json");
   }
 
   @Test

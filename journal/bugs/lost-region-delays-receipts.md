@@ -1,0 +1,36 @@
+# Receipts were late after the loss of a region
+
+## Who found it
+
+A developer, a model, in [a run between machines](../between-machines.md#the-lost-region).
+
+## How it showed
+
+A few revokes from just before the split took up to 12.1 s to complete, while later ones took 5.5 s. So the log had
+sealed them, and the client had not got them.
+
+## Cause
+
+In a failover the client moves its calls to the first node that says that it is healthy, which is often a follower. They
+then stayed there even once a leader was known. A follower that gets no seals goes on saying that it is healthy until a
+read finds out. A wait there lasts its 10 s, and then up to 2 s more for the history. That fits the 12.1 s, but the
+records of that run are gone, so it is not proved to have been the cause there.
+
+The first guess was that calls stay on the nodes that are cut off. A small `box-lost-site`, with five nodes, three hosts
+and 1,500 revokes a second, did not bear that out. Those nodes refused their calls, and the calls moved. It did show
+about 600 waits answered by two followers. It had no slow tail of its own: on four shared cores, the revokes from before
+the split were all complete 5.7 s after it.
+
+## Fix
+
+Once there is a leader, the client asks it for each receipt that a follower has not given within a second of the call.
+The first attempt stays open, and either answer counts. No accepted revoke is sent again.
+
+## Cost
+
+After a failover the leader gets one more wait for each such receipt. It was not timed. The run with 200 hosts could not
+be repeated.
+
+## Test
+
+`ClientFailoverTest.lateReceiptsThatAFailoverLeftAtAFollowerAreAskedOfTheLeaderToo` failed without the fix.

@@ -17,3 +17,9 @@ rows, and I put the losses and leaks first.
 
 ## Test
 `KeycloakGrantsIT.aGrantThatAPortalHasGivenMeanwhileIsNotHeldForAFailedConsent` is the expected failure.
+
+## A second look
+Two cheaper designs were weighed on paper, and neither was built. If the log marks any repeat of a live grant, Keycloak's
+own retry or its next failed login sets the mark, and a grant with no consent is never held. If it marks only another
+token's repeat, the same happens between two Keycloak nodes with different tokens. So both the request and the hold need
+a new field, which older nodes refuse. Until then, the portal's next request for that grant lifts the hold.

@@ -138,6 +138,8 @@ final class ConsentProvider extends JpaUserProvider {
     }
     if (decided) {
       grants.withdrawLost(realm, leaving);
+    } else {
+      new LostGrants(grants.entities).keepForSuccessorOf(realm, user);
     }
     if (isCallTo(UserResource.class)) {
       // The user is gone, so there is nothing to try again.

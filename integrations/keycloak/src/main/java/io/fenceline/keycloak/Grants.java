@@ -506,8 +506,7 @@ final class Grants {
             patients,
             row ->
                 row.userId.equals(user.getId())
-                    || (row.realmId.equals(realm.getId())
-                        && entities.find(UserEntity.class, row.userId) == null))
+                    || row.userId.equals(LostGrants.standIn(realm, user.getUsername())))
         .forEach(this::withdraw);
   }
 

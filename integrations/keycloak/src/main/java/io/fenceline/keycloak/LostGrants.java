@@ -10,6 +10,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.keycloak.models.ClientModel;
+import org.keycloak.models.RealmModel;
+import org.keycloak.models.UserModel;
 
 /**
  * The {@link LostEntity} rows, within one transaction. A withdrawal knows only the present names,
@@ -47,21 +49,29 @@ record LostGrants(EntityManager entities) {
 
   /** An import makes the client again under its name, but with another id. */
   void keepForSuccessorOf(ClientModel overwritten) {
-    move(overwritten.getId(), standIn(overwritten));
+    move("clientId", overwritten.getId(), standIn(overwritten));
+  }
+
+  void keepForSuccessorOf(RealmModel realm, UserModel lost) {
+    move("userId", lost.getId(), standIn(realm, lost.getUsername()));
   }
 
   void passTo(ClientModel imported) {
-    move(standIn(imported), imported.getId());
+    move("clientId", standIn(imported), imported.getId());
   }
 
   private static String standIn(ClientModel client) {
-    String name = client.getRealm().getId() + " " + client.getClientId();
-    return UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).toString();
+    return standIn(client.getRealm(), client.getClientId());
   }
 
-  private void move(String from, String to) {
+  /** In place of the id of a client or a user that is gone, and may come back under that name. */
+  static String standIn(RealmModel realm, String name) {
+    return UUID.nameUUIDFromBytes((realm.getId() + " " + name).getBytes(UTF_8)).toString();
+  }
+
+  private void move(String part, String from, String to) {
     entities
-        .createQuery("UPDATE LostEntity g SET g.clientId = :next WHERE g.clientId = :key")
+        .createQuery("UPDATE LostEntity g SET g.%s = :next WHERE g.%<s = :key".formatted(part))
         .setParameter("key", from)
         .setParameter("next", to)
         .executeUpdate();

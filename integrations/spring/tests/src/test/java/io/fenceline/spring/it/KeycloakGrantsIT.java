@@ -660,6 +660,36 @@ class KeycloakGrantsIT {
   }
 
   @Test
+  void deletingACarerEndsNoGrantOfAUserWhomAnImportOverwrote() throws Exception {
+    String carer = "carer-" + patient.substring(0, 20);
+    keycloak.admin(
+        "POST",
+        "/partialImport",
+        "{\"users\":[{\"id\":\"%s\",\"username\":\"%<s\",\"attributes\":{\"patient\":[\"%s\"]}}]}"
+            .formatted(carer, patient));
+    login(LABS).accessToken();
+    String ticket = state(APP, LABS).ticket();
+    String successor = overwriteUnderANewId();
+    keycloak.admin("DELETE", "/users/" + carer, "");
+    assertThat(state(APP, LABS).ticket()).isEqualTo(ticket);
+    keycloak.admin("DELETE", "/users/" + successor, "");
+    assertThat(live()).isEmpty();
+  }
+
+  private String overwriteUnderANewId() throws Exception {
+    String id = UUID.randomUUID().toString();
+    keycloak.admin(
+        "POST",
+        "/partialImport",
+        """
+        {"ifResourceExists":"OVERWRITE","users":[{"id":"%s","username":"%s","attributes":{"patient":["%<s"]}}]}
+        """
+            .formatted(id, patient));
+    awaitHeld(APP, LABS);
+    return id;
+  }
+
+  @Test
   void deletingAUserEndsTheGrantsWhoseConsentsAnImportDropped() throws Exception {
     login(LABS).accessToken();
     keycloak.importUser(patient, "");

@@ -50,3 +50,8 @@ None. A leader must not answer before it has applied its log. A quicker replay i
 
 `StartGateTest.aSlowReplayDoesNotKeepTheLogFromAccepting` holds the replay, and is an expected failure under the name
 `unexplained-stalls`. The pauses of K21 have no test.
+
+A reviewer objected that no quicker or shorter replay could pass that test, which is true.
+`aStartReplaysNoEntryThatWasSecondsOld` is a second expected failure, which counts the entries that are replayed, so
+earlier snapshots would pass it. Its nodes stop in order, so a snapshot at each stop would pass too, and leave the stall
+after a kill.

@@ -17,4 +17,6 @@ stopped at once kept their leases.
 A node lets in 500 to 2,000 hosts a second, and a host has about 2.5 s. So a small log cannot take many thousands in time, and no larger fleet was run.
 
 ## Test
-`RedialTest`, `KnocksTest` and `FeederIT` cover the queue. What remains has no test.
+`RedialTest`, `KnocksTest` and `FeederIT` cover the queue. `KnockingFleetTest` is the expected failure. It queues 6,000
+hosts at one real node, which can let in about 5,000 before their leases end, however many cores it has. It makes no handshakes, so
+whoever raises that rate must also show that the handshakes cause no election. No fix was tried.

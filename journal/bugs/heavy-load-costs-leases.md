@@ -23,3 +23,6 @@ part needs a feeder that answers for its hosts as one, and more machines than th
 
 `WeightsTest.aRenewalWaitsForNoMoreThanATenthOfASecondOfOneRequest` is an expected failure. It counts the work, so that
 it does not depend on the machine. The large fleet has no test.
+
+A reviewer objected that the test forbids refusing the request. That is meant, since the manual allows the request, and a
+refused revoke leaves access open. The objection that it has no fleet stands.

@@ -30,3 +30,13 @@ Restarts that overlap after the loss [no longer wait](../bare-majority.md).
 
 `aNodeThatDiesDuringAnothersRebootDoesNotStopTheLog` in `RestartMarkTest` is an expected failure. The wait after
 [a power cut](power-cut-beside-a-dead-node.md) is a limit.
+
+## A removal counts as a loss
+
+One of the `untraced-stops` was this bug. Of five real processes, n1 was stopped and lost its memory, n2 was removed and
+stopped, and n3 was killed. n1 then waited with "too few nodes can confirm", and the log resumed once n3 returned. Its
+mark on the disk names four holders and needs three, and the removed node is one of them.
+
+Counting only the holders that are still members was considered, and not built. Two pairs of holders could each have a
+different removal that is not committed, and each let a copy of the disk pass. A safe rule needs proof of the commit, and
+its own model. `aRemovalAndALossDuringARebootDoNotStopTheLog` is a second expected failure.

@@ -25,3 +25,12 @@ would double the settings of a fleet.
 
 `HostAdmissionTest` has the first case, which failed without the fix, and the second as an expected failure. The
 tester's script held in one run, though it tests a race.
+
+## Two more designs
+
+Neither was built. A second record could be dropped as soon as the new key is used, so it would not double the settings.
+But a stolen node could plant such a key for any host, where it would lie unnoticed and outlive that node's withdrawal.
+
+The agent could instead keep its former credential, and go back to it when the new one is refused for its issuer. The log
+still knows that key, so nothing more is trusted. It has to be kept on the disk and shared with a standby, and the
+expected failure, which has no agent, would have to be replaced. That is the design to try.

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +60,37 @@ class StartGateTest {
             .isNull();
       } finally {
         released.complete(null);
+      }
+    }
+  }
+
+  /** It counts the work, which earlier snapshots would save. One round may meet a timed one. */
+  @Test
+  @KnownBug(name = "unexplained-stalls", failsWith = "old entries that a new leader replays")
+  void aStartReplaysNoEntryThatWasSecondsOld() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      for (int round = 0; round < 3; round++) {
+        cluster.assertAgree(cluster.nodes, cluster.commit(1_000));
+        Thread.sleep(A_WHILE);
+        cluster.nodes.forEach(Node::stop);
+        Map<Node, Integer> replayed = new ConcurrentHashMap<>();
+        for (Node node : cluster.nodes) {
+          node.replicas =
+              () ->
+                  new ListReplica() {
+                    @Override
+                    public void apply(List<Entry> entries) {
+                      replayed.merge(node, entries.size(), Integer::sum);
+                      super.apply(entries);
+                    }
+                  };
+        }
+
+        Node leader = cluster.start().leader();
+
+        assertThat(replayed.getOrDefault(leader, 0))
+            .as("old entries that a new leader replays")
+            .isZero();
       }
     }
   }

@@ -33,4 +33,5 @@ The listener misses its 60%. A job takes 790 µs in the service and 590 in Postg
 profile is flat. The server's was not taken, and is the place to look next. Twenty encrypted values miss their 75%.
 
 One run under Flight Recorder's experimental sampler of processor time ended in a reset connection, at about the moment
-that the recording changed files. No run without that sampler did, and the cause was not found.
+that the recording changed files. No run without that sampler did, and the cause was not found. A later try did
+not bring it back: three cases ran for eight turns each under that sampler, with files of 1 MB, and every response was right.

@@ -15,6 +15,9 @@ final class PlainTopics {
   /** The kind and the enforcement of such a member. */
   static final String LABEL = "unencrypted-topic";
 
+  /** A topic is often named after its consumer, whose declaration it must not meet. */
+  private static final String PREFIX = "topic:";
+
   private static final String CUT = "...";
 
   private final GuardOptions writer;
@@ -39,7 +42,7 @@ final class PlainTopics {
     GuardThread member = members.get(topic);
     if (member == null) {
       GuardOptions options =
-          GuardOptions.of(writer.directory(), shortened(topic), LABEL, writer.name())
+          GuardOptions.of(writer.directory(), shortened(PREFIX + topic), LABEL, writer.name())
               .withClock(writer.clock());
       try (Permit.Scope outside = Permit.outside();
           Permit.Scope own = Gate.exempt()) {

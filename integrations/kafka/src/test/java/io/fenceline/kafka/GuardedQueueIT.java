@@ -27,6 +27,7 @@ import io.fenceline.guard.UnitOfWork;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Threads;
 import io.fenceline.harness.Wait;
+import io.fenceline.receipt.Declaration;
 import io.fenceline.testkit.PausableClock;
 import io.fenceline.testkit.TestCluster;
 import io.fenceline.testkit.TestHost;
@@ -1084,6 +1085,17 @@ class GuardedQueueIT {
   }
 
   @Test
+  void suchATopicDoesNotPassForADeclaredComponentOfItsName() throws Exception {
+    cluster.client().declare(List.of(new Declaration(topic, "", "finance", 1))).get();
+    try (var listing = leavingPlain()) {
+      listing.send(job(cluster.grant("ann", topic), "a"));
+      assertThat(cluster.revoke("ann", topic).absent()).asString().contains(topic);
+    } finally {
+      cluster.client().declare(List.of()).get();
+    }
+  }
+
+  @Test
   void suchATopicIsNamedForAsLongAsItsWriterAndAnEncryptedOneIsNot() throws Exception {
     String longest = topic + "x".repeat(200);
     var created = new NewTopic(longest, 1, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
@@ -1099,10 +1111,11 @@ class GuardedQueueIT {
         writer.run(ticket, permit -> listing.send(new ProducerRecord<>(longest, "plain")));
       }
       assertThat(cluster.revoke("ann", topic).components())
-          .filteredOn(each -> each.name().startsWith(topic))
+          .filteredOn(each -> each.name().contains(topic))
           .singleElement()
           .extracting("name", "owner", "enforcement")
-          .containsExactly(longest.substring(0, 125) + "...", "writer", "unencrypted-topic");
+          .containsExactly(
+              "topic:" + longest.substring(0, 119) + "...", "writer", "unencrypted-topic");
     }
     await().until(() -> !cluster.revoke("ann", topic).components().toString().contains(topic));
   }

@@ -30,6 +30,9 @@ final class CopyFinder implements AutoCloseable {
   /** How long an index serves for holes that retention has not made. */
   private static final long FRESH_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** How long the controller's word that a topic is missing serves for such holes. */
+  private static final long CONFIRMED_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** Some copies from a hole, or none if it has no more, and where the topic goes on behind it. */
   record Found(List<ConsumerRecord<byte[], byte[]>> jobs, long end) {}
 
@@ -50,6 +53,7 @@ final class CopyFinder implements AutoCloseable {
     boolean hadNoOffset;
     @Nullable CopyShelf index;
     long indexedUntilNanos;
+    long confirmedUntilNanos;
 
     /** Where the partition began in the poll with that number. */
     long earliest;
@@ -65,6 +69,7 @@ final class CopyFinder implements AutoCloseable {
 
     Trail(long nowNanos) {
       indexedUntilNanos = nowNanos;
+      confirmedUntilNanos = nowNanos;
     }
   }
 
@@ -185,6 +190,7 @@ final class CopyFinder implements AutoCloseable {
       long end = isExpired ? Math.max(from, trail.earliest) : endOfHole;
       boolean wasDue = (!trail.hadNoOffset && trail.dueFrom < end) || trail.kept.next(from) < end;
       trail.indexedUntilNanos = around.nanoTime();
+      trail.confirmedUntilNanos = trail.indexedUntilNanos;
       if (!catchUp(partition, isExpired && wasDue)) {
         return null;
       }
@@ -259,6 +265,7 @@ final class CopyFinder implements AutoCloseable {
       if (!trail.index.catchUp(reader(), STEP)) {
         return false;
       }
+      confirmMissing(trail, trail.index.missing());
     } catch (AuthorizationException forbidden) {
       if (needsRights && cipher.isGuarded(partition.topic())) {
         throw new KafkaException(
@@ -269,6 +276,21 @@ final class CopyFinder implements AutoCloseable {
     }
     trail.indexedUntilNanos = around.nanoTime() + FRESH_NANOS;
     return true;
+  }
+
+  /** A broker that is cut off from its controller answers from old metadata. */
+  private void confirmMissing(Trail trail, List<String> topics) {
+    if (around.nanoTime() - trail.confirmedUntilNanos < 0) {
+      return;
+    }
+    for (String topic : topics) {
+      if (places.controllerHas(topic)) {
+        // The next reader may ask another broker.
+        close();
+        throw new TimeoutException("the broker that was asked does not know of " + topic + " yet");
+      }
+    }
+    trail.confirmedUntilNanos = around.nanoTime() + CONFIRMED_NANOS;
   }
 
   private Trail trailOf(TopicPartition partition) {
@@ -291,6 +313,8 @@ final class CopyFinder implements AutoCloseable {
     if (reader != null) {
       try (Permit.Scope own = Gate.exempt()) {
         reader.close();
+      } finally {
+        reader = null;
       }
     }
   }

@@ -43,6 +43,9 @@ final class CopyIndex {
 
   private long end;
 
+  /** What one broker said at the last {@link #catchUp}. */
+  boolean exists;
+
   CopyIndex(SpareCopies copies, @Nullable GroupKey key) {
     this.key = key;
     this.copies = copies;
@@ -51,7 +54,7 @@ final class CopyIndex {
   /** Reads the newer copies for about that long, and returns whether it now knows all. */
   boolean catchUp(Consumer<byte[], byte[]> reader, Duration time) {
     TopicPartition partition = copies.partition();
-    boolean exists = !reader.partitionsFor(partition.topic(), KeptJobs.PATIENCE).isEmpty();
+    exists = !reader.partitionsFor(partition.topic(), KeptJobs.PATIENCE).isEmpty();
     long newEnd = exists ? SpareCopies.endOf(reader, partition) : 0;
     long newStart = exists ? SpareCopies.startOf(reader, partition) : 0;
     if (newEnd < end) {

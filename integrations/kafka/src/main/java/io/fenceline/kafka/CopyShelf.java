@@ -55,6 +55,14 @@ record CopyShelf(UUID place, @Nullable GroupKey key, List<CopyIndex> indexes) {
     return indexes.stream().allMatch(index -> index.catchUp(reader, time));
   }
 
+  /** The topics that the reader's broker did not know of. */
+  List<String> missing() {
+    return indexes.stream()
+        .filter(index -> !index.exists)
+        .map(index -> index.copies.partition().topic())
+        .toList();
+  }
+
   long next(long from) {
     return indexes.stream().mapToLong(index -> index.next(from)).min().orElseThrow();
   }

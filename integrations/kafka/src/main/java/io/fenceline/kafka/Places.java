@@ -12,7 +12,9 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,17 +80,44 @@ class Places implements AutoCloseable {
     }
   }
 
+  /**
+   * Whether the controller says that it has this topic. It tells only those who may create it.
+   *
+   * @throws TimeoutException if it does not answer
+   */
+  boolean controllerHas(String topic) {
+    try {
+      return Admins.askController(admin(), topic, false);
+    } catch (ExecutionException failure) {
+      Throwable why = failure.getCause();
+      if (!(why instanceof RetriableException || why instanceof UnknownServerException)) {
+        // A policy against such a topic is applied only if there is none.
+        return false;
+      }
+      // The next client may ask through another broker.
+      close();
+      throw new TimeoutException(
+          "the controller did not say whether " + topic + " exists", failure);
+    } catch (InterruptedException interrupted) {
+      throw new InterruptException(interrupted);
+    }
+  }
+
   void forget(TopicPartition partition) {
     known.remove(partition);
   }
 
-  UUID ask(TopicPartition partition) {
+  private Admin admin() {
     if (admin == null) {
       admin = Admins.beside(settings);
     }
+    return admin;
+  }
+
+  UUID ask(TopicPartition partition) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return nameOf(Admins.describe(admin, partition.topic()).topicId(), partition, settings);
+        return nameOf(Admins.describe(admin(), partition.topic()).topicId(), partition, settings);
       } catch (ExecutionException unknown) {
         if (attempt == ATTEMPTS) {
           throw new TimeoutException(

@@ -39,6 +39,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a {@link GuardedConsumer} through many orders of holds, copies and takeovers, while a {@link
@@ -109,6 +110,27 @@ class RetentionTest {
       if (!fails) {
         assertThat(run.repeats).as("the repeats of seed " + seed).isZero();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBrokerWithOldMetadataHidesNoCopy(boolean restarts) throws Exception {
+    for (int seed = 0; seed < 20; seed++) {
+      var run = new Run(seed, "earliest", ring);
+      run.broker.stalePercent = 50;
+      run.send(0, ticket(0), true);
+      run.send(1, ticket(1), true);
+      run.held.set(0);
+      assertThat(run.pollsUntilLastJob()).isLessThan(1_000);
+      while (!run.broker.hasCopy(Kind.KEPT, 0)) {
+        run.broker.runCopier();
+      }
+      run.broker.logOf(JOBS).removeFirst();
+      if (restarts) {
+        run.restart(false);
+      }
+      run.finish();
     }
   }
 

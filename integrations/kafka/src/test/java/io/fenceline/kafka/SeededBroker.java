@@ -39,6 +39,9 @@ final class SeededBroker implements Surroundings {
   /** How many of the questions to the broker go unanswered. */
   int silencePercent;
 
+  /** How many of the clients ask a broker that has not heard of the copies' topics. */
+  int stalePercent;
+
   long nowNanos;
   @Nullable OffsetAndMetadata committed;
 
@@ -116,6 +119,11 @@ final class SeededBroker implements Surroundings {
       UUID ask(TopicPartition partition) {
         return answer(PLACE);
       }
+
+      @Override
+      boolean controllerHas(String topic) {
+        return answer(true);
+      }
     };
   }
 
@@ -179,6 +187,7 @@ final class SeededBroker implements Surroundings {
     private @Nullable ConsumerRebalanceListener joining;
     private TopicPartition partition = JOBS;
     private long position = -1;
+    private final boolean isMisled = stalePercent > 0 && random.nextInt(100) < stalePercent;
 
     Client(KeptJobs.Deserializers<K, V> opening, boolean resetsToEnd) {
       this.opening = opening;
@@ -196,7 +205,9 @@ final class SeededBroker implements Surroundings {
         case "beginningOffsets" -> answer(Map.of(named(arguments), logOf(named(arguments)).start));
         case "endOffsets" -> answer(Map.of(named(arguments), logOf(named(arguments)).end));
         case "partitionsFor" ->
-            List.of(new PartitionInfo((String) arguments[0], 0, null, null, null));
+            isMisled
+                ? List.of()
+                : List.of(new PartitionInfo((String) arguments[0], 0, null, null, null));
         default -> {
           obey(method.getName(), arguments);
           yield null;

@@ -1,4 +1,4 @@
-# A deleted Consent's grant stayed held after a whole export
+# Open: a deleted Consent's grant stays held after a whole export
 
 ## Who found it
 A model tester.
@@ -9,16 +9,15 @@ A history that lacked a page had a deletion, and its grant was held. A later loa
 ## Cause
 Only a run that had the withdrawing Consent could settle that hold, and no export has a deleted one.
 
-## Fix
-A whole export settles it if only deleted Consents take the grant away, and the export has every permit on record.
+## What failed
+I let a whole export settle the hold if only deleted Consents took the grant away, and the export had every permit on
+record. A model tester then loaded an export from before the deletion, which
+[revoked a grant that the missing page gave](older-export-revokes-held-deletion.md). That traded a stop for a loss, so it
+was undone. A right fix needs proof that the export is later than the deletion.
 
 ## Test
-`IncompleteKnowledgeIT.aWholeExportRevokesWhatADeletionLeftHeldForAMissingPage` failed without the fix.
-`aDeletedConsentsGrantWaitsForAnExportThatLacksNothing` checks the other side.
-
-## What is left
-An export that has no Consent of the patient settles nothing. A search for one patient counts as whole, so such an
-export cannot show that it covers her. The manual lists that with the doubts.
+`IncompleteKnowledgeIT.aWholeExportRevokesWhatADeletionLeftHeldForAMissingPage` is the expected failure. Its export has
+no such proof yet. `aDeletedConsentsGrantOutlastsAnExportFromBeforeThatConsent` guards against the failed fix.
 
 ## Cost
-No more calls. It was not timed.
+None.

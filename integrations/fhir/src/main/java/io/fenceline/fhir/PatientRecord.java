@@ -157,16 +157,6 @@ record PatientRecord(
     return new PatientRecord(firm, limits, claims, allSaid, inDoubt);
   }
 
-  /** Only a deletion both says nothing and has no date. */
-  boolean isDeleted(Consent newest) {
-    Consent deletion = Consent.empty(newest.id(), newest.patient(), newest.version(), false);
-    return !newest.provisional()
-        && newest.permits().isEmpty()
-        && newest.decided().equals(Span.ALWAYS)
-        && newest.version().dated().equals(Span.ALWAYS)
-        && said.contains(deletion.fingerprint());
-  }
-
   Stream<Consent> versions() {
     return Stream.concat(consents.values().stream(), provisional.values().stream());
   }

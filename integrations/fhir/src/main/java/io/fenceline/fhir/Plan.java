@@ -508,7 +508,7 @@ final class Plan {
                     || decisions.withdrawsByAnyName(one, grant)
                     || one.denies(grant)
                     || one.permit(grant).isPresent());
-    boolean waits = waiting && !named && !isWholeWithoutItsConsents(grant);
+    boolean waits = waiting && !named;
     if (unread.of(grant).isPresent()) {
       if (!waiting
           && atHand.stream()
@@ -525,21 +525,6 @@ final class Plan {
       putOff.add(grant);
     }
     return waits;
-  }
-
-  /** A whole export cannot name a grant whose Consents are deleted, but must have every permit. */
-  private boolean isWholeWithoutItsConsents(Target grant) {
-    List<Consent> lacking = inEffect.stream().filter(one -> !findings.isOfThisRun(one)).toList();
-    List<Consent> taking =
-        lacking.stream()
-            .filter(one -> decisions.withdrawsByAnyName(one, grant) || one.denies(grant))
-            .toList();
-    return standing.source() == Standing.Source.WHOLE
-        && !taking.isEmpty()
-        && taking.stream().allMatch(change.after()::isDeleted)
-        && lacking.stream()
-            .flatMap(one -> one.permits().stream())
-            .noneMatch(permit -> permit.isInForce(now));
   }
 
   /** A denial that stays only for a missing page keeps a grant from being made, and ends none. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.Grant;
 import io.fenceline.client.GrantState;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.receipt.Target;
 import java.time.Instant;
 import java.util.List;
@@ -327,6 +328,9 @@ class IncompleteKnowledgeIT extends OnePatient {
   }
 
   @Test
+  @KnownBug(
+      name = "deletion-on-incomplete-page-stays-held",
+      failsWith = "a deleted Consent's grants")
   void aWholeExportRevokesWhatADeletionLeftHeldForAMissingPage() {
     load(consent("a", V1));
     var page = (ObjectNode) firstOfTwoPages(consent("b", V1, GOALS));
@@ -342,21 +346,34 @@ class IncompleteKnowledgeIT extends OnePatient {
   }
 
   @Test
-  void aDeletedConsentsGrantWaitsForAnExportThatLacksNothing() {
-    load(consent("a", V1));
+  void aDeletedConsentsGrantOutlastsAnExportFromBeforeThatConsent() {
+    GrantState before = deleteOnAnIncompletePage();
+    load(consent("b", V1, GOALS));
+    assertThat(usable()).doesNotContain(diary);
+    load(consent("b", V1, GOALS), consent("successor", V1));
+    assertThat(state()).isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(name = "older-export-revokes-held-deletion", failsWith = "a replaced Consent's grant")
+  void aDeletedConsentsGrantOutlastsAnExportThatStillHasThatConsent() {
+    GrantState before = deleteOnAnIncompletePage();
+    load(consent("a", V1), consent("b", V1, GOALS));
+    load(consent("b", V1, GOALS), consent("successor", V1));
+    assertThat(state()).as("a replaced Consent's grant").isEqualTo(before);
+  }
+
+  private GrantState deleteOnAnIncompletePage() {
+    load(consent("a", V1), consent("b", V1, GOALS));
     GrantState before = state();
     var page = (ObjectNode) firstOfTwoPages(consent("b", V1, GOALS));
     page.withArrayProperty("entry")
         .addObject()
         .putObject("request")
         .put("method", "DELETE")
-        .put("url", "Consent/a" + patient);
+        .put("url", "Consent/a" + patient + "/_history/2");
     loadPart(page);
-    loadPart(consent("b", V1, GOALS));
-    load(consent("c", V1, GOALS));
-    assertThat(usable()).doesNotContain(diary);
-    load(consent("b", V1, GOALS), consent("c", V1, GOALS), consent("successor", V1));
-    assertThat(state()).isEqualTo(before);
+    return before;
   }
 
   private static String aheadAs(int number) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Hold;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,15 @@ class InterruptedGrantsIT {
     run(true, false);
     assertThat(await(client.lookUp(other.target())).ends()).isEqualTo(year(2035));
     assertThat(await(client.lookUp(grant.target())).ends()).isNull();
+  }
+
+  @Test
+  @KnownBug(name = "extend-removes-end-moved-after-it-was-named", failsWith = "her newer end")
+  void aRepeatThatMayExtendLeavesAnEndThatWasMovedAfterItWasNamed() throws Exception {
+    await(client.grant(grant.until(year(2035))));
+    run(false, true);
+    await(client.grant(grant.until(year(2033))));
+    assertThat(endAfterARepeat(true)).as("her newer end").isEqualTo(year(2033));
   }
 
   @Test

@@ -6,7 +6,7 @@ import { weakGuards } from './guards.mjs';
 import { hasLiftedWork, afterRecovery, declarationsHash, memberBytes, registryLeaf, revokeLeaf, revokes, sealLeaf, statementFields } from './leaves.mjs';
 import { checkConsistency, checkGrowthAlone, checkLeaf, checkLeaves, leafHash } from './merkle.mjs';
 import { summarize } from './summary.mjs';
-import { openLog, openTally } from './trust.mjs';
+import { openLog, openTally, witnessedBy } from './trust.mjs';
 
 const MAX_BYTES = 48 << 20;
 const MAX_UNPACKED_BYTES = 256 << 20;
@@ -32,7 +32,7 @@ function read(file) {
     const entries = Object.entries(parseStrictly(bytes.subarray(start, end)));
     check(entries.length === 1, 'a line has one key');
     const [[kind, value]] = entries;
-    if (start === 0) check([1, 2, 3, 4, 5].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 5 are known`);
+    if (start === 0) check([1, 2, 3, 4, 5, 6].includes(value.format), `this is bundle format ${value.format}, and only formats 1 to 6 are known`);
     start = end + 1;
     const isStatement = kind === 'seal' || kind === 'roll_call';
     check(isStatement || !listsAreNew, 'a seal or a roll call must follow exceptions');
@@ -147,6 +147,17 @@ function addStatements(parts, add) {
   }
 }
 
+/** The witnesses have cosigned a checkpoint that extends the bundle's. @param {any} header @param {import('./trust.mjs').Trust} trust */
+function openWitnessedLater(header, trust) {
+  only(header.later, 'checkpoint endorsement consistency');
+  const own = openLog(header, { ...trust, witnesses: [] });
+  const later = openLog(header.later, trust);
+  checkConsistency(own, later, header.later.consistency);
+  checkGrowthAlone(later, header.later.consistency);
+  check(BigInt(header.later.consistency.from) === own.size, 'its proof to the later checkpoint was changed');
+  return { ...own, signers: own.signers + witnessedBy(trust) };
+}
+
 /**
  * @param {Buffer} file @param {import('./trust.mjs').Trust} trust @param {any} [kept] a checkpoint that its log must extend
  * @returns {string} what was proven
@@ -154,13 +165,13 @@ function addStatements(parts, add) {
 export function verifyBundle(file, trust, kept) {
   const parts = read(file);
   const [header] = parts.bundle;
-  only(header, 'format manifest manifest_leaf checkpoint endorsement', 'tally consistency');
+  only(header, 'format manifest manifest_leaf checkpoint endorsement', 'tally consistency later');
   const untallied = parts.seal.some((seal) => 'open_work' in seal) ? 2 : 1;
   const newest = 'gaps' in header.manifest || parts.seal.some(hasLiftedWork);
   const withHolds = parts.request.some((request) => 'recovery' in request || request.revokes.some((/** @type {any} */ item) => 'hold' in item));
-  check(header.format === (newest ? 5 : withHolds ? 4 : 'tally' in header ? 3 : untallied), 'its format was changed');
+  check(header.format === ('later' in header ? 6 : newest ? 5 : withHolds ? 4 : 'tally' in header ? 3 : untallied), 'its format was changed');
   const { manifest } = header;
-  const log = openLog(header, trust);
+  const log = 'later' in header ? openWitnessedLater(header, trust) : openLog(header, trust);
   checkLeaf(log, header.manifest_leaf, [manifest.gaps ? 3 : manifest.tallied ? 2 : 1, 'M', manifestFields(manifest)], 'the manifest');
   check('tally' in header || !manifest.tallied, 'its tally was removed, so a revoke may have been left out');
   const counted = 'tally' in header

@@ -89,6 +89,11 @@ function openEndorsements(joined, trust) {
   });
 }
 
+/** @param {Trust} trust */
+export function witnessedBy(trust) {
+  return trust.witnesses.map((witness) => `, and witnessed by ${witness.name}`).join('');
+}
+
 /** @param {any} proof @param {Trust} trust @param {boolean} exact false lets unknown signatures pass @returns {Log} */
 export function openLog(proof, trust, exact = true) {
   const endorsed = openEndorsements(proof.endorsement, trust);
@@ -103,8 +108,7 @@ export function openLog(proof, trust, exact = true) {
   const lines = note.body.split('\n').slice(0, -1);
   check(lines.length === 3 && /^[1-9]\d*$/.test(lines[1]), 'bad checkpoint');
   const needed = quorum === 1 ? 'one key would be enough to forge it' : `${quorum} needed`;
-  const witnessed = trust.witnesses.map((witness) => `, and witnessed by ${witness.name}`).join('');
-  const signers = `${holders.join(', ')} (${needed})${witnessed}`;
+  const signers = `${holders.join(', ')} (${needed})${witnessedBy(trust)}`;
   return { size: BigInt(lines[1]), root: base64(lines[2], 32), signers };
 }
 

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Bundle(Header header, BundleSummary summary, Evidence evidence, List<String> hashes) {
   /** The newest format. */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
+
+  static final int FORMAT_WITH_LATER = 6;
 
   /** The oldest format that can say it all, with or without a {@link Tally}. */
   public static int formatOf(Manifest manifest, Evidence evidence, boolean tallied) {
@@ -42,6 +44,7 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
    *
    * @param tally a {@link Tally} as a note, signed by the nodes that signed the checkpoint
    * @param consistency from a checkpoint that the auditor kept to this one
+   * @param later what the witnesses have cosigned, if they had already gone past this checkpoint
    */
   @Json
   public record Header(
@@ -51,13 +54,39 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
       String checkpoint,
       String endorsement,
       @Nullable String tally,
-      @Nullable ConsistencyProof consistency) {
+      @Nullable ConsistencyProof consistency,
+      @Nullable Later later) {
     public Header {
       requireNonNull(manifest, "manifest is missing");
       requireNonNull(manifestLeaf, "manifest_leaf is missing");
       requireNonNull(checkpoint, "checkpoint is missing");
       requireNonNull(endorsement, "endorsement is missing");
     }
+  }
+
+  /** A checkpoint, with the proof that it extends the bundle's. */
+  @Json
+  public record Later(String checkpoint, String endorsement, ConsistencyProof consistency) {
+    public Later {
+      requireNonNull(checkpoint, "checkpoint is missing");
+      requireNonNull(endorsement, "endorsement is missing");
+      requireNonNull(consistency, "consistency is missing");
+    }
+
+    public Checkpoint.Signed signed() {
+      return new Checkpoint.Signed(checkpoint, endorsement);
+    }
+  }
+
+  /** The checkpoint on which to look for witnesses. */
+  public Checkpoint.Signed witnessed() {
+    Later later = header.later();
+    return later == null ? signed() : later.signed();
+  }
+
+  public Bundle witnessedIn(Checkpoint.Signed cosigned, ConsistencyProof way) {
+    Later later = new Later(cosigned.checkpoint(), cosigned.endorsement(), way);
+    return with(FORMAT_WITH_LATER, signed(), header.tally(), header.consistency(), later);
   }
 
   public Checkpoint.Signed signed() {
@@ -86,19 +115,21 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
         formatOf(header.manifest(), evidence, true),
         tally.checkpoint(),
         tally.note(),
-        header.consistency());
+        header.consistency(),
+        null);
   }
 
   /** With more signatures on its checkpoint, and perhaps the way there from an older one. */
   public Bundle with(Checkpoint.Signed signed, @Nullable ConsistencyProof consistency) {
-    return with(header.format(), signed, header.tally(), consistency);
+    return with(header.format(), signed, header.tally(), consistency, header.later());
   }
 
   private Bundle with(
       int format,
       Checkpoint.Signed signed,
       @Nullable String tally,
-      @Nullable ConsistencyProof consistency) {
+      @Nullable ConsistencyProof consistency,
+      @Nullable Later later) {
     Header next =
         new Header(
             format,
@@ -107,7 +138,8 @@ public record Bundle(Header header, BundleSummary summary, Evidence evidence, Li
             signed.checkpoint(),
             signed.endorsement(),
             tally,
-            consistency);
+            consistency,
+            later);
     return new Bundle(next, summary, evidence, hashes);
   }
 }

@@ -169,7 +169,10 @@ public final class BundleFile {
         List<String> hashes =
             all("hashes", String[].class).stream().flatMap(Arrays::stream).toList();
         require(line == null, "it is of an unknown kind, or out of order");
-        int due = Bundle.formatOf(header.manifest(), evidence, header.tally() != null);
+        int due =
+            header.later() != null
+                ? Bundle.FORMAT_WITH_LATER
+                : Bundle.formatOf(header.manifest(), evidence, header.tally() != null);
         require(header.format() == due, "its format was changed");
         return new Bundle(header, summary, evidence, hashes);
       } catch (IllegalArgumentException e) {

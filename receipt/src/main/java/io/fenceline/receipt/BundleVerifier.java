@@ -12,15 +12,30 @@ import java.util.List;
 public record BundleVerifier(Verifier verifier) {
   /** Returns the bundle if every part of the file is proven, and no part is missing. */
   public Bundle verify(byte[] file) throws VerificationException {
+    Bundle bundle = checked(() -> BundleFile.read(file));
+    Bundle.Later later = bundle.header().later();
+    if (later != null) {
+      var unused = checked(() -> verifier.openExactly(later.signed()));
+      ofOwn(bundle).verifyConsistency(bundle.signed(), later.signed(), later.consistency());
+    }
     return checked(() -> {
-      Bundle bundle = BundleFile.read(file);
-      Checkpoint log = verifier.openExactly(bundle.signed());
+      Checkpoint log = ofOwn(bundle).openExactly(bundle.signed());
       bundle.tally().ifPresent(tally -> requireOwn(tally, bundle));
       require(
           bundle.tally().isPresent() || !bundle.header().manifest().tallied(),
           "its tally was removed, so a revoke may have been left out");
       return prove(bundle, log);
     });
+  }
+
+  /** The nodes that signed a verified bundle, and its witnesses. */
+  public Signatures signatures(Bundle bundle) throws VerificationException {
+    Signatures own = ofOwn(bundle).signatures(bundle.signed());
+    return new Signatures(
+        own.checkpoint(),
+        own.nodes(),
+        own.quorum(),
+        verifier.signatures(bundle.witnessed()).witnesses());
   }
 
   /**
@@ -38,11 +53,16 @@ public record BundleVerifier(Verifier verifier) {
               + ": export it again with that checkpoint",
           null);
     }
-    verifier.verifyGrowth(kept, bundle.signed(), proof);
+    ofOwn(bundle).verifyGrowth(kept, bundle.signed(), proof);
+  }
+
+  /** For the bundle's own checkpoint, which needs no witness if a later one has them. */
+  private Verifier ofOwn(Bundle bundle) {
+    return bundle.header().later() == null ? verifier : verifier.withoutWitnesses();
   }
 
   private void requireOwn(Tally.Signed tally, Bundle bundle) {
-    var unused = verifier.trust().signatures(tally);
+    var unused = ofOwn(bundle).trust().signatures(tally);
     require(
         tally.unverified().manifestLeaf() == bundle.header().manifestLeaf().index(),
         "its tally is of another manifest");

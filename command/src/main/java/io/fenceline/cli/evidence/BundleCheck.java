@@ -89,7 +89,7 @@ final class BundleCheck {
             file.toString(),
             reason == null,
             reason,
-            verifier.signatures(bundle.signed()).describe(),
+            bundles.signatures(bundle).describe(),
             manifest,
             bundle.tally().map(tally -> tally.unverified().until()).orElse(null),
             bundle.summary(),

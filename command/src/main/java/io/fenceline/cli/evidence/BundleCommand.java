@@ -1,5 +1,6 @@
 package io.fenceline.cli.evidence;
 
+import io.fenceline.cli.witness.WitnessClient;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
@@ -64,7 +65,7 @@ public final class BundleCommand extends ClientCommand {
       throw new FileAlreadyExistsException(file.toString());
     }
     FencelineClient client = client();
-    Bundle bundle = WitnessOption.fresh(() -> fetch(client, selection, kept));
+    Bundle bundle = witnessed(client, fetch(client, selection, kept));
     byte[] bytes = BundleFile.write(bundle);
     Files.write(file, bytes, CREATE_NEW);
     print(
@@ -81,12 +82,21 @@ public final class BundleCommand extends ClientCommand {
       throw new IllegalStateException(
           "the node that answered had no other node count the bundle; upgrade it, and try again");
     }
-    Checkpoint.Signed cosigned = witnesses.cosign(client, bundle.signed());
     ConsistencyProof growth =
         kept == null
             ? null
             : CheckpointCommand.growth(
-                client, kept.unverified().size(), cosigned.unverified().size());
-    return bundle.with(cosigned, growth);
+                client, kept.unverified().size(), bundle.signed().unverified().size());
+    return bundle.with(bundle.signed(), growth);
+  }
+
+  private Bundle witnessed(FencelineClient client, Bundle bundle) {
+    try {
+      return bundle.with(witnesses.cosign(client, bundle.signed()), bundle.header().consistency());
+    } catch (WitnessClient.Ahead _) {
+      // Another export would take as long, and be overtaken too.
+      Checkpoint.Signed later = WitnessOption.fresh(() -> witnesses.cosign(client, await(client.checkpoint())));
+      return bundle.witnessedIn(later, await(client.consistency(bundle.signed().unverified().size(), later.unverified().size())));
+    }
   }
 }

@@ -47,6 +47,7 @@ record Bundles(HistoryView view) {
             signed.checkpoint(),
             signed.endorsement(),
             null,
+            null,
             null);
     return new Bundle(
         header, findings.summary(), evidence, Lists.transform(hashes, ReceiptBuilder::base64));

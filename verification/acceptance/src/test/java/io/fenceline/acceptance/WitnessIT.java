@@ -2,6 +2,7 @@ package io.fenceline.acceptance;
 
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,15 +12,21 @@ import io.fenceline.client.ApiProtocol;
 import io.fenceline.client.Targets;
 import io.fenceline.harness.Child;
 import io.fenceline.harness.FreePorts;
-import io.fenceline.harness.KnownBug;
+import io.fenceline.receipt.Bundle;
+import io.fenceline.receipt.BundleFile;
 import io.fenceline.receipt.Checkpoint;
+import io.fenceline.receipt.ConsistencyProof;
 import io.fenceline.receipt.Witness;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +35,7 @@ class WitnessIT extends OnSite {
   private final String address = "127.0.0.1:" + FreePorts.one();
   private final String witness = " --witness http://" + address;
   private final String start = "witness w --key .fenceline/receipt.pub --listen " + address;
+  private long overtakenAt;
 
   private Child startWitness(String options) throws Exception {
     Child child = site.fenceline("witness", start + options);
@@ -69,7 +77,6 @@ class WitnessIT extends OnSite {
   }
 
   @Test
-  @KnownBug(name = "busy-witness-cosigns-no-bundle", failsWith = "the bundle's command")
   void aBundleIsCosignedAlthoughOthersKeepShowingTheWitnessNewerCheckpoints() throws Exception {
     startWitness("");
     site.ok("grant --patient ada --app tracker --scope labs");
@@ -88,20 +95,62 @@ class WitnessIT extends OnSite {
     } finally {
       front.stop(0);
     }
+
+    Files.writeString(
+        site.file("trusted.txt"),
+        Files.readString(site.file(".fenceline/receipt.pub"))
+            + "witness "
+            + Files.readString(site.file("w/witness.pub")));
+    Bundle bundle = BundleFile.read(Files.readAllBytes(site.file("breach.bundle")));
+    assertBothVerifiersSay(0, "witnessed by witness", bundle);
+    Bundle.Later later = requireNonNull(bundle.header().later());
+    ConsistencyProof proof = later.consistency();
+    var wrong =
+        new ConsistencyProof(
+            proof.from(),
+            proof.to(),
+            Collections.nCopies(proof.path().size(), "A".repeat(43) + "="));
+    assertBothVerifiersSay(1, "does not extend", bundle.witnessedIn(later.signed(), wrong));
+    Checkpoint.Signed unseen = await(client.checkpoint());
+    ConsistencyProof toUnseen = await(client.consistency(proof.from(), unseen.unverified().size()));
+    assertBothVerifiersSay(1, "not cosigned", bundle.witnessedIn(unseen, toUnseen));
+  }
+
+  private void assertBothVerifiersSay(int status, String words, Bundle bundle) throws Exception {
+    Files.write(site.file("shown.bundle"), BundleFile.write(bundle));
+    assertThat(site.run(status, "verify shown.bundle --key trusted.txt")).contains(words);
+    String verifier = Site.HOME.resolve("receipt/verifier/verify.mjs").toString();
+    Child node = site.start("node", List.of("node", verifier, "trusted.txt", "shown.bundle"));
+    assertThat(node.process().waitFor()).isEqualTo(status);
+    assertThat(node.output()).contains(words);
   }
 
   /**
-   * Has the witness cosign a newer checkpoint, and gives the answer that an older one then gets.
+   * Passes a request on. If history has grown, as it does with each export of a bundle, another
+   * caller first shows the witness a newer checkpoint.
    */
   private void overtake(HttpExchange exchange) throws IOException {
-    revoke("other");
-    Checkpoint.Signed newer = await(client.checkpoint());
-    long size = newer.unverified().size();
-    new WitnessClient(URI.create("http://" + address))
-        .cosign(newer, from -> await(client.consistency(from, size)).path());
-    try (exchange) {
-      exchange.sendResponseHeaders(Witness.CONFLICT, 0);
-      exchange.getResponseBody().write((size + "\n").getBytes(UTF_8));
+    String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    long shown = Long.parseLong(body.substring(body.indexOf("\n\n") + 2).lines().toList().get(1));
+    if (shown > overtakenAt) {
+      await(client.rollCall(revoke("other")));
+      Checkpoint.Signed newer = await(client.checkpoint());
+      overtakenAt = newer.unverified().size();
+      new WitnessClient(URI.create("http://" + address))
+          .cosign(newer, from -> await(client.consistency(from, overtakenAt)).path());
+    }
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create("http://" + address + exchange.getRequestURI()))
+            .header(
+                Witness.ENDORSEMENT_HEADER,
+                exchange.getRequestHeaders().getFirst(Witness.ENDORSEMENT_HEADER))
+            .POST(HttpRequest.BodyPublishers.ofString(body))
+            .build();
+    try (exchange;
+        HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      var answer = http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+      exchange.sendResponseHeaders(answer.statusCode(), 0);
+      exchange.getResponseBody().write(answer.body());
     }
   }
 

@@ -1,11 +1,11 @@
 package io.fenceline.cli.evidence;
 
-import io.fenceline.cli.witness.WitnessClient;
 import static io.fenceline.client.FencelineClient.await;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
 import io.fenceline.cli.common.ClientCommand;
 import io.fenceline.cli.common.Exit;
+import io.fenceline.cli.witness.WitnessClient;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.receipt.Bundle;
 import io.fenceline.receipt.BundleFile;
@@ -95,8 +95,12 @@ public final class BundleCommand extends ClientCommand {
       return bundle.with(witnesses.cosign(client, bundle.signed()), bundle.header().consistency());
     } catch (WitnessClient.Ahead _) {
       // Another export would take as long, and be overtaken too.
-      Checkpoint.Signed later = WitnessOption.fresh(() -> witnesses.cosign(client, await(client.checkpoint())));
-      return bundle.witnessedIn(later, await(client.consistency(bundle.signed().unverified().size(), later.unverified().size())));
+      Checkpoint.Signed later =
+          WitnessOption.fresh(() -> witnesses.cosign(client, await(client.checkpoint())));
+      return bundle.witnessedIn(
+          later,
+          await(
+              client.consistency(bundle.signed().unverified().size(), later.unverified().size())));
     }
   }
 }

@@ -190,7 +190,7 @@ class HoldsTest extends OnOneNode {
     long revoke = node.revoke(LABS);
     assertThat(RunReader.of(node.ledger.recent().packed(0, revoke).getPacked()))
         .map(RunReader::epoch)
-        .containsExactly(1);
+        .containsExactly(CellValues.held(1));
   }
 
   @Test

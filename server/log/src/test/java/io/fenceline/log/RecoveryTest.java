@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of a recovery that the simulator's gaps do not reach. */
 class RecoveryTest {
@@ -178,6 +180,32 @@ class RecoveryTest {
         .doesNotContain(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
     assertThat(node.ledger.revokeCount()).isOne();
     assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_NOT_RECOVERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCellShowsAnOpenHoldWhetherItsGrantEndsBeforeOrAfter(boolean recovered) throws IOException {
+    if (recovered) {
+      recover();
+      confirm();
+    }
+    Request hold = Request.newBuilder().setHold(HoldRequest.newBuilder().addTargets(LABS)).build();
+    for (boolean closedByRevoke : List.of(false, true)) {
+      long id = node.ask(hold).getFirstPosition();
+      assertThat(CellValues.isHeld(node.ledger.cells().get(0))).as("after the hold").isTrue();
+      for (Target target : List.of(LABS, OneNode.target("ada", "", ""))) {
+        long revoke = node.revoke(target);
+        assertThat(CellValues.isHeld(node.ledger.cells().get(0))).as("after a revoke").isTrue();
+        assertThat(node.ledger.recent().inOrder(revoke - 1, revoke).getEpochsList())
+            .endsWith(node.ledger.cells().get(0));
+        assertThat(node.ledger.recent().leftACellHeld(revoke)).as("can be lifted").isFalse();
+      }
+      node.ask(
+          Request.newBuilder()
+              .setLift(LiftRequest.newBuilder().addHolds(id).setRevoke(closedByRevoke))
+              .build());
+      assertThat(CellValues.isHeld(node.ledger.cells().get(0))).as("once it is closed").isFalse();
+    }
   }
 
   private void recoverPastTheEnd() throws IOException {

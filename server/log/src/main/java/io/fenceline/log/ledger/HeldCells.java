@@ -13,10 +13,32 @@ import io.fenceline.protocol.pb.Target;
  * <p>Invariants: a live grant that an open hold covers has its own cell held, or its app's if the
  * hold is of the whole app. A cell is held only while such a hold is open, or by a {@linkplain
  * Recoveries recovery}. A revoke leaves a cell free, which keeps the first invariant because
- * nothing that a hold covers can become live.
+ * nothing that a hold covers can become live. The cell of an ended grant is held too, so that
+ * hosts' tables show the hold to a recovery.
  */
 record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
   private static final int FIRST_VERSION_OF_IDLE_APPS = 6;
+  private static final int FIRST_VERSION_OF_ENDED_GRANTS = 7;
+
+  /**
+   * Call once a revoke has fed the cell of a grant that an open hold covers. The change is only
+   * carried, or the revoke would pass for a hold, whose work a lift may free.
+   */
+  static void holdAgain(GrantRow grant, Epochs epochs, RecentRevokes recent) {
+    if (Epochs.hasNumber(grant) && showsHoldOnceEnded(grant, epochs)) {
+      int cell =
+          CarriedCells.held(
+              epochs.cells().get(grant.getNumber()), epochs.head().getEarlierKeysCount());
+      epochs.cells().raiseTo(grant.getNumber(), cell);
+      recent.carry(grant.getNumber(), cell);
+    }
+  }
+
+  private static boolean showsHoldOnceEnded(GrantRow grant, Epochs epochs) {
+    return RowsVersion.entries(epochs.head()) >= FIRST_VERSION_OF_ENDED_GRANTS
+        && CarriedCells.canBeHeld(
+            epochs.cells().get(grant.getNumber()), epochs.head().getEarlierKeysCount());
+  }
 
   boolean canHold(Target target, Patient patient) {
     if (target.getPatient().isEmpty()) {
@@ -65,7 +87,7 @@ record HeldCells(Epochs epochs, OpenHolds holds, RecentRevokes recent) {
     int before = epochs.cells().get(grant.getNumber());
     boolean recovered = CarriedCells.isUnconfirmed(before, generation());
     boolean covered = recovered || patient.holdOver(app, grant.getScope()) != null;
-    int cell = next(before, covered, live);
+    int cell = next(before, covered, live || showsHoldOnceEnded(grant, epochs));
     epochs.cells().raiseTo(grant.getNumber(), cell);
     epochs.feed(grant, recent);
     item.setCovered(item.getCovered() + (live ? 1 : 0));

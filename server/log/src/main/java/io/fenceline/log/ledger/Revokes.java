@@ -2,6 +2,8 @@ package io.fenceline.log.ledger;
 
 import com.google.protobuf.ByteString;
 import io.fenceline.base.CarriedCells;
+import io.fenceline.base.CellValues;
+import io.fenceline.base.Texts;
 import io.fenceline.protocol.pb.GrantRow;
 import io.fenceline.protocol.pb.RevokedItem;
 import io.fenceline.protocol.pb.Tally;
@@ -49,7 +51,12 @@ record Revokes(
       RevokedItem.Builder item;
       if (ahead.has(i)) {
         item = RevokedItem.newBuilder().setTarget(target).setEnded(0);
+        int before = epochs.cells().get(ahead.grant(i).getNumber());
         raise(ahead.grant(i), item);
+        if (CellValues.isHeld(before)
+            && !CarriedCells.isUnconfirmed(before, epochs.head().getEarlierKeysCount())) {
+          HeldCells.holdAgain(ahead.grant(i), epochs, recent);
+        }
         item.setEpoch(epochs.of(ahead.grant(i)));
       } else {
         item = revoke(target, patients.of(i));
@@ -223,6 +230,11 @@ record Revokes(
         patient.replace(
             place, grant.toBuilder().setOffset(TicketMaker.oneMore(grant.getOffset())).build());
         item.setKnown(item.getKnown() || grant.hasGrantedIn());
+      }
+      if (patient.holdCount() > 0
+          && patient.holdOver(Texts.canonical(apps.get(grant.getApp()).name), grant.getScope())
+              != null) {
+        HeldCells.holdAgain(grant, epochs, recent);
       }
     }
     if (target.getApp().isEmpty()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.spring.it.Site.Patient;
 import io.fenceline.spring.ward.Ward;
 import java.io.IOException;
@@ -438,6 +439,38 @@ class WardIT {
     site.revoke(ann);
     site.open(ann.id());
     assertThat(bodyOf(item)).isEqualTo(bob.id());
+  }
+
+  @Test
+  @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
+  void aTaskThatIsChainedToAnothersGainsNoTicketFromIt() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    for (Patient each : List.of(ann, bob)) {
+      assertThat(app.post("/save-in-turn?id=" + each.id(), each.ticket()).statusCode())
+          .isEqualTo(200);
+    }
+    site.open(bob.id());
+    site.open(ann.id());
+    app.awaitSaid("done " + bob.id());
+    assertThat(site.carries("person", ann.id(), ann.ticket())).isTrue();
+    assertThat(site.carries("person", bob.id(), bob.ticket()))
+        .as("the later row's tickets")
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug(name = "tasks-effect-is-lost-to-its-request", failsWith = "the late response")
+  void whatATaskFetchedOnAPlainExecutorStopsWithItsTicket() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    String path = "/fetch-in-task?ticket=" + ann.ticket() + "&gate=" + ann.id();
+    var late = app.send("GET", path, site.reader(ann, "viewer"));
+    app.awaitSaid("at " + ann.id());
+    site.revoke(ann);
+    site.open(ann.id());
+    assertThat(bodyOf(late)).as("the late response").doesNotContain("secret");
   }
 
   private static String bodyOf(CompletableFuture<HttpResponse<String>> response) {

@@ -58,7 +58,8 @@ key is durable. An owner that has kept every job has nothing to commit, so the c
 Only records that were readable in their topic get such a key. Whoever may describe the group and read the copies' topic
 can open them, as a ring's holder can, and that includes a revoked job's copy until the group has passed it.
 
-It costs one commit for each key, and a look at the partition's end at a takeover. That was not timed. An older consumer
+It costs [a commit a second](late-ack-erases-key-of-spare-copies.md) while a key is needed,
+and a look at the partition's end at a takeover. That was not timed. An older consumer
 cannot read metadata that has a key, so it repeats the finished jobs behind the first kept one. If retention has removed
 a job that has such a copy, it waits there until it is upgraded, and its own commit may have dropped the key by then.
 

@@ -35,6 +35,7 @@ final class GroupKeys {
   void inherit(TopicPartition partition, GroupKey key, long end) {
     var entry = new Entry(key);
     entry.neededBefore = end;
+    entry.isSent = true;
     entries.put(partition, entry);
   }
 
@@ -82,6 +83,11 @@ final class GroupKeys {
       }
     });
     return due;
+  }
+
+  /** Has each key that is needed committed again, since a former owner's late commit erases it. */
+  void renew() {
+    entries.keySet().forEach(this::failed);
   }
 
   void forget(TopicPartition partition) {

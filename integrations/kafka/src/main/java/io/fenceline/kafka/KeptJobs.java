@@ -309,12 +309,13 @@ public final class KeptJobs<K, V> {
     finder.fetches();
     if (around.nanoTime() - nextLookNanos >= 0) {
       lookForResets();
+      cipher.groupKeys.renew();
     }
     boolean isInUse = backlogs.values().stream().anyMatch(Backlog::isInUse);
     if (isInUse && around.nanoTime() - nextPlanNanos >= 0) {
       plan();
     }
-    commitKeys();
+    commitDueKeys();
     finder.fetches();
     try {
       Originals noted = originals == null ? null : new Originals();
@@ -488,7 +489,7 @@ public final class KeptJobs<K, V> {
   /**
    * No copy is made under a key until the broker has it, and the owner may have no commit to make.
    */
-  void commitKeys() {
+  private void commitDueKeys() {
     List<TopicPartition> due = cipher.groupKeys.takeDue(each -> backlogOf(each).hasPosition());
     if (due.isEmpty()) {
       return;
@@ -512,6 +513,12 @@ public final class KeptJobs<K, V> {
         due.forEach(cipher.groupKeys::failed);
       }
     }
+  }
+
+  /** Call it before any partition leaves. */
+  void commitKeys() {
+    cipher.groupKeys.renew();
+    commitDueKeys();
   }
 
   private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {

@@ -134,6 +134,32 @@ class RetentionTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFormerOwnersLateCommitCostsNoCopyItsKey(boolean crashes, @TempDir Path directory)
+      throws Exception {
+    var run = new Run(0, "earliest", KeyRing.following(directory.resolve("none")));
+    run.send(0, ticket(0), false);
+    run.held.set(0);
+    for (int poll = 0; poll < 100; poll++) {
+      run.poll();
+      run.broker.runCopier();
+    }
+    assertThat(run.broker.hasCopy(Kind.KEPT, 0)).isTrue();
+    run.broker.logOf(JOBS).removeFirst();
+    run.restart(true);
+    // This owner has no offset of its own to commit, since it is given nothing.
+    run.broker.stalePercent = 100;
+    run.poll();
+    run.broker.committed = new OffsetAndMetadata(0);
+    for (int poll = 0; crashes && poll < 20; poll++) {
+      run.poll();
+    }
+    run.broker.stalePercent = 0;
+    run.restart(crashes);
+    run.finish();
+  }
+
   @Test
   void aNewOwnerSoonTakesNewJobs() throws Exception {
     var run = new Run(0, "earliest", ring);

@@ -17,7 +17,7 @@ from psycopg.rows import tuple_row
 from ._statement import raise_if_unchecked
 
 _SEARCH = "SELECT fenceline_guard.lasting_call_in_text(%s)"
-_AWAIT_DURABLE = "SELECT fenceline_guard.await_durable(false)"
+_AWAIT_DURABLE = "SELECT fenceline_guard.await_durable(%s)"
 _execute = psycopg.Cursor.execute
 _searched: WeakSet[psycopg.Connection[Any]] = WeakSet()
 
@@ -54,7 +54,29 @@ def require_none(connection: psycopg.Connection[Any], query: Any) -> None:
         )
 
 
-def _asking_first(send: Callable[..., Any]) -> Callable[..., Any]:
+def await_durable(connection: psycopg.Connection[Any], saw_rows: bool = False) -> None:
+    if connection.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS:
+        _execute(psycopg.Cursor(connection), _AWAIT_DURABLE, [saw_rows], prepare=False)
+
+
+def _after_call(connection: psycopg.Connection[Any], result: Any) -> Any:
+    await_durable(connection)
+    return result
+
+
+def _after_stream(connection: psycopg.Connection[Any], rows: Any) -> Iterator[Any]:
+    yield from rows
+    await_durable(connection)
+
+
+@contextmanager
+def _after_copy(connection: psycopg.Connection[Any], block: Any) -> Iterator[Any]:
+    with block as copy:
+        yield copy
+    await_durable(connection)
+
+
+def _asking_first(send: Callable[..., Any], wait: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(send)
     def asking(cursor: psycopg.Cursor[Any], *given: Any, **named: Any) -> Any:
         connection = cursor.connection
@@ -62,14 +84,17 @@ def _asking_first(send: Callable[..., Any]) -> Callable[..., Any]:
             return send(cursor, *given, **named)
         query = given[0] if given else named.get("query", named.get("statement", ""))
         require_none(connection, query)
-        result = send(cursor, *given, **named)
-        if connection.info.transaction_status == psycopg.pq.TransactionStatus.INTRANS:
-            _execute(psycopg.Cursor(connection), _AWAIT_DURABLE, prepare=False)
-        return result
+        return wait(connection, send(cursor, *given, **named))
 
     return asking
 
 
+_WAITS: dict[str, Callable[..., Any]] = {
+    "execute": _after_call,
+    "executemany": _after_call,
+    "stream": _after_stream,
+    "copy": _after_copy,
+}
 for _kind in (psycopg.Cursor, psycopg.ServerCursor):
-    for _name in {"execute", "executemany", "stream", "copy"} & set(vars(_kind)):
-        setattr(_kind, _name, _asking_first(getattr(_kind, _name)))
+    for _name in _WAITS.keys() & vars(_kind):
+        setattr(_kind, _name, _asking_first(getattr(_kind, _name), _WAITS[_name]))

@@ -10,7 +10,7 @@ from psycopg.pq import TransactionStatus
 from psycopg.rows import tuple_row
 
 from ._api import Error, Refused, Revoked, listed
-from ._lasting import require_none, searching
+from ._lasting import await_durable, require_none, searching
 from ._purge import Purger
 from ._short import ShortRun, Verdicts, find_revoked
 from ._sidecar import Sidecar
@@ -90,6 +90,11 @@ class Database:
                     self._tickets = []
                 self._commit(list(self._written.union(own)))
                 committed = True
+        except psycopg.IntegrityError:
+            # A broken key tells of a row.
+            with self._connection.transaction():
+                await_durable(self._connection, saw_rows=True)
+            raise
         except psycopg.Error:
             # psycopg ends its block with a COMMIT of its own, which has nothing left to commit.
             if not committed:

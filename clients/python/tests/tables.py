@@ -118,14 +118,28 @@ class Tables(unittest.TestCase):
         self.assert_writes_alike(INSERT, [5, "new", 1, OTHER])
 
     def test_a_transactions_own_query_waits_for_a_commit_that_is_not_durable(self) -> None:
-        admin.execute("CREATE TABLE public.sent (id int); GRANT ALL ON public.sent TO worker")
+        def copy_out() -> None:
+            with self.connection.cursor().copy("COPY sent TO STDOUT") as copy:
+                list(copy)
+
+        ways: tuple[Callable[[], object], ...] = (
+            lambda: self.connection.execute("TABLE sent"),
+            lambda: list(self.connection.cursor().stream("TABLE sent")),
+            copy_out,
+            lambda: self.connection.execute("INSERT INTO sent VALUES (1)"),
+        )
+        admin.execute("CREATE TABLE public.sent (id int PRIMARY KEY)")
+        admin.execute("INSERT INTO public.sent VALUES (1); GRANT ALL ON public.sent TO worker")
+        self.connection.execute("SET lock_timeout = 50; COMMIT")
         self.addCleanup(admin.execute, "DROP TABLE public.sent")
         admin.execute("SELECT fenceline_guard.declare_no_patient_data('public.sent')")
         with admin.transaction():
             admin.execute("SET LOCAL fenceline.gap = 7; SELECT fenceline_guard.make_durable('on')")
-            with self.assertRaises(psycopg.errors.LockNotAvailable):
-                with self.database.transaction(LIVE):
-                    self.connection.execute("SET LOCAL lock_timeout = 50; TABLE sent")
+            for number, way in enumerate(ways):
+                with self.subTest(number), self.assertRaises(psycopg.errors.LockNotAvailable):
+                    with self.database.transaction(LIVE):
+                        way()
+                        self.fail("it did not wait")
 
     def test_paging_gives_every_live_row(self) -> None:
         page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"

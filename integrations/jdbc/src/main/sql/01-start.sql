@@ -1,5 +1,5 @@
--- Fenceline's functions for one PostgreSQL database, version 6. It is safe to run again.
--- Run it as one transaction. Components that were made for versions 2 to 5 work with it too. They
+-- Fenceline's functions for one PostgreSQL database, version 7. It is safe to run again.
+-- Run it as one transaction. Components that were made for versions 2 to 6 work with it too. They
 -- look functions up by name alone, so no name may come to stand for two functions.
 --
 -- The server does not know which tickets are revoked, and the client does not know which rows a

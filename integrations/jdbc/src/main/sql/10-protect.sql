@@ -54,6 +54,19 @@ LANGUAGE sql STABLE AS $$
     FROM pg_depend JOIN pg_policy p ON p.oid = objid JOIN pg_class c ON c.oid = polrelid AND pg_has_role(relowner, 'USAGE')
     WHERE (classid, refclassid, refobjid) = ('pg_policy'::regclass, 'pg_class'::regclass, target) AND polrelid <> target) $$;
 
+-- Only its table's owner can bind a policy anew.
+CREATE OR REPLACE FUNCTION fenceline_guard.require_own_policies_on(target regclass) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  policy text := (SELECT format('%I on %s', polname, polrelid::regclass)
+    FROM pg_depend JOIN pg_policy p ON p.oid = objid JOIN pg_class c ON c.oid = polrelid AND NOT pg_has_role(relowner, 'USAGE')
+    WHERE (classid, refclassid, refobjid) = ('pg_policy'::regclass, 'pg_class'::regclass, target) LIMIT 1);
+BEGIN
+  IF policy IS NOT NULL THEN
+    RAISE 'the policy % reads %, and must be changed with it; run this as a role that owns both tables, or as a superuser', policy, target USING ERRCODE = 'FL003';
+  END IF;
+END $$;
+
 -- Gives one relation the grants of another and no others, or none at all.
 CREATE OR REPLACE FUNCTION fenceline_guard.copy_grants(source regclass, target regclass) RETURNS void
 LANGUAGE plpgsql AS $$
@@ -397,6 +410,8 @@ BEGIN
         RAISE;
       END IF;
     END;
+    -- See may_sweep.
+    PERFORM pg_advisory_xact_lock_shared(2115829762, coalesce(pg_partition_root(part), part)::oid::int) FROM unnest(policed || parts) AS part;
     PERFORM pg_sleep(least(pause, extract(epoch FROM give_up - clock_timestamp()))), fenceline_guard.await_holders(relations, holders, give_up);
     pause := least(2 * pause, 2);
   END LOOP;
@@ -414,6 +429,9 @@ DECLARE
   exempt text := CASE WHEN rolling THEN 'fenceline_guard.is_admitted(%L::regclass)' ELSE 'false' END;
 BEGIN
   target := coalesce((SELECT stored FROM fenceline_guard.tables WHERE shown = target), target);
+  -- A table that keeps its grants, as add_view decides, can still be read by a policy that stays bound to it.
+  PERFORM fenceline_guard.require_own_policies_on(child) FROM fenceline_guard.with_children(target) AS child
+  WHERE NOT fenceline_guard.is_owned_by_component(child) AND NOT EXISTS (SELECT FROM pg_policy WHERE polrelid = child);
   IF NOT EXISTS (SELECT FROM pg_attribute JOIN pg_class c ON c.oid = attrelid AND relkind IN ('r', 'p')
                  WHERE attrelid = target AND attname = 'tickets' AND atttypid = 'text[]'::regtype AND attnotnull) THEN
     RAISE 'the table % needs the column "tickets text[] NOT NULL"', target;

@@ -52,7 +52,7 @@ BEGIN
       coalesce(pg_partition_root(stored), stored) = stored AS is_root
     FROM fenceline_guard.tables t JOIN pg_class v ON v.oid = shown WHERE stored = ANY (parts) ORDER BY stored
   LOOP
-    PERFORM fenceline_guard.keep_defaults(each.stored);
+    PERFORM fenceline_guard.require_own_policies_on(each.shown), fenceline_guard.keep_defaults(each.stored);
     definitions := fenceline_guard.definitions_on(each.shown);
     EXECUTE format('ALTER VIEW %s RENAME TO fenceline_leaving', each.shown);
     EXECUTE format('ALTER TABLE %s RENAME TO %I', each.stored, each.relname);

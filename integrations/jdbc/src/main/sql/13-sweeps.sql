@@ -1,12 +1,23 @@
 ----------------------------------------------------------------------------------------------------
 -- What a client needs to sweep a table for revoked rows, and the record that one has done so.
 
+-- The sweeps of many pools overlap, so lock_all would never get a large table if new ones began while it waits.
+CREATE OR REPLACE FUNCTION fenceline_guard.may_sweep(stored regclass) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_locks WHERE (locktype, classid, objid, objsubid) = ('advisory', 2115829762, coalesce(pg_partition_root(stored), stored), 2)
+      AND pid <> pg_backend_pid() AND database = (SELECT oid FROM pg_database WHERE datname = current_database())) THEN
+    RAISE 'a migration is waiting for %; purge it again afterwards', stored USING ERRCODE = 'FL003';
+  END IF;
+  RETURN true;
+END $$;
+
 -- The query of each row's key as JSON, which is {} if there is none, and of its tickets.
 CREATE OR REPLACE FUNCTION fenceline_guard.sweep_sql(stored regclass, shown regclass) RETURNS text
 LANGUAGE sql STABLE AS $$
-  SELECT format('SELECT (SELECT to_json(k.*)::text FROM (SELECT %s) k), tickets FROM %s.%I t', (
+  SELECT format('SELECT (SELECT to_json(k.*)::text FROM (SELECT %s) k), tickets FROM %s.%I t WHERE (SELECT fenceline_guard.may_sweep(%s::oid))', (
     SELECT string_agg(format('t.%I', attname), ', ') FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
-    WHERE indrelid = stored AND indisprimary), relnamespace::regnamespace, relname) FROM pg_class WHERE oid = shown $$;
+    WHERE indrelid = stored AND indisprimary), relnamespace::regnamespace, relname, stored::oid) FROM pg_class WHERE oid = shown $$;
 
 -- The tables that this session's role is to purge without being asked.
 CREATE OR REPLACE FUNCTION fenceline_guard.purged_tables() RETURNS TABLE (stored regclass, query text)

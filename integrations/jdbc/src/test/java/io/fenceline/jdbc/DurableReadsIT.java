@@ -83,6 +83,28 @@ class DurableReadsIT extends Patients {
     }
   }
 
+  @Test
+  void soDoesItsInsertThatBreaksAKey() throws Exception {
+    create("ALTER TABLE outbox ADD PRIMARY KEY (id)");
+    String insert = "INSERT INTO outbox VALUES (3)";
+    try (Connection repeater = direct("").getConnection()) {
+      setStandby("absent");
+      var written = inBackground(() -> run(insert));
+      awaitWaiting("SyncRep");
+      var told =
+          inBackground(() ->
+              guard.call(
+                  List.of(cy), EffectOptions.DEFAULT, permit -> outcomeOf(repeater, insert)));
+      await().until(() -> told.isDone() || postgres.number(ADVISORY + " AND NOT granted") == 1);
+      assertThat(told).as("the failure, while no standby has the commit").isNotDone();
+      setStandby("");
+      written.get();
+      assertThat(told.get()).contains("outbox_pkey");
+    } finally {
+      setStandby("");
+    }
+  }
+
   private String outcomeOf(Connection reader, String sql) {
     try {
       return run(reader, sql).toString();

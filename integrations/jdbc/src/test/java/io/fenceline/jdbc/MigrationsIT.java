@@ -2,6 +2,7 @@ package io.fenceline.jdbc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -212,6 +213,28 @@ class MigrationsIT extends Patients {
       postgres.execute(decide.formatted(", binds_owner => " + binds));
       assertThat(run("TABLE own")).hasSize(binds ? 1 : 2);
     }
+  }
+
+  /**
+   * Many pools' sweeps overlap, so a migration that let new ones begin would never get its turn.
+   */
+  @Test
+  void noSweepBeginsWhileAMigrationWaitsForItsTable() throws Exception {
+    create("CREATE TABLE other (tickets text[] NOT NULL)", "other");
+    var purge = new TablePurge(guard, direct(""), "t");
+    try (Connection reader = hold("LOCK s.t_stored IN ACCESS SHARE MODE")) {
+      var migration =
+          inBackground(
+              () -> postgres.number("SELECT count(*) FROM fenceline_guard.begin_migration('s.t')"));
+      String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+      await().until(() -> postgres.number(waiting) > 0);
+      assertThatThrownBy(purge::run).hasMessageContaining("a migration is waiting");
+      assertThat(new TablePurge(guard, direct(""), "other").run()).isZero();
+      assertThat(run("SELECT id FROM t")).containsExactly("2");
+      reader.commit();
+      assertThat(migration.get()).isOne();
+    }
+    await().until(() -> purge.run() == 0 && count("t_stored") == 1);
   }
 
   private void migrate(String sql) throws SQLException {

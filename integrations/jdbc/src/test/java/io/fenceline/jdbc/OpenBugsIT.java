@@ -102,23 +102,6 @@ class OpenBugsIT extends Patients {
   }
 
   @Test
-  @KnownBug(
-      name = "anothers-policy-fails-on-protected-table",
-      failsWith = "a read under that policy")
-  void anotherOwnersPolicyMayReadATableThatIsThenProtected() throws Exception {
-    create(
-        """
-        CREATE ROLE staffer; GRANT ALL ON SCHEMA s TO staffer; SET ROLE staffer;
-        CREATE TABLE team (ward int, tickets text[] NOT NULL); GRANT SELECT ON team TO component; RESET ROLE;
-        CREATE TABLE wards AS SELECT 1 AS id; ALTER TABLE wards ENABLE ROW LEVEL SECURITY;
-        CREATE POLICY staffed ON wards USING (id IN (SELECT ward FROM team))
-        """);
-    postgres.execute("SET ROLE staffer; SELECT fenceline_guard.protect('s.team')");
-    postgres.execute("SET ROLE staffer; SELECT fenceline_guard.begin_migration()");
-    assertThat(catchThrowable(() -> run("TABLE wards"))).as("a read under that policy").isNull();
-  }
-
-  @Test
   @KnownBug(name = "view-refuses-valid-sql", failsWith = "a grouping by the primary key")
   void aQueryMayGroupByThePrimaryKey() {
     assertThat(catchThrowable(() -> run("SELECT value FROM t GROUP BY id")))

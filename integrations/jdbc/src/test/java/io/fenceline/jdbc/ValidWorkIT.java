@@ -71,6 +71,29 @@ class ValidWorkIT extends Patients {
   }
 
   @Test
+  void protectRefusesToBreakAnotherOwnersPolicy() throws Exception {
+    create(
+        """
+        CREATE ROLE staffer; GRANT ALL ON SCHEMA s TO staffer; SET ROLE staffer;
+        CREATE TABLE team (ward int, tickets text[] NOT NULL); INSERT INTO team VALUES (1, $ANN), (2, $BOB); RESET ROLE;
+        CREATE TABLE wards AS SELECT generate_series(1, 3) AS id; ALTER TABLE wards ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY staffed ON wards USING (id IN (SELECT ward FROM team))
+        """);
+    String protect = "SELECT fenceline_guard.protect('s.team');";
+    String migrate = "SELECT fenceline_guard.begin_migration();";
+    for (String sql : List.of(protect, migrate + protect)) {
+      assertThatThrownBy(() -> postgres.execute("SET ROLE staffer; " + sql))
+          .hasMessageContainingAll("staffed", "s.wards", "owns both");
+    }
+    postgres.execute(protect);
+    assertThat(run("TABLE wards")).containsExactly("2");
+    assertThatThrownBy(() -> postgres.execute("SET ROLE staffer; " + migrate))
+        .hasMessageContainingAll("staffed", "s.wards", "owns both");
+    postgres.execute(migrate + "ALTER TABLE s.team ADD name text");
+    assertThat(run("TABLE wards")).containsExactly("2");
+  }
+
+  @Test
   void anUpsertInASqlFunctionReplacesAnothersRow() throws Exception {
     create(
         "CREATE TABLE saved (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO saved VALUES (1, $CY)",

@@ -275,6 +275,37 @@ class PythonIT {
   }
 
   @Test
+  void soAreThoseOfEveryRoleThatTheLoginCanTake() throws Exception {
+    Ticket dead = cluster.grant("gone", "tenants");
+    postgres.execute(
+        """
+        CREATE ROLE switcher LOGIN NOINHERIT; ALTER ROLE switcher SET fenceline.purge = '';
+        SELECT fenceline_guard.hide_values('switcher');
+        CREATE ROLE east ROLE switcher; CREATE ROLE west ROLE switcher;
+        CREATE SCHEMA east; GRANT USAGE ON SCHEMA east TO east; CREATE SCHEMA west; GRANT USAGE ON SCHEMA west TO west;
+        CREATE TABLE east.visits (id int PRIMARY KEY, tickets text[] NOT NULL); INSERT INTO east.visits VALUES (1, '{%1$s}');
+        CREATE TABLE west.visits (LIKE east.visits); INSERT INTO west.visits TABLE east.visits;
+        CREATE TABLE bills (tenant name, tickets text[] NOT NULL);
+        INSERT INTO bills VALUES ('east', '{%1$s}'), ('west', '{%1$s}'), ('west', '{%2$s}');
+        ALTER TABLE bills ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON bills USING (tenant = current_user);
+        GRANT SELECT, DELETE ON east.visits, bills TO east; GRANT SELECT, DELETE ON west.visits, bills TO west
+        """
+            .formatted(dead, cluster.grant("staying", "tenants")));
+    postgres.protect("east", "east.visits", "bills");
+    postgres.protect("west", "west.visits");
+    cluster.revoke("gone", "tenants");
+    String login = "DATABASE=" + database.replace("user=worker", "user=switcher");
+    String left =
+        "SELECT count(*) FROM (SELECT FROM east.visits_stored UNION ALL SELECT FROM west.visits_stored UNION ALL SELECT FROM bills_stored) AS stored";
+    try (Child worker = python(List.of(login, "PGOPTIONS=-c role=east"), "purging.py", apiPort)) {
+      worker.awaitOutput("has read");
+      await().atMost(Duration.ofMinutes(1)).until(() -> postgres.number(left) <= 1);
+      assertThat(worker.output()).doesNotContain("failed");
+    }
+    assertThat(postgres.number(left)).isOne();
+  }
+
+  @Test
   void aTimeoutAnywhereInAWriteLeavesNoPermit(@TempDir Path files) throws Exception {
     Ticket ticket = cluster.grant("timeouts", "idle");
     try (Child worker =

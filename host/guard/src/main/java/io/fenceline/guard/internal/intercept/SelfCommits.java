@@ -35,6 +35,8 @@ final class SelfCommits {
   /** The state of a command such as {@code VACUUM} in a transaction. */
   private static final String NEEDS_NO_TRANSACTION = "25001";
 
+  private static final String BROKEN_CONSTRAINT = "23";
+
   private static final String UNCHECKED =
       "under a ticket, a string or a batch of several statements may not commit in SQL or go on"
           + " after a ROLLBACK, and a COMMIT may not chain, since the server could not refuse it if"
@@ -205,7 +207,17 @@ final class SelfCommits {
             && connection.getAutoCommit()
             && !kinds.isEmpty()
             && kinds.stream().allMatch(Kind.ORDINARY::equals);
-    return commitsItself ? sendInOwnTransaction() : awaitsDurable ? onceDurable(proceed()) : null;
+    try {
+      return commitsItself ? sendInOwnTransaction() : awaitsDurable ? onceDurable(proceed()) : null;
+    } catch (SQLException failure) {
+      // A broken key tells of a row. A transaction that has failed can wait for nothing.
+      if (awaitsDurable
+          && String.valueOf(failure.getSQLState()).startsWith(BROKEN_CONSTRAINT)
+          && (CommitHooks.isIdle(executor) || CommitHooks.isOpen(executor))) {
+        awaitDurable(true);
+      }
+      throw failure;
+    }
   }
 
   private List<Kind> kinds() throws ReflectiveOperationException {
@@ -263,12 +275,16 @@ final class SelfCommits {
   /** Keeps a result back until no crash or failover can take away a row that it may show. */
   private Object onceDurable(Object result) throws SQLException, ReflectiveOperationException {
     if (awaitsDurable && CommitHooks.isOpen(CommitHooks.executorOf(connection))) {
-      try (Permit.Scope own = PlainCommit.sending();
-          Statement await = connection.createStatement()) {
-        await.execute("SELECT fenceline_guard.await_durable(false)");
-      }
+      awaitDurable(false);
     }
     return result;
+  }
+
+  private void awaitDurable(boolean sawRows) throws SQLException {
+    try (Permit.Scope own = PlainCommit.sending();
+        Statement await = connection.createStatement()) {
+      await.execute("SELECT fenceline_guard.await_durable(" + sawRows + ")");
+    }
   }
 
   private void rollBackTheRest() {

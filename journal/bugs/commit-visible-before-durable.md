@@ -32,6 +32,14 @@ No third way is known. A row that is to survive must be recorded as committed be
 long that takes. A server that finds such a record after a crash cannot tell whether the row was ever shown. If it shows
 the row, that may be for the first time after the receipt, and if it does not, a reader may have lost it.
 
+### A later narrowing
+A broken key tells of a row too. Under a ticket, a Java statement in auto-commit mode and a Python transaction now roll
+back and wait before they report one. A Java transaction that has failed can run no wait, and to put it into the
+caller's rollback would keep an aborted effect open. psycopg's `stream` and `copy` had waited before they sent anything,
+and now wait at their end. Rows that they hand out earlier could be kept back only by holding them all in memory.
+`DurableReadsIT.soDoesItsInsertThatBreaksAKey` and three cases in `tables.py` failed without this. Each such failure
+costs one more statement in Java and three in Python, which was not timed.
+
 ## Test
 `DurableReadsIT`. It replaces an expected failure which asked that the reader get no row at once. That cannot be had for
 an update or a deletion, so the new test asks that it get no answer until the commit is durable.

@@ -21,8 +21,8 @@ A read of the table with that policy failed with `42501` on `team_stored`.
 A model tester found that each migration then deadlocked the readers of the table with the policy, since `ALTER POLICY`
 locked it last. `lock_all` now takes such tables first. The same test has that case.
 
-Every migration also failed if that table had another owner. Such a policy is now left alone, so **the bug is still open for
-it** (`anothers-policy-fails-on-protected-table`).
+Every migration also failed if that table had another owner. Such a policy was then left alone, which was
+[a bug of its own](anothers-policy-fails-on-protected-table.md).
 
 ## Test
 

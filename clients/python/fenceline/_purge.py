@@ -7,6 +7,7 @@ import os
 import threading
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from typing import Any
 
 import psycopg
@@ -16,8 +17,17 @@ from ._sidecar import Sidecar
 
 _LOG = logging.getLogger("fenceline")
 
-_ANY_TABLE = "SELECT current_setting('role') FROM fenceline_guard.purged_tables() LIMIT 1"
-_TABLES = "SELECT stored::oid, stored::text, query FROM fenceline_guard.purged_tables()"
+_ANY_TABLE = "SELECT 1 FROM fenceline_guard.purged_tables() LIMIT 1"
+
+# A program can take any of these between two calls, as for its tenants.
+_ROLES = (
+    "SELECT rolname FROM pg_roles WHERE pg_has_role(session_user, oid, 'MEMBER')"
+    " ORDER BY rolname <> current_user"
+)
+_TABLES = (
+    "SELECT stored::oid, stored::text, query, fenceline_guard.has_own_policies(stored)"
+    " FROM fenceline_guard.purged_tables()"
+)
 _BEGIN = "SELECT fenceline_guard.limit_silence(), fenceline_guard.begin_sweep(%s, true)"
 _PURGE = "SELECT * FROM fenceline_guard.purge(%s::oid, %s::jsonb)"
 _NOTE_SWEEP = "SELECT fenceline_guard.note_sweep(%s::oid, '0')"
@@ -42,7 +52,6 @@ class Purger:
         self._sidecar = sidecar
         self._dsn = dsn
         self._password = ""
-        self._role = "none"
         self._scan_until = math.inf
         self._next_look = 0.0
         self._pause = _PAUSE_SECONDS
@@ -67,12 +76,11 @@ class Purger:
         try:
             with connection.transaction(force_rollback=True):
                 cursor = connection.cursor(row_factory=tuple_row)
-                role = cursor.execute(_ANY_TABLE, prepare=False).fetchone()
+                table = cursor.execute(_ANY_TABLE, prepare=False).fetchone()
         except psycopg.ProgrammingError:
             _LOG.warning("no revoked row is purged until this release's protect.sql has been run")
             return
-        if role and self._started.acquire(blocking=False):
-            self._role = role[0]
+        if table and self._started.acquire(blocking=False):
             self._thread.start()
             atexit.register(self._finish)
 
@@ -95,18 +103,29 @@ class Purger:
                 return
 
     def _sweep_all(self) -> None:
-        """One table's failure keeps no other's rows."""
         with psycopg.connect(
             self._dsn, password=self._password or None, autocommit=True, prepare_threshold=None
         ) as connection:
-            if self._role != "none":
-                connection.execute("SELECT set_config('role', %s, false)", (self._role,))
-            for table, name, query in connection.execute(_TABLES).fetchall():
-                try:
-                    if not connection.execute(_WAS_SWEPT, (table, self._pause)).fetchall()[0][0]:
-                        self._sweep(connection, table, name, query)
-                except Exception as failure:
-                    _warn(name, failure)
+            due: dict[int, bool] = {}
+            for role in connection.execute(_ROLES).fetchall():
+                # Since PostgreSQL 16, a member may lack the right to take a role.
+                with suppress(psycopg.errors.InsufficientPrivilege):
+                    connection.execute("SELECT set_config('role', %s, false)", role)
+                    self._sweep_as_role(connection, due)
+
+    def _sweep_as_role(self, connection: psycopg.Connection[Any], due: dict[int, bool]) -> None:
+        """One table's failure keeps no other's rows."""
+        for table, name, query, has_policies in connection.execute(_TABLES).fetchall():
+            try:
+                if table not in due:
+                    swept = connection.execute(_WAS_SWEPT, (table, self._pause))
+                    due[table] = not swept.fetchall()[0][0]
+                if due[table]:
+                    self._sweep(connection, table, name, query)
+                    # A policy may show the next role other rows.
+                    due[table] = has_policies
+            except Exception as failure:
+                _warn(name, failure)
 
     def _sweep(
         self, connection: psycopg.Connection[Any], table: int, name: str, query: str

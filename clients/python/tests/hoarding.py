@@ -1,8 +1,9 @@
-"""Opens sessions until the sidecar refuses one, and keeps them until its input ends."""
+"""Opens sessions until the sidecar refuses one, and then sends each a line of its input."""
 
 import os
 import resource
 import sys
+from contextlib import suppress
 
 import fenceline
 
@@ -17,10 +18,20 @@ def pipe(end: int) -> dict[str, int]:
     return {"fd": ends[end], "inode": os.fstat(ends[end]).st_ino}
 
 
+def ask(session: dict[str, dict[str, int]], line: str) -> bytes:
+    with suppress(BrokenPipeError):
+        os.write(session["requests"]["fd"], line.encode())
+    return os.read(session["answers"]["fd"], 4096)
+
+
+sessions = []
 try:
     while True:
-        pipes: dict[str, object] = {"marker": pipe(0), "answers": pipe(0), "requests": pipe(1)}
-        sidecar._api.call("POST", "/v1/sessions", pipes | {"pid": os.getpid()}, seconds=60)
+        pipes = {"marker": pipe(0), "answers": pipe(0), "requests": pipe(1)}
+        sidecar._api.call("POST", "/v1/sessions", {**pipes, "pid": os.getpid()}, seconds=60)
+        sessions.append(pipes)
 except fenceline.Error as refusal:
     print("refused:", refusal, flush=True)
-sys.stdin.read()
+for asked in sys.stdin:
+    kinds = {ask(each, asked).decode().partition(" ")[0] or "closed" for each in sessions}
+    print("answers:", sorted(kinds), flush=True)

@@ -15,6 +15,7 @@ import io.fenceline.receipt.Verifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +43,22 @@ class ClusterDirectoryTest {
     assertThat(files.configs()).hasSize(3);
     files.issueJoiningNode(node(4));
     assertThat(files.configs()).map(ServerConfig::name).containsExactly("n1", "n2", "n3", "n4");
+  }
+
+  @Test
+  void aConfigurationIsNeverRewrittenInPlaceAndKeepsItsLinkAndPermissions() throws IOException {
+    Path real = Files.move(files.profileFile(), directory.resolve("real.json"));
+    Files.createSymbolicLink(files.profileFile(), real);
+    var permissions = PosixFilePermissions.fromString("rw-r-----");
+    Files.setPosixFilePermissions(real, permissions);
+    Path sameInode = Files.createLink(directory.resolve("old.json"), real);
+    String before = Files.readString(real);
+
+    files.issueJoiningNode(node(4));
+
+    assertThat(sameInode).hasContent(before);
+    assertThat(real).content().contains(node(4).api());
+    assertThat(Files.getPosixFilePermissions(real)).isEqualTo(permissions);
   }
 
   @Test

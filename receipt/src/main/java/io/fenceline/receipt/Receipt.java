@@ -264,6 +264,11 @@ public record Receipt(
         recovery);
   }
 
+  /** Whether this came from {@link #withoutNames}, so that its target stands for no grant. */
+  public boolean withholdsNames() {
+    return target.equals(withoutNames().target());
+  }
+
   /** The compact form for a reader who may know that it was done, but not to whom or why. */
   public Receipt withoutNames() {
     return new Receipt(

@@ -1,17 +1,10 @@
 package io.fenceline.client;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardCopyOption.COPY_ATTRIBUTES;
-import static java.nio.file.StandardOpenOption.SYNC;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
@@ -67,16 +60,8 @@ final class TokenKeeper implements AutoCloseable {
     }
     token = renewed;
     if (file != null) {
-      Path real = file.toRealPath();
-      Path partial = real.resolveSibling("." + UUID.randomUUID() + ".tmp");
-      try {
-        Files.copy(real, partial, COPY_ATTRIBUTES);
-        Files.writeString(partial, renewed + "\n", WRITE, TRUNCATE_EXISTING, SYNC);
-        Files.move(partial, real, ATOMIC_MOVE);
-        inFile = renewed;
-      } finally {
-        Files.deleteIfExists(partial);
-      }
+      UsersFiles.write(file, renewed + "\n");
+      inFile = renewed;
     }
   }
 

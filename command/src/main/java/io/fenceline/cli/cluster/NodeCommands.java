@@ -63,7 +63,7 @@ public final class NodeCommands {
             "the cluster has sites, so give this node's with --site");
       }
       Path config = files.configFile(node.name());
-      files.issueJoiningNode(node).withSites(site, other.leadingSite()).write(config);
+      files.issueJoiningNode(node, site);
       print(
           Map.of("node", node, "config", config.toString()),
           () ->

@@ -197,6 +197,12 @@ public final class RevokeCommand extends TargetCommand {
     if (endedNothing) {
       notes.accept(nothingEnded(receipt.known()));
     }
+    if (receipt.withholdsNames()) {
+      notes.accept(
+          "Could not look for live grants that this misses: the hold is another token's. Run it"
+              + " again with that token, or with one that also has the role audit.");
+      return false;
+    }
     return looksClear(client, receipt.target(), true, notes)
         && !endedNothing
         && receipt.absent() == null;

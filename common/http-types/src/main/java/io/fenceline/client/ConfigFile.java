@@ -61,7 +61,7 @@ public final class ConfigFile {
     Map<String, Object> plain = new LinkedHashMap<>(Map.of("version", VERSION));
     values.forEach((key, value) ->
         plain.put(key, value instanceof Path path ? shortest(path, folderOf(file)) : value));
-    Files.writeString(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(plain) + "\n");
+    UsersFiles.write(file, JSON.writerWithDefaultPrettyPrinter().writeValueAsString(plain) + "\n");
   }
 
   public boolean has(String key) {

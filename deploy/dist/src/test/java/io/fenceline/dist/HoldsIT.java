@@ -79,6 +79,10 @@ class HoldsIT extends OnLocalCluster {
   private static void theCommandSaysWhatAHoldsRevokeLeftLive() throws Exception {
     List.of("8", "Patient/8", "di").forEach(patient -> grant(patient, "coach"));
     assertThat(shell.fenceline("hold revoke " + hold("8")).expect(4).err()).contains("Patient/8");
+    grant("9", "coach");
+    shell.ok("token issue colleague --role revoke,grant --out colleague");
+    assertThat(shell.fenceline("hold revoke " + hold("9") + " --dir colleague").expect(4).err())
+        .contains("Could not look");
     assertThat(shell.fenceline("hold revoke " + hold("nobody")).expect(4).err())
         .contains("check the spelling");
     String revoke = "hold revoke " + hold("di");

@@ -140,6 +140,19 @@ final class Borrowed implements AutoCloseable {
     }
   }
 
+  /** Runs a call's first query. It is repeated if a migration has changed its columns. */
+  Lineage executeFirst(PreparedStatement query, String sql) throws SQLException, Refused {
+    try {
+      return execute(query, sql);
+    } catch (SQLException failure) {
+      if (isCallers || !SqlStates.isStalePlan(failure)) {
+        throw failure;
+      }
+      session.rollback();
+      return session.await("a query", () -> execute(query, sql));
+    }
+  }
+
   /** Runs a statement, or its batch if it has one, under a check. */
   Lineage execute(PreparedStatement statement, String sql) throws SQLException, Refused {
     var driver = new DriverStatement(session.driver, statement);

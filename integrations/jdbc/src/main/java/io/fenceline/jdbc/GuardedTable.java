@@ -247,7 +247,7 @@ public final class GuardedTable<R extends Record> {
       String sql = schema.select(condition);
       try (PreparedStatement query =
           session.await("a query", () -> borrowed.prepare(sql, parameters))) {
-        Lineage lineage = session.await("a query", () -> borrowed.execute(query, sql));
+        Lineage lineage = session.await("a query", () -> borrowed.executeFirst(query, sql));
         ResultSet result = query.getResultSet();
         List<Ticketed<R>> rows;
         do {

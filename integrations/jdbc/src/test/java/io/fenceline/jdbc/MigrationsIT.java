@@ -47,6 +47,21 @@ class MigrationsIT extends Patients {
   }
 
   @Test
+  void aGuardedTablesQueryOutlastsAWiderColumn() throws Exception {
+    record Row(int id, String body) {}
+    try (var own = pool(postgres.port(), 1, "&currentSchema=s")) {
+      var table = new GuardedTable<>(guard, own, "t", Row.class);
+      for (int run = 1; run <= 24; run++) {
+        assertThat(table.fetch("id > ?", 0)).hasSize(1);
+        assertThat(table.fetch("id = ?", 2)).hasSize(1);
+        if (run == 12) {
+          migrate("ALTER TABLE t ALTER body TYPE varchar(200)");
+        }
+      }
+    }
+  }
+
+  @Test
   void aTableThatIsRebuiltIsProtected() throws Exception {
     assertThat(run("SELECT body FROM t")).containsExactly("live");
     migrate(

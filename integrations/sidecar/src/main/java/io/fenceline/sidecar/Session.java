@@ -40,7 +40,7 @@ final class Session {
   void serve() {
     watch();
     try (pipes) {
-      for (byte[] line; (line = pipes.read()) != null; ) {
+      for (byte[] line; (line = pipes.read()) != null && !isTakenAway(); ) {
         release();
         if (line.length > 0) {
           pipes.write(answerTo(line));
@@ -102,7 +102,16 @@ final class Session {
 
   /** Ends it unless it has lately had a permit, and returns whether it did. */
   synchronized boolean yieldIfIdle() {
-    return permit == null && System.nanoTime() - usedNanos > IDLE_NANOS && endIfIdle();
+    boolean isIdle = permit == null && System.nanoTime() - usedNanos > IDLE_NANOS;
+    if (isIdle) {
+      end();
+    }
+    return isIdle;
+  }
+
+  /** The worker must then find the pipes closed, and open another. A stopping sidecar has none. */
+  private synchronized boolean isTakenAway() {
+    return isOver && !isEnding;
   }
 
   /** Lends nothing more, and returns whether it is over. */

@@ -129,6 +129,9 @@ class SessionsIT {
         String write = "1 " + cluster.grant("late", "labs");
         await().atMost(Duration.ofMinutes(1)).until(() -> worker.ask(write).endsWith("<nil>"));
       }
+      hoarder.tell("damaged");
+      hoarder.awaitOutput("answers");
+      assertThat(hoarder.output()).as("the one that was taken").contains("['closed', 'invalid']");
     }
     sidecar.close();
     startSidecar();

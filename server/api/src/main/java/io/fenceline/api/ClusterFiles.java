@@ -216,6 +216,10 @@ public record ClusterFiles(Path directory) {
 
   /** Makes the files of a node that will wait to be added, and enters it in the profile. */
   public ServerConfig issueJoiningNode(Node node) throws IOException {
+    return issueJoiningNode(node, "");
+  }
+
+  public ServerConfig issueJoiningNode(Node node, String site) throws IOException {
     Path home = nodeDirectory(node.name());
     if (Files.exists(configFile(node.name())) && Files.notExists(home.resolve(BEING_ISSUED))) {
       throw new FileAlreadyExistsException(
@@ -226,7 +230,9 @@ public record ClusterFiles(Path directory) {
     Map<String, String> members = new LinkedHashMap<>();
     others.forEach(other -> members.putAll(other.members()));
     members.put(node.name(), node.peer());
-    ServerConfig config = configOf(node, members, true, others.getFirst().lease());
+    ServerConfig config =
+        configOf(node, members, true, others.getFirst().lease())
+            .withSites(site, others.getFirst().leadingSite());
     if (Files.notExists(home)) {
       Path draft = Files.createTempDirectory(directory, "node-");
       Files.createFile(draft.resolve(BEING_ISSUED));

@@ -240,7 +240,7 @@ class HoldsTest extends OnOneNode {
     return request;
   }
 
-  private static Request.Builder lifting(long... ids) {
+  static Request.Builder lifting(long... ids) {
     Request.Builder request = Request.newBuilder();
     for (long id : ids) {
       request.getLiftBuilder().setRequester("desk").addHolds(id);

@@ -87,6 +87,23 @@ class SealsTest extends OnOneNode {
   }
 
   @Test
+  void aLiftsWorkIsNeverCalledStopped() {
+    node.ask(OneNode.granting(List.of(LABS)));
+    long hold = node.ask(HoldsTest.holding("case", LABS).build()).getFirstPosition();
+    var a = host("a", 1);
+    node.ask(HoldsTest.lifting(hold).build());
+    long lift = hold + 1;
+    FromAgent.Builder message = report(lift, roster(a).getVersion());
+    message.getReportBuilder().addOpenWorkBuilder().setComponent(1).setFirst(lift).setLast(lift);
+    a.say(message);
+    node.pass(1_000);
+
+    assertThat(node.sealOf(lift).orElseThrow().getOpenWorkList())
+        .hasSize(1)
+        .allMatch(StoppedWork::getLifted);
+  }
+
+  @Test
   void aSealNamesWorkThatAnAgentReportedBeforeItWasReplaced() {
     var first = host("a", 1);
     node.revoke(LABS, NOTES, OTHER);

@@ -8,6 +8,7 @@ import io.fenceline.protocol.pb.Feed;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 
 /**
  * The latest revokes as changes of cells, in rings. The feed is read from here.
@@ -217,9 +218,19 @@ public final class RecentRevokes {
 
   /** Whether the request at a position left a cell held. It must reach back before it. */
   public boolean leftACellHeld(long position) {
+    return leftACell(position, CellValues::isHeld);
+  }
+
+  /** Whether it freed cells, and neither held nor revoked any. */
+  public boolean onlyFreedCells(long position) {
+    IntPredicate isFreed = value -> CellValues.turns(value) > 0 && !CellValues.isHeld(value);
+    return !leftACell(position, isFreed.negate()) && leftACell(position, isFreed);
+  }
+
+  private boolean leftACell(long position, IntPredicate withValue) {
     long end = changesThrough[slot(position)];
     for (long change = changesThrough[slot(position - 1)]; change < end; change++) {
-      if (!announced.get(place(change)) && CellValues.isHeld(epochs[place(change)])) {
+      if (!announced.get(place(change)) && withValue.test(epochs[place(change)])) {
         return true;
       }
     }

@@ -140,6 +140,23 @@ final class ReportedWork {
     if (!lifted.asMapOfRanges().isEmpty()) {
       complete.asRanges().forEach(range -> keepLiftsOfHolds(range, recent));
     }
+    complete.asRanges().forEach(range -> markWorkOfLifts(range, recent));
+  }
+
+  /** A lift stops no work, whatever the wait for it was reported as. */
+  private void markWorkOfLifts(Range<Long> within, RecentRevokes recent) {
+    byPosition
+        .subRangeMap(within)
+        .asMapOfRanges()
+        .forEach((range, works) -> {
+          for (long position = range.lowerEndpoint(); range.contains(position); position++) {
+            if (recent.reaches(position - 1) && recent.onlyFreedCells(position)) {
+              for (StoppedWork work : works) {
+                addTo(lifted, work.getComponent(), Ledger.positions(position, position));
+              }
+            }
+          }
+        });
   }
 
   /** An agent that catches up reports holds and revokes as one, and no lift frees revoked work. */

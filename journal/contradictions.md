@@ -21,3 +21,34 @@ another excuses, the behaviour is a bug and the promise stays. Where only the wo
 | 14 | A reader's ticket | Left as it is. A new row that holds only what the request sent is that app's data, so no row that it only changed is lost. |
 | 15 | The JDK's HTTP client | Words. It is safe inside an effect, and the starter refuses it under a `RestClient`. |
 | 16 | Credentials end | Left as it is. The promise links to the section with both exceptions, and removing them would lock out a cluster of 0.1.0 or block an election. |
+
+## Release 0.5.0
+The same was done again, and gave 20 contradictions and 11 promises that had become weaker. The page of promises now says
+that a promise stands where a known issue breaks it. No promise was reworded.
+
+| | Contradiction | Settled as |
+| --- | --- | --- |
+| 1 | Wall clocks and receivers | **Not settled.** A receiver has only its wall clock, and a step back must match the delay to within the window. No fix was tried. |
+| 2 | Kills | `starved-crowd-is-killed`. For a paused process, [only a kill keeps the deadline](bugs/paused-worker-is-killed.md). |
+| 3, 15 | "Revoked is always true", and a gap's data | `lost-ticket-can-count-as-revoked`. A made-up ticket is as above. |
+| 4 | Accepted revokes | `restored-memory-skips-the-gate`, and words in the page on deployment. A recovery follows the loss of a majority, which the promise leaves out. |
+| 5 | Restarts | `reboot-beside-a-loss-stops-the-log`. |
+| 6 | Failover | None. The promise is for machines with processors to spare, and the other page is about starved ones. |
+| 7 | A silent host | `lost-region-delays-receipts`. |
+| 8 | Syncs | Words. One page has what was measured, and now links to the other, which has the rule. |
+| 9 | An agent's upgrade | **Not settled.** A standby delays all receipts by about 0.2 s, which was [the price of delaying no job](large-host.md#the-upgrade). The page of promises allows that only beside long effects. |
+| 10 | Jobs | `retention-removes-kept-job`. |
+| 11 | Reasons | Left as it is. There are two reasons, and each case that calls for a later try has the same one, with a flag or a message for its cause. |
+| 12 | Copies | `spare-copy-lands-after-receipt`, `library-cache-serves-revoked`, `unix-socket-is-read-after-receipt` and `receipt-omits-plain-topics`. |
+| 13 | Exports | `large-revoked-record-breaks-download` and `proxy-delivers-after-receipt`. |
+| 14 | Dumps and doubts | `dump-of-one-table-is-empty` and `doubt-is-not-held-before-upgrade`. |
+| 16 | A lost majority | Words in the changelog. |
+| 17 | Keys and credentials | `cluster-key-forges-proofs`. Credentials are as above. |
+| 18 | Open work and roll calls | **Not settled.** Nobody has gone through the exceptions again. |
+| 19 | A reader's ticket | As above. |
+| 20 | Harm between callers | `heavy-load-costs-leases`. |
+
+Of the weaker promises, the pipes, paused virtual machines, former keys, starved components and restarts are among the
+known issues again, and the mass of end dates is no longer excluded from the promises. **The others are not settled:**
+frozen receivers, slow clocks, repeated sends, withheld log lines, child processes, refused exports, slow disks, the only
+copy of an old receipt, a recovery's gap and the speed of a wide fleet.

@@ -19,3 +19,7 @@ See [the emptied entries](second-returning-node-gets-empty-entries.md). The test
 ## Test
 
 That page names the tests.
+
+## Cost
+
+It is that of the same fix.

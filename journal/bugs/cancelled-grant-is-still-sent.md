@@ -21,3 +21,7 @@ as it always has.
 ## Test
 
 `BuffersTest`, which failed without the fix.
+
+## Cost
+
+None is known. It was not timed.

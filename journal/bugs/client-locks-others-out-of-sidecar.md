@@ -15,7 +15,8 @@ The sidecar never took a session back.
 ## Fix
 
 When all are open, it ends an idle one of the process that has the most, if that has at least two more than the
-newcomer. An idle session has no permit, so its end kills nothing. The Go client already passes over ended sessions.
+newcomer. An idle session has no permit, so its end kills nothing. I took it that the Go client
+passes over ended sessions, [which was wrong](go-worker-keeps-ended-session.md).
 
 ## Wrong turns
 

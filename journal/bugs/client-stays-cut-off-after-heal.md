@@ -19,3 +19,7 @@ The limit is in the client's options. In the tester's script the wait is now 1.3
 ## Test
 
 `UnansweredCallsTest` dials a listener whose queue is full.
+
+## Cost
+
+None is known. It was not timed.

@@ -21,3 +21,7 @@ end.
 ## Test
 
 `WrongClocksTest`.
+
+## Cost
+
+It is that of the same fix.

@@ -20,3 +20,7 @@ fetches a new copy.
 ## Test
 
 The tester's script holds. `TailTest.anUnknownFormatIsDamageUnlessItHasAChecksum` failed without the fix.
+
+## Cost
+
+Such a node fetches a whole copy.

@@ -20,3 +20,7 @@ The reply lists such items in `held`. The command adds a line `ticket_held` for 
 ## Test
 
 `HoldCallsTest` and `HoldsIT`, which were not run without the fix. The tester's script now passes.
+
+## Cost
+
+Such a file now exits with 4, and the reply has one more field.

@@ -20,3 +20,7 @@ and `hold place` as well. The HTTP reply is still only the receipt.
 ## Test
 
 `HoldsIT`, which was not run without the fix. The tester's script now passes.
+
+## Cost
+
+The command makes one more request, and can exit with 4 where it gave 0.

@@ -21,3 +21,7 @@ request that is ordered just before the announcement commits can still make a la
 ## Test
 
 `EndDatesTest`.
+
+## Cost
+
+Such a revoke of a held app waits as any revoke of an app does. It was not timed.

@@ -24,3 +24,7 @@ that comes after the lift is a new hold, which destroys nothing unless it is a `
 ## Test
 
 `HoldCallsTest.aRequestThatIsSentTwiceWithoutAKeyPlacesOneHold` failed without the fix.
+
+## Cost
+
+It needs version 6 of the entries. It was not timed.

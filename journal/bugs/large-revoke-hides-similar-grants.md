@@ -19,3 +19,7 @@ The reply has `still_live_incomplete`. A bulk revoke halves its previews until n
 ## Test
 
 `EndedTest` checks the reply. The halving has no test of its own.
+
+## Cost
+
+A large revoke makes more previews. It was not timed.

@@ -24,7 +24,8 @@ Waiting for that work was rejected, since the effect is valid again and can go o
 
 The agent reports the same work as before, and marks the waits that a lift ended. The receipt then has `lifted_by` in
 place of `stopped_by`. An agent that is catching up cannot tell holds from revokes, so the leader keeps the mark only
-for requests that left a cell held. A revoke's receipt therefore stays as it was.
+for requests that left a cell held. A revoke's receipt therefore stays as it was. [A lift's was still
+wrong](lifts-receipt-says-work-stopped.md).
 
 ## Test
 

@@ -21,3 +21,7 @@ entries](second-returning-node-gets-empty-entries.md). The tester's script now p
 ## Test
 
 `WholeEntriesTest`.
+
+## Cost
+
+It is that of the same fix.

@@ -21,3 +21,7 @@ alone.
 
 The tester's script passes. In `FastClockTest`, the log refuses a grant for a hold although its end has passed by the
 API's clock. That test came later, and was not run without the fix.
+
+## Cost
+
+None is known. It was not timed.

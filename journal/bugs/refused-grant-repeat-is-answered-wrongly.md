@@ -21,3 +21,7 @@ use a new key.
 ## Test
 
 `RepeatedCallsTest`.
+
+## Cost
+
+It needs version 6 of the entries, and a key's row is larger. It was not timed.

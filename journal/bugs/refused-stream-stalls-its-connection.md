@@ -17,3 +17,7 @@ The connection is reset if the request lacks a reader. A 403 or 503 to an asynch
 ## Test
 `WardIT.anEarlyResultNeedsAReaderAndStopsWithItsTickets`. Its service's asynchronous timeout is now longer than the
 client's, and a client's timeout fails the test.
+
+## Cost
+
+A refused caller must connect again. It was not timed.

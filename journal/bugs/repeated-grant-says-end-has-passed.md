@@ -19,3 +19,7 @@ See [the other tester's find](refused-grant-repeat-is-answered-wrongly.md).
 ## Test
 
 `RepeatedCallsTest`.
+
+## Cost
+
+It is that of the same fix.

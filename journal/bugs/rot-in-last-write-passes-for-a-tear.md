@@ -26,3 +26,7 @@ it was not repeated. Checksums by sector were considered, and dropped because a 
 
 `DamageTest.aLoneNodeNoticesRotInEveryCopyOfItsLastWrite` and `TornWriteTest.soItIsIfItsNoteHasRottedToo` failed without
 the fix.
+
+## Cost
+
+A lone node syncs twice for each append, as above.

@@ -17,3 +17,7 @@ that, which gives no round trip by design.
 ## Fix
 
 The test waits for a question that only that host hears. Its assertion is the same, and it passed 24 of 24 runs.
+
+## Cost
+
+None, since only a test changed.

@@ -25,3 +25,7 @@ can reach just one sound node.
 ## Test
 
 `LinksTest.aStartingAgentTakesNothingFromAWithdrawnNodeThatAnswersFirst` failed without the fix.
+
+## Cost
+
+A start can take 500 ms longer, as above.

@@ -20,3 +20,7 @@ Such a call names its key until it is accepted, and its receipt afterwards.
 ## Test
 
 `UnansweredCallsTest` checks the key. The tester's script, which passes, checks the receipt.
+
+## Cost
+
+None is known. It was not timed.

@@ -34,4 +34,4 @@ except fenceline.Error as refusal:
     print("refused:", refusal, flush=True)
 for asked in sys.stdin:
     kinds = {ask(each, asked).decode().partition(" ")[0] or "closed" for each in sessions}
-    print("answers:", sorted(kinds), flush=True)
+    print(f"answers: {sorted(kinds)}", flush=True)

@@ -200,7 +200,7 @@ public final class RevokeCommand extends TargetCommand {
     if (receipt.withholdsNames()) {
       notes.accept(
           "Could not look for live grants that this misses: the hold is another token's. Run it"
-              + " again with that token, or with one that also has the role audit.");
+              + " again with a token that also has the role audit.");
       return false;
     }
     return looksClear(client, receipt.target(), true, notes)

@@ -123,8 +123,7 @@ class SessionsIT {
             python + "/tests/hoarding.py",
             "" + port);
     try (Child hoarder = Child.start(files.resolve("log"), command)) {
-      hoarder.awaitOutput("refused");
-      assertThat(hoarder.output()).contains("1024 sessions");
+      hoarder.awaitOutput("refused: 1024 sessions");
       try (Child worker = worker(files)) {
         String write = "1 " + cluster.grant("late", "labs");
         await().atMost(Duration.ofMinutes(1)).until(() -> worker.ask(write).endsWith("<nil>"));

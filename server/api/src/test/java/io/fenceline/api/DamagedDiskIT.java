@@ -210,6 +210,7 @@ class DamagedDiskIT extends OnOwnNodes {
       Disks.rot(table, thousandths / 1000.0);
       try (History history = History.open(directory.resolve("probe" + thousandths), "", _ -> {})) {
         history.salvage(backup.resolve("history"));
+        history.mending().recompute();
         history.mending().countLoss();
         Matcher named = RANGE.matcher(history.mending().describeLoss().orElse(""));
         // A block that the index shares may have fewer than a sample would notice.

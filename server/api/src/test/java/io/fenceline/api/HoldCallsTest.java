@@ -225,6 +225,7 @@ class HoldCallsTest extends OnThreeNodes {
         http.post("/v1/grants", late, "Idempotency-Key", "unseen", CLOSES, ONLY_NAMED);
         http.post("/v1/grants/batch", "{'grants':[" + late + "]}", CLOSES, ONLY_NAMED);
       }
+      http.post("/v1/grants", "{" + fields + ",'closes':" + earlier + "}");
       assertThat(await(client.holdsOf("gus" + kind))).map(Hold::id).containsExactly(hold);
 
       http.post("/v1/grants", "{" + fields + ",'closes':" + hold + "}");

@@ -42,6 +42,7 @@ class MembershipTest {
       leader.stop();
       cluster.heal();
 
+      await().atMost(5, SECONDS).until(() -> newcomer.leads() || away.leads());
       cluster.assertAgree(List.of(away, newcomer), cluster.commit(1));
     }
   }
@@ -103,9 +104,12 @@ class MembershipTest {
             disk.join();
           };
       try {
+        long term = leader.replica.leadingTerm;
         var adding = leader.log.addNode(newcomer.name, newcomer.address());
         await().until(() -> adding.isDone() || newcomer.mark().getLastIndex() > change);
         if (newcomer.mark().getLastIndex() <= change) {
+          assertThat(adding).isCompletedExceptionally();
+          await().until(() -> !leader.leads() || leader.replica.leadingTerm != term);
           return false;
         }
         cluster.isolate(leader);

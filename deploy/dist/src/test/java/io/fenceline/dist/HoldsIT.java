@@ -80,8 +80,11 @@ class HoldsIT extends OnLocalCluster {
     List.of("8", "Patient/8", "di").forEach(patient -> grant(patient, "coach"));
     assertThat(shell.fenceline("hold revoke " + hold("8")).expect(4).err()).contains("Patient/8");
     grant("9", "coach");
+    shell.ok("token issue desk --role revoke,grant --out desk");
     shell.ok("token issue colleague --role revoke,grant --out colleague");
-    assertThat(shell.fenceline("hold revoke " + hold("9") + " --dir colleague").expect(4).err())
+    shell.ok("hold place --patient 9 --case 15 --reason why --dir desk");
+    long desks = await(client.holdsOf("9")).getFirst().id();
+    assertThat(shell.fenceline("hold revoke " + desks + " --dir colleague").expect(4).err())
         .contains("Could not look");
     assertThat(shell.fenceline("hold revoke " + hold("nobody")).expect(4).err())
         .contains("check the spelling");

@@ -148,8 +148,8 @@ final class Borrowed implements AutoCloseable {
       if (isCallers || !SqlStates.isStalePlan(failure)) {
         throw failure;
       }
-      session.rollback();
-      return session.await("a query", () -> execute(query, sql));
+      session.restart();
+      return execute(query, sql);
     }
   }
 

@@ -52,6 +52,31 @@ class TenantsIT extends Patients {
     }
   }
 
+  @Test
+  void aQueryThatIsRepeatedAfterAMigrationKeepsItsTenant() throws Exception {
+    try (var single = pool(postgres.port(), 1, "&currentSchema=s")) {
+      single.setAutoCommit(false);
+      DataSource south =
+          new DelegatingDataSource(single) {
+            @Override
+            public Connection getConnection() throws SQLException {
+              Connection lent = super.getConnection();
+              run(lent, "SET LOCAL search_path = south");
+              return lent;
+            }
+          };
+      var table = new GuardedTable<>(guard, new GuardedDataSource(guard, south), "t", Note.class);
+      table.put(Ticketed.of(bob, new Note(1, "of the second")));
+      for (int run = 1; run <= 14; run++) {
+        assertThat(table.fetch("id > ?", 0)).as("run " + run).hasSize(1);
+        if (run == 12) {
+          postgres.execute(
+              "SELECT fenceline_guard.begin_migration(); ALTER TABLE south.t ALTER note_text TYPE varchar(200)");
+        }
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SET", "SET LOCAL"})
   void aTableFollowsEachCallsTenantAsSqlDoes(String set) throws Exception {

@@ -28,7 +28,8 @@ sessions = []
 try:
     while True:
         pipes = {"marker": pipe(0), "answers": pipe(0), "requests": pipe(1)}
-        sidecar._api.call("POST", "/v1/sessions", {**pipes, "pid": os.getpid()}, seconds=60)
+        body: dict[str, object] = dict(pipes)
+        sidecar._api.call("POST", "/v1/sessions", body | {"pid": os.getpid()}, seconds=60)
         sessions.append(pipes)
 except fenceline.Error as refusal:
     print("refused:", refusal, flush=True)

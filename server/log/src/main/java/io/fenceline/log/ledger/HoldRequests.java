@@ -271,6 +271,9 @@ record HoldRequests(
             : cells.update(target, patient);
     event.addItems(item.setCloses(hold.getId()));
     revokes.recent().endRevoke(event.getAccepted().getLatestMicros());
+    if (!request.getRevoke()) {
+      revokes.recent().markLastAsLift();
+    }
     return how;
   }
 }

@@ -27,6 +27,7 @@ public final class RecentRevokes {
   private int[] cells;
   private int[] epochs;
   private final BitSet announced = new BitSet();
+  private final BitSet lifts = new BitSet();
 
   /** The changes that had left the ring when it last grew. */
   private long lostChanges;
@@ -191,8 +192,13 @@ public final class RecentRevokes {
   void endRevoke(long acceptedMicros) {
     mix(acceptedMicros);
     position++;
+    lifts.clear(slot(position));
     digests[slot(position)] = digest;
     changesThrough[slot(position)] = changes;
+  }
+
+  void markLastAsLift() {
+    lifts.set(slot(position));
   }
 
   /** Leaves a gap of positions. No feed crosses it. */
@@ -221,10 +227,9 @@ public final class RecentRevokes {
     return leftACell(position, CellValues::isHeld);
   }
 
-  /** Whether it freed cells, and neither held nor revoked any. */
-  public boolean onlyFreedCells(long position) {
-    IntPredicate isFreed = value -> CellValues.turns(value) > 0 && !CellValues.isHeld(value);
-    return !leftACell(position, isFreed.negate()) && leftACell(position, isFreed);
+  /** Whether it was a lift that changed a cell. */
+  public boolean freedACell(long position) {
+    return lifts.get(slot(position)) && leftACell(position, _ -> true);
   }
 
   private boolean leftACell(long position, IntPredicate withValue) {

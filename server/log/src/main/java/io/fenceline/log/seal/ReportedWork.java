@@ -150,7 +150,7 @@ final class ReportedWork {
         .asMapOfRanges()
         .forEach((range, works) -> {
           for (long position = range.lowerEndpoint(); range.contains(position); position++) {
-            if (recent.reaches(position - 1) && recent.onlyFreedCells(position)) {
+            if (recent.reaches(position - 1) && recent.freedACell(position)) {
               for (StoppedWork work : works) {
                 addTo(lifted, work.getComponent(), Ledger.positions(position, position));
               }

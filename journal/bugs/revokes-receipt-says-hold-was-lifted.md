@@ -18,7 +18,7 @@ The ledger notes which positions are lifts.
 
 ## Test
 
-The tester's script. No test in the project has this case.
+`RecoveryTest.anAppsRevokeIsNotTakenForALift`, which was not run without the fix. The tester's script showed the bug.
 
 ## Cost
 

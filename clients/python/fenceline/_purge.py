@@ -17,7 +17,12 @@ from ._sidecar import Sidecar
 
 _LOG = logging.getLogger("fenceline")
 
-_ANY_TABLE = "SELECT 1 FROM fenceline_guard.purged_tables() LIMIT 1"
+_ANY_TABLE = (
+    "SELECT 1 FROM fenceline_guard.purged_tables()"
+    " UNION ALL SELECT 1 FROM fenceline_guard.tables, pg_roles r"
+    " WHERE pg_has_role(session_user, r.oid, 'MEMBER') AND NOT pg_has_role(r.oid, 'USAGE')"
+    " AND fenceline_guard.may_purge(rolname, stored, shown) LIMIT 1"
+)
 
 # A program can take any of these between two calls, as for its tenants.
 _ROLES = (
@@ -62,7 +67,7 @@ class Purger:
 
     @staticmethod
     def look(sidecar: Sidecar, connection: psycopg.Connection[Any], dsn: str) -> None:
-        """Starts the purger of an idle connection's database, if its role has a table to purge."""
+        """Starts the purger of an idle connection's database, if its login may purge a table."""
         key = (os.getpid(), dsn)
         purger = _PURGERS.get(key) or _PURGERS.setdefault(key, Purger(sidecar, dsn))
         if time.monotonic() >= purger._next_look:

@@ -10,6 +10,6 @@ from fenceline.postgres import Database
 
 with psycopg.connect(os.environ["DATABASE"]) as connection:
     database = Database(fenceline.Sidecar(int(sys.argv[1])), connection)
-    database.select("SELECT id FROM visits WHERE id = 0")
+    database.select(os.environ.get("QUERY", "SELECT id FROM visits WHERE id = 0"))
 print("has read", flush=True)
 sys.stdin.read()

@@ -297,7 +297,7 @@ class PythonIT {
     String login = "DATABASE=" + database.replace("user=worker", "user=switcher");
     String left =
         "SELECT count(*) FROM (SELECT FROM east.visits_stored UNION ALL SELECT FROM west.visits_stored UNION ALL SELECT FROM bills_stored) AS stored";
-    try (Child worker = python(List.of(login, "PGOPTIONS=-c role=east"), "purging.py", apiPort)) {
+    try (Child worker = python(List.of(login, "QUERY=SELECT 1"), "purging.py", apiPort)) {
       worker.awaitOutput("has read");
       await().atMost(Duration.ofMinutes(1)).until(() -> postgres.number(left) <= 1);
       assertThat(worker.output()).doesNotContain("failed");

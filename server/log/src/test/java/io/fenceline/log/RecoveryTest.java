@@ -78,6 +78,14 @@ class RecoveryTest {
   }
 
   @Test
+  void anAppsRevokeIsNotTakenForALift() throws IOException {
+    recover();
+    confirm();
+    long id = node.revoke(OneNode.target("", "diary", ""));
+    assertThat(node.ledger.recent().freedACell(id)).isFalse();
+  }
+
+  @Test
   void aGrantThatCannotBeHeldIsRevokedWithAReceipt() throws IOException {
     holdAndLiftUpTo(230);
     recover();

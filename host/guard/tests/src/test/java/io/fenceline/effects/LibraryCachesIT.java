@@ -118,6 +118,8 @@ class LibraryCachesIT extends OnCluster {
   @Test
   void cache2kWithNoLoaderIsReadUnderATicket() throws Exception {
     try (var cache = Cache2kBuilder.of(String.class, String.class).build()) {
+      cache.put("old", "valid");
+      guard.run(ticket, permit -> assertThat(cache.asMap().remove("old")).isEqualTo("valid"));
       assertGivesNothing(cache::put, cache::get);
     }
   }

@@ -88,7 +88,22 @@ final class LibraryCaches {
                 "invokeAll")
             .onEnter(LibraryCaches::filling),
         HookPoint.at("org/cache2k/core/BaseCache", "invoke", "invokeAll")
-            .onEnter(LibraryCaches::filling));
+            .onEnter(LibraryCaches::processing));
+  }
+
+  /** The map of a cache2k cache removes a key by a processor, which stores nothing. */
+  private static void processing(@Nullable Object cache) {
+    if (cache != null && isInQuestion(cache) && !isMapRemoving()) {
+      filling(cache);
+    }
+  }
+
+  private static boolean isMapRemoving() {
+    return STACK.walk(all ->
+        all.takeWhile(frame -> BETWEEN.matcher(frame.getClassName()).lookingAt())
+            .anyMatch(frame ->
+                frame.getClassName().equals("org.cache2k.core.ConcurrentMapWrapper")
+                    && frame.getMethodName().equals("remove")));
   }
 
   private static void mayLoad(@Nullable Object cache) {

@@ -34,3 +34,8 @@ be repeated.
 ## Test
 
 `ClientFailoverTest.lateReceiptsThatAFailoverLeftAtAFollowerAreAskedOfTheLeaderToo` failed without the fix.
+
+The small drill was run again after the fix, and was slower: its slowest receipt took 14.3 s, against 6.3 s before.
+That run was already slow before its fault, with medians of 0.6 to 2.7 s against 0.3 s, on shared cores and with other
+fixes in the build. So the pair shows no gain, and does not rule out that the added waits slow a starved leader, which
+answered 6,725 requests for receipts against 1,791. It must be repeated on a quiet machine.

@@ -110,7 +110,13 @@ public final class LogNode implements Service, AutoCloseable {
             options.onFatal().accept(cause);
           }
         };
-    RaftOptions raft = options.raft().withdrawn(this::withdrawn).onFatal(onFatal).build();
+    RaftOptions raft =
+        options
+            .raft()
+            .withdrawn(this::withdrawn)
+            .onFatal(onFatal)
+            .earlierOffsetMicros(hostClocks::unjumpedOffsetMicros)
+            .build();
     name = raft.name();
     MeterRegistry meters = options.meters();
     clock = raft.clock();

@@ -216,6 +216,17 @@ class RecoveryTest {
     }
   }
 
+  @Test
+  void aStepOfTheClocksIsLoggedWhileTheRecoveryIsClosed() throws IOException {
+    recoverPastTheEnd();
+
+    node.wallErrorMicros += 3_600_000_000L;
+    node.pass(1_000);
+
+    assertThat(node.ledger.doubtedEnds().jumpMicros()).isPositive();
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
   private void recoverPastTheEnd() throws IOException {
     Request.Builder ending = OneNode.granting(LABS, 0).toBuilder();
     ending.getGrantBuilder().getItemsBuilder(0).setEndsMicros(60_000_000);

@@ -86,6 +86,7 @@ final class PeerProbes {
   private final LocalNode self;
   private final Clock clock;
   private final Anchor anchor;
+  private final Anchor earliestInThisBoot;
   private final JRaftNode jraft;
   private final Peers peers;
   private final StartGate gate;
@@ -110,6 +111,7 @@ final class PeerProbes {
   PeerProbes(
       LocalNode self,
       Clock clock,
+      long earlierOffsetMicros,
       JRaftNode jraft,
       Peers peers,
       StartGate gate,
@@ -126,6 +128,7 @@ final class PeerProbes {
     this.self = self;
     this.clock = clock;
     this.anchor = anchor(clock);
+    this.earliestInThisBoot = new Anchor(Math.min(anchor.offsetMicros(), earlierOffsetMicros));
     this.jraft = jraft;
     this.peers = peers;
     this.gate = gate;
@@ -304,6 +307,8 @@ final class PeerProbes {
         .setEarliestMicros(time.earliestMicros())
         .setLatestMicros(time.latestMicros())
         .setWallMicros(wallMicros)
+        .setEarlierByMicros(
+            time.earliestMicros() - earliestInThisBoot.read(bootNanos, wallMicros).earliestMicros())
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
         .setMark(mark.sighting())
@@ -408,13 +413,18 @@ final class PeerProbes {
 
   OptionalLong earliestOfAllMicros() {
     long nowNanos = clock.bootNanos();
-    long earliest = anchor.read(nowNanos, clock.wallMicros()).earliestMicros();
+    long earliest = earliestInThisBoot.read(nowNanos, clock.wallMicros()).earliestMicros();
     for (Member member : jraft.recentMembership().current()) {
       LastReply answer = heard.get(member);
       if (answer != null) {
         // With no allowance for drift, by which an old answer would pass for a step.
         long ageMicros = NANOSECONDS.toMicros(nowNanos - answer.reading().answeredNanos());
-        earliest = Math.min(earliest, answer.reading().said().earliestMicros() + ageMicros);
+        earliest =
+            Math.min(
+                earliest,
+                answer.reading().said().earliestMicros()
+                    - answer.probe().getEarlierByMicros()
+                    + ageMicros);
       } else if (!member.equals(self.member())) {
         return OptionalLong.empty();
       }

@@ -191,6 +191,7 @@ public final class RaftLog implements ReplicatedLog {
         new PeerProbes(
             self,
             options.clock(),
+            options.earlierOffsetMicros().getAsLong(),
             jraft,
             peers,
             gate,

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -45,7 +46,8 @@ public record RaftOptions(
     Duration snapshotInterval,
     long snapshotBytes,
     Predicate<String> withdrawn,
-    Consumer<Throwable> onFatal) {
+    Consumer<Throwable> onFatal,
+    LongSupplier earlierOffsetMicros) {
 
   public RaftOptions {
     members = Map.copyOf(members);
@@ -92,6 +94,7 @@ public record RaftOptions(
     private long snapshotBytes = 256L << 20;
     private Predicate<String> withdrawn = id -> false;
     private Consumer<Throwable> onFatal = cause -> {};
+    private LongSupplier earlierOffsetMicros = () -> Long.MAX_VALUE;
 
     private Builder(Path directory, Map<String, String> members, Credential credential) {
       this.directory = directory;
@@ -157,6 +160,14 @@ public record RaftOptions(
       return this;
     }
 
+    /**
+     * Wall time less boot time, as an earlier start in this boot knew it. It is read at the start.
+     */
+    public Builder earlierOffsetMicros(LongSupplier earlierOffsetMicros) {
+      this.earlierOffsetMicros = earlierOffsetMicros;
+      return this;
+    }
+
     public RaftOptions build() {
       return new RaftOptions(
           credential.name(),
@@ -174,7 +185,8 @@ public record RaftOptions(
           snapshotInterval,
           snapshotBytes,
           withdrawn,
-          onFatal);
+          onFatal,
+          earlierOffsetMicros);
     }
   }
 }

@@ -57,8 +57,8 @@ public interface ReplicatedLog extends AutoCloseable {
   }
 
   /**
-   * The earliest time that any member allows, by its wall clock now or as it was at that member's
-   * start. It is empty until each has answered once since this node's start.
+   * The earliest time that any member allows, by its wall clock now or as that member knew it
+   * earlier in its boot. It is empty until each has answered once since this node's start.
    */
   default OptionalLong earliestOfAllMicros() {
     return OptionalLong.of(roughlyNow().time().earliestMicros());

@@ -249,10 +249,11 @@ final class Leader {
     if (pacer.nanosOfRest(nowNanos) <= 0 && renewer.takeTurn(nowNanos)) {
       if (ledger.founded() && closed) {
         renewer.propose(0);
+        endSettler.step(nowNanos, false);
       } else if (ledger.founded()) {
         boolean gently = intake.isServingRevokes(nowNanos) && appRevokes.isEmpty();
         expirer.step(nowNanos, gently).ifPresent(renewer::propose);
-        endSettler.step(nowNanos);
+        endSettler.step(nowNanos, true);
       }
     }
     if (nowNanos - lastEvictionNanos >= EVICTION_SPACING_NANOS) {

@@ -7,6 +7,7 @@ import io.fenceline.log.time.StepBack;
 import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Reply;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.protocol.pb.Settling;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -15,6 +16,8 @@ import java.util.function.Supplier;
 /** Has the holds of {@link DoubtedEnds} closed, and keeps the log's record of the jump current. */
 public final class EndSettler {
   private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Settling NOTHING =
+      Settling.newBuilder().setStandingMicros(Long.MAX_VALUE).build();
 
   private final Ledger ledger;
   private final DoubtedEnds doubted;
@@ -37,16 +40,18 @@ public final class EndSettler {
     this.propose = propose;
   }
 
-  public void step(long nowNanos) {
+  /** If it may not close holds, it only records the jump. */
+  public void step(long nowNanos, boolean mayClose) {
     if (inFlight || Math.abs(nowNanos - lookedNanos) < SPACING_NANOS) {
       return;
     }
     lookedNanos = nowNanos;
     EndTime now = time.get();
-    if (now.jumpMicros() != doubted.jumpMicros() || doubted.hasDue(now.settling())) {
+    Settling settling = mayClose ? now.settling() : NOTHING;
+    if (now.jumpMicros() != doubted.jumpMicros() || doubted.hasDue(settling)) {
       inFlight = true;
       propose.accept(
-          Expiry.newBuilder().setJumpMicros(now.jumpMicros()).setSettling(now.settling()),
+          Expiry.newBuilder().setJumpMicros(now.jumpMicros()).setSettling(settling),
           () -> inFlight = false);
     } else if (StepBack.of(now).jumpMicros() != StepBack.in(ledger.settings()).jumpMicros()) {
       inFlight = true;

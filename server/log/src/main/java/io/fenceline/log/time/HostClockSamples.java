@@ -78,6 +78,16 @@ public final class HostClockSamples {
     return ofNodes;
   }
 
+  /** Wall time less boot time by that reading, without a jump ahead, or else the largest number. */
+  public long unjumpedOffsetMicros() {
+    ClockJumps.Seen seen = ofNodes;
+    return seen == null
+        ? Long.MAX_VALUE
+        : seen.wall().time().latestMicros()
+            - Math.max(0, seen.jumpMicros())
+            - seen.wall().bootNanos() / 1_000;
+  }
+
   public void keepOfNodes(ClockJumps.Seen seen) {
     ofNodes = seen;
   }

@@ -1,8 +1,8 @@
 # Fixing the bugs of 0.5.0
 
 Six owners each took one part, worst bugs first. Three testers looked for new bugs in c3e92095 meanwhile, and three more
-then tried to break the fixes. All were models. They shared 32 cores, at a load of 30 to 130, so nothing here is a timing,
-and **no fix's cost in speed has been measured.**
+then tried to break the fixes. All were models. They shared 32 cores, at a load of 30 to 130, so nothing here is a timing
+but [the section on cost](#what-the-fixes-cost).
 
 ## What the testers found
 
@@ -72,6 +72,8 @@ Most would mend only a part.
 | 1fbf00c7 | 28.5 min | 5,438 | None |
 | 1fbf00c7, on another machine | 28.9 min | 5,437 | `RestartMarkTest`, most likely from [a race in the product](bugs/stop-just-after-start-voids-mark.md) that 347 plain loops did not meet |
 | 3e79cafd | 28.2 min | 5,701 | `DamagedDiskIT`. It demanded a loss from a fault that hit a tile, which is now computed again. That fault must now lose nothing, and the old assertions apply to a fault in the records |
+| 5f0d401b | about 30 min | 5,706 | None |
+| 5f0d401b, on another machine | 28.0 min | All | None |
 
 The branch that had 0.5.0's last fixes was lost, so its three failed jobs could not be traced. None of them failed here.
 
@@ -82,3 +84,13 @@ The black box's plan `one-upgrade` took real nodes, feeders, agents, guards, dat
 violation in 41,557 revokes and 63,932 effects, and caught every doctored copy of the record. One component of 0.4.0 was
 killed during that burst, which was not traced. Some of its effects ignore aborts on purpose. Two earlier tries, at a
 load of about 70, got no verdict. The plan is not part of the CI, and has not been run from 0.5.0.
+
+## What the fixes cost
+
+The drill `small-storm` ran on c3e92095 and 5f0d401b in turn, three times each, on a machine that ran nothing else. These
+are the times until a receipt was complete.
+
+| commit | median, ms | p99, ms |
+| --- | --- | --- |
+| c3e92095 | 7.4, 7.0, 7.4 | 26.8, 23.6, 23.8 |
+| 5f0d401b | 7.0, 7.6, 7.4 | 29.4, 32.2, 32.8 |

@@ -36,7 +36,7 @@ black-box judge passed an accepted revoke that was stored as a lift, and `Audito
 The first pass's untested fixes so hid 14 more regressions, and the second pass's fixes brought their own. Every change
 that added state or a rule gave a tester something. The last mends have had no tester.
 
-## Fixes that are left to try
+## Fixes that were left to try
 
 A model that wrote none of them read the argument behind each of 25 open losses, leaks and wrong answers. It ran nothing,
 and judged eight without reading their code.
@@ -48,21 +48,41 @@ most of `recovery-misses-some-holds`. It saw nothing new after the failed attemp
 `stuck-sender-outlives-its-watchdog`. For the others it found a design, even where their entries say that there is none.
 Most would mend only a part.
 
-| bug | what to try |
-| --- | --- |
-| `log-line-lands-after-receipt` | Flush the appender under the line's permit |
-| `new-consent-meets-held-withdrawal` | Have the hold raise the epoch, and its revoke leave it |
-| `receipt-omits-plain-topics` | Declare the topics before the guard registers, and add `fullyGuarded` to the compact form |
-| `retention-removes-kept-job` | Without a ring, seal copies with a key that is committed with the group's offset |
-| `commit-visible-before-durable` | Wait before reporting a broken key, and after psycopg's `stream` and `copy` |
-| `library-cache-serves-revoked` | Refuse fills of Ehcache and cache2k too |
-| `remote-write-lands-after-receipt` | Refuse a write under a ticket to a network file system |
-| `stored-consent-lacks-grant` | Search the provider by patient |
-| `killed-agent-saves-no-table` | Keep the table on a disk by default |
-| `lost-ticket-can-count-as-revoked` | Revoke an app grant by grant while its recovery is closed |
-| `wrong-clocks-move-end-dates` | Keep the last reading across a restart within one boot |
-| `jump-that-a-follower-saw-revokes-early` | Hold the ends of a long silence until every member has been heard |
-| `doubt-is-not-held-before-upgrade`, `failed-commit-still-revokes` | At the limit of holds, keep a place for one on the whole patient |
+| bug | design | what came of it |
+| --- | --- | --- |
+| `log-line-lands-after-receipt` | Flush the appender under the line's permit | Built, and narrowed |
+| `new-consent-meets-held-withdrawal` | Have the hold raise the epoch, and its revoke leave it | Not built, since an epoch must count revokes |
+| `receipt-omits-plain-topics` | Declare the topics before the guard registers | Fixed in another way, as that would break existing programs |
+| `retention-removes-kept-job` | Without a ring, seal copies with a key in the group's offset | Built, and narrowed |
+| `commit-visible-before-durable` | Wait at a broken key, and after psycopg's `stream` and `copy` | Built, and narrowed |
+| `library-cache-serves-revoked` | Refuse fills of Ehcache and cache2k too | Built, and narrowed |
+| `remote-write-lands-after-receipt` | Refuse a write to a network file system | Narrowed by a sync instead |
+| `stored-consent-lacks-grant` | Search the provider by patient | Built, and narrowed |
+| `killed-agent-saves-no-table` | Keep the table on a disk by default | Built, and narrowed |
+| `lost-ticket-can-count-as-revoked` | Revoke an app grant by grant while its recovery is closed | Narrowed by putting ends off instead |
+| `wrong-clocks-move-end-dates` | Keep the last reading across a restart within one boot | Built, and narrowed |
+| `jump-that-a-follower-saw-revokes-early` | Hold a silence's ends until every member has been heard | Fixed |
+| `doubt-is-not-held-before-upgrade`, `failed-commit-still-revokes` | Keep a place at the limit of holds | Built, and narrowed |
+
+## A third pass
+
+| code | part | finds |
+| --- | --- | --- |
+| 5f0d401b | A record with Kafka, Consents and keys | 1 loss, from reading. Three runs had 59,768 requests, 52,048 jobs and 22 destroyed keys, and its checker found no violation. **One run lost 40 jobs to compaction,** which the checker put down to known issues. 32 revoked jobs were removed with no report |
+| 5f0d401b | The core and the operator's tools | 3 leaks, 3 wrong answers and 2 others. No revoke was lost in 44 changes of members and backups under faults |
+| 5f0d401b | Clients and connectors | 2 losses, 5 leaks and 2 others |
+| The first fixes | The log and recovery | 3 losses and 1 wrong answer, of which 2 were regressions |
+| The first fixes | Spring, the guard and tables | 1 loss, 2 leaks, 1 wrong answer and 1 other, of which 2 were regressions |
+| The first fixes | Kafka, receipts and Consents | 2 losses, 1 leak and 1 wrong answer, of which 2 were regressions at least in part |
+
+A second tester found the record's check of sends and puts in a hold less strict than the promise. It could not decide
+one of 27,759 calls. Two reviewers read the changes to existing tests, and found `MembershipTest` and a case of
+`tables.py` laxer. Both are strict again. The fixers were at first told the wrong module to build for `build/lib`, so
+some of their runs of real processes used old jars.
+
+Of the first testers' scripts, 96 held on 5f0d401b and 92 others on the first fixes. Two did not reach their checks.
+`keycloak-rename-survives-refresh` takes a held grant for a live one, and a copy that tells them apart holds. The other
+is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 
 ## Full runs of the CI
 

@@ -17,7 +17,13 @@ mark at all.
 
 ## Fix
 
-The leader marks all work of a request that only freed cells, whatever the agent says.
+The leader marks the work of a lift that has freed a cell, whatever the agent says, unless it was killed.
+
+## Wrong turns
+
+The first form [took some revokes for lifts](revokes-receipt-says-hold-was-lifted.md). It also marked work whose process
+had been killed, which the full CI showed. The black box's judge failed there because it had never learnt format 5. It
+now demands that format for freed work, and allows such work only in a hold or a lift.
 
 ## Test
 

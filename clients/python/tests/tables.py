@@ -133,13 +133,16 @@ class Tables(unittest.TestCase):
         self.connection.execute("SET lock_timeout = 50; COMMIT")
         self.addCleanup(admin.execute, "DROP TABLE public.sent")
         admin.execute("SELECT fenceline_guard.declare_no_patient_data('public.sent')")
+        entered: list[int] = []
         with admin.transaction():
             admin.execute("SET LOCAL fenceline.gap = 7; SELECT fenceline_guard.make_durable('on')")
             for number, way in enumerate(ways):
                 with self.subTest(number), self.assertRaises(psycopg.errors.LockNotAvailable):
                     with self.database.transaction(LIVE):
+                        entered.append(number)
                         way()
                         self.fail("it did not wait")
+        self.assertEqual(len(entered), len(ways))
 
     def test_paging_gives_every_live_row(self) -> None:
         page = "SELECT * FROM labs ORDER BY id LIMIT 10 OFFSET %s"

@@ -58,6 +58,11 @@ def wrong_about_its_guards(record: Record) -> None:
 
 
 @breaks("accounted")
+def revoked_work_called_lifted(record: Record) -> None:
+    record.receipts[1] |= {"format": 5, "open_work": [{"lifted_by": record.receipts[1]["last_stale"]}]}
+
+
+@breaks("accounted")
 def complete_with_one_pending(record: Record) -> None:
     pick(record, "receipt")["counts"]["pending"] = 1
 

@@ -58,6 +58,13 @@ def outcomes(receipt: Json, members: list[Json]) -> dict[int, str]:
     }
 
 
+def formats_of(receipt: Json) -> tuple[int, ...]:
+    """Only a hold or its lift can have work that was freed."""
+    if any("lifted_by" in work for work in receipt.get("open_work", ())):
+        return (5,) if receipt.get("hold", {}).get("action") in ("hold", "lift") else ()
+    return (4,) if "hold" in receipt else (2, 3)
+
+
 def accounted(record: Record) -> Iterator[Violation]:
     """A host answers without asking its components, so no receipt may call one acknowledged."""
     fulls = {full["id"]: full["components"] for full in record.events["full"]}
@@ -75,7 +82,7 @@ def accounted(record: Record) -> Iterator[Violation]:
             yield Violation("recovers", f"receipt {i} never completed")
         elif {"blocked": 0} | receipt["counts"] != counts:
             yield Violation("accounted", f"receipt {i} has the counts {receipt['counts']}")
-        elif receipt["format"] not in ((4,) if "hold" in receipt else (2, 3)):
+        elif receipt["format"] not in formats_of(receipt):
             yield Violation("accounted", f"receipt {i} says more than its format can")
         elif i in fulls and said != {c["number"]: c.get("cause", c["outcome"]) for c in fulls[i]}:
             yield Violation("accounted", f"receipt {i} differs in its full form")

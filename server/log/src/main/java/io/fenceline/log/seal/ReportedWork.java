@@ -152,7 +152,9 @@ final class ReportedWork {
           for (long position = range.lowerEndpoint(); range.contains(position); position++) {
             if (recent.reaches(position - 1) && recent.freedACell(position)) {
               for (StoppedWork work : works) {
-                addTo(lifted, work.getComponent(), Ledger.positions(position, position));
+                if (!work.hasKilledMicros()) {
+                  addTo(lifted, work.getComponent(), Ledger.positions(position, position));
+                }
               }
             }
           }

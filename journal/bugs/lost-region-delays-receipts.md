@@ -39,3 +39,16 @@ The small drill was run again after the fix, and was slower: its slowest receipt
 That run was already slow before its fault, with medians of 0.6 to 2.7 s against 0.3 s, on shared cores and with other
 fixes in the build. So the pair shows no gain, and does not rule out that the added waits slow a starved leader, which
 answered 6,725 requests for receipts against 1,791. It must be repeated on a quiet machine.
+
+## On a quiet machine
+
+`box-lost-site` ran on 5f0d401b and 221a5559 in turn, three times each, with 32 cores and 12 hosts. It shows neither a
+gain nor a slowdown. The commits differ in other fixes too, and neither had the tail of 12 s.
+
+| commit | longest stall, ms | p99, ms | slowest receipt, ms | requests for receipts |
+| --- | --- | --- | --- | --- |
+| 5f0d401b | 621, 854, 606 | 4,948, 5,018, 4,554 | 6,551, 5,278, 6,564 | 2,161, 2,356, 1,864 |
+| 221a5559 | 597, 613, 648 | 4,943, 4,515, 4,920 | 5,439, 6,398, 6,730 | 2,956, 4,388, 3,195 |
+
+Four of the runs refused one or two valid jobs. That count includes the lost region's own, and whose they were was not
+checked.

@@ -104,11 +104,10 @@ abstract class OnSite {
       try (FencelineClient only = site.client(List.of(node))) {
         for (int i = receipts.size() - 1; i >= 0; i -= step) {
           Receipt first = receipts.get(i);
-          assertThat(verifier.verify(only.receiptFile(first.id()).get()))
+          assertThat(verifier.verify(only.receiptFile(first.id()).get()).with(null, null))
               .as("receipt %d on %s", first.id(), node)
               .usingRecursiveComparison()
-              .ignoringFields("components", "proof")
-              .isEqualTo(first);
+              .isEqualTo(first.with(null, null));
         }
       }
     }

@@ -61,8 +61,8 @@ class ProxyIT {
   private static final int PROXIED_BYTES = 1 << 20;
   private static final int STUCK_BYTES = 12_000;
 
-  /** Linux's buffers for nginx's two sockets are all that it may hold. */
-  private static final int SOCKET_BUFFER_BYTES = 12_000_000;
+  /** What nginx and its reader may hold beside their sockets' buffers, whose sizes Linux picks. */
+  private static final int OWN_BUFFER_BYTES = 1_000_000;
 
   @TempDir static Path directory;
   private static TestCluster cluster;
@@ -300,6 +300,7 @@ class ProxyIT {
       assertThat(send(front, "GET", "/", "").body().length()).isEqualTo(DOWNLOAD_BYTES);
 
       var late = new Counter();
+      long queued = -1;
       // Not the last connection, whose receive buffer the kernel may have grown to 32 MiB.
       try (var fresh = HttpClient.newHttpClient();
           InputStream download =
@@ -308,11 +309,30 @@ class ProxyIT {
                   .body()) {
         // Time enough for an nginx that buffers to take it all.
         Thread.sleep(3_000);
+        long earlier;
+        do {
+          earlier = queued;
+          Thread.sleep(1_000);
+          queued = queuedBeyondTheSidecar(front);
+        } while (queued != earlier);
         cluster.revoke("bob", "labs");
         assertThatThrownBy(() -> download.transferTo(late)).isInstanceOf(IOException.class);
       }
       System.out.println("read after the receipt, behind a default nginx: " + late.bytes);
-      assertThat(late.bytes).isLessThan(SOCKET_BUFFER_BYTES);
+      System.out.println("in the kernel's buffers before it: " + queued);
+      assertThat(late.bytes).isLessThan(queued + OWN_BUFFER_BYTES);
+    }
+  }
+
+  /** The bytes in nginx's sockets and its readers'. The sidecar must drop those in its own. */
+  private static long queuedBeyondTheSidecar(int front) throws IOException {
+    String sockets = "sport = :%1$d or dport = :%1$d or dport = :%2$d".formatted(front, port);
+    Process ss = new ProcessBuilder("ss", "-Htn", "state", "established", sockets).start();
+    try (BufferedReader rows = ss.inputReader()) {
+      return rows.lines()
+          .map(row -> row.strip().split("\\s+", 3))
+          .mapToLong(row -> Long.parseLong(row[0]) + Long.parseLong(row[1]))
+          .sum();
     }
   }
 

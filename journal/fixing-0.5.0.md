@@ -94,6 +94,16 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 | 3e79cafd | 28.2 min | 5,701 | `DamagedDiskIT`. It demanded a loss from a fault that hit a tile, which is now computed again. That fault must now lose nothing, and the old assertions apply to a fault in the records |
 | 5f0d401b | about 30 min | 5,706 | None |
 | 5f0d401b, on another machine | 28.0 min | All | None |
+| 221a5559 | 33.6 min | 5,856 | Six jobs, for the five reasons below |
+
+- The black box's judge [did not know format 5](bugs/lifts-receipt-says-work-stopped.md).
+- The acceptance test `LimitsIT` compared a full receipt with a compact one, which has gained a field. It now compares
+  both in their compact forms.
+- `ProxyIT` allowed 12 MB for the kernel's buffers around nginx, and the reader got 23.8 MB. Linux may grow one of them
+  to 32 MiB, which is the inferred cause. The test now measures those buffers, and allows 1 MB more.
+- `LostMinorityIT` killed the nodes once an agent had printed that it serves, which comes before it has heard from any.
+  The agent's log fits that. The test now waits for a lease.
+- `KnownIssuesTest` found two outdated entries in the README, on both versions of Java.
 
 The branch that had 0.5.0's last fixes was lost, so its three failed jobs could not be traced. None of them failed here.
 

@@ -68,7 +68,8 @@ class LostMinorityIT extends OnSite {
     site.startNodes(N1);
     revoke();
     site.addHost("h1");
-    site.process("h1").awaitOutput("serves the guards");
+    // An agent says that it serves before it has heard from any node, and a lease shows that it has.
+    site.guard("h1");
 
     site.kill(List.of("n1", "n3"));
     Files.move(site.data("n1"), site.file("lost"));

@@ -1,4 +1,4 @@
-# Open: a queued task runs in another request's work
+# Open in part: a queued task runs in another request's work
 
 ## Who found it
 A model tester.
@@ -12,10 +12,28 @@ she was revoked while they waited, his task saved nothing. With an executor of t
 `TaskWork` gives a task the work of the thread that calls `execute`. That is Ann's for Guava's worker, which drains
 everyone's tasks, and for Bob's stage, which her task submits as it completes.
 
-## Why it is open
-It was found too late for an attempt. Simply not to carry such a task would fail the reads of an ordinary later stage,
-and [lose its effects](tasks-effect-is-lost-to-its-request.md). The design to try is that a followed task leaves the work
-and the effect that it finds on its thread, and enters its own giver's. Guava's worker must then not be carried.
+## Fix
+A followed task remembers its giver (`GiverLink`, `Submitter`). If it finds its thread in a task's work that is no part of
+that giver's, it leaves that work and enters its own. Guava's worker is carried for nobody, so no revoke can refuse it.
+
+Simply not to carry such a task would have failed the reads of an ordinary later stage.
+
+## What is still open
+A stage that is given a value or a failure stays where it is, unless that work has no tickets, and its own request may not
+hear of what it reads. The value may be the other's data, and to leave would let that out unchecked.
+Nothing yet tells such a value from one that the stage's own request has made. The design to try is
+that each future remembers whose stage made its result.
+
+A task also stays if it runs inside the other's handler, transaction or effect, as after `complete` there or under
+`CallerRunsPolicy`, since it shares that one's connection and deadline. A library's stage, or one that the application
+has wrapped in a `HandOff` itself, has no link to its giver. These cases are from reading.
 
 ## Test
-`WardIT.aTaskThatIsChainedToAnothersGainsNoTicketFromIt` is an expected failure.
+`WardIT.aTaskThatIsChainedToAnothersGainsNoTicketFromIt` was the expected failure, and
+`norDoesOneThatIsQueuedBehindAnothersInAnyOtherWay` is new. `norDoesAStageThatIsGivenItsOwnRequestsValue` is an expected
+failure.
+
+## Cost
+Each hand-off makes two small objects, which was not timed. A library's task in Guava's queue, such as a callback of a
+`ListenableFuture`, no longer borrows the work that started the worker. Its reads and writes are refused, as they are
+over an executor of the JDK's. A stage that takes the other's data from a field no longer gets its tickets by chance.

@@ -22,6 +22,9 @@ public interface TaskOwner {
   /** The owner of a task that this thread hands off now. It keeps what holds for the giver. */
   TaskOwner atHandOff();
 
+  /** The giver of a task that this thread hands off now. */
+  TaskGiver giver();
+
   /** The owner of a recurring task's runs after the first, and of the tasks that those give. */
   TaskOwner ofRepeats();
 

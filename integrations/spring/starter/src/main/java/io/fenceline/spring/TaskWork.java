@@ -23,6 +23,10 @@ import org.springframework.scheduling.concurrent.ThreadPoolTaskScheduler;
 final class TaskWork implements BeanPostProcessor {
   private static final String DECORATOR = "taskDecorator";
 
+  /** It runs a whole queue, whose tasks the guard has followed one by one. */
+  private static final String SHARED_WORKER =
+      "com.google.common.util.concurrent.SequentialExecutor$QueueWorker";
+
   private final Supplier<Guard> guard;
 
   TaskWork(Supplier<Guard> guard) {
@@ -92,10 +96,12 @@ final class TaskWork implements BeanPostProcessor {
   /** Keeps the application's own decorator, for which Spring has no getter. */
   private TaskDecorator around(Object executor) {
     Object own = new DirectFieldAccessor(executor).getPropertyValue(DECORATOR);
-    return task ->
-        carry(
-            own instanceof TaskDecorator decorator ? decorator.decorate(task) : task,
-            mayBeRefused() && Futures.isOrWraps(task));
+    return task -> {
+      Runnable decorated = own instanceof TaskDecorator decorator ? decorator.decorate(task) : task;
+      return task.getClass().getName().equals(SHARED_WORKER)
+          ? Submitter.forEveryone(decorated)
+          : carry(decorated, mayBeRefused() && Futures.isOrWraps(task));
+    };
   }
 
   /** Any other task always starts, so a request need not pay for the search for a future. */

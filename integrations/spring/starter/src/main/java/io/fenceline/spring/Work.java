@@ -7,6 +7,7 @@ import io.fenceline.guard.Refused;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
 import io.fenceline.guard.spi.Counts;
+import io.fenceline.guard.spi.TaskGiver;
 import io.fenceline.guard.spi.TaskOwner;
 import io.fenceline.spring.Principal.Kind;
 import java.util.ArrayList;
@@ -110,6 +111,13 @@ public final class Work {
     public TaskOwner atHandOff() {
       Work giver = CURRENT.get();
       return giver == null ? this : new Owner(work, giver.holdings.readableNow(), recurs);
+    }
+
+    @Override
+    public TaskGiver giver() {
+      Work here = CURRENT.get();
+      Work giver = here != null && here.isWithin(work) ? here : work;
+      return new Submitter(work.guard, work, giver, giver.holdings.readableNow());
     }
 
     @Override
@@ -647,6 +655,11 @@ public final class Work {
   private Work pastEarlierTasks() {
     boolean hasReported = reportsBack && (unit != null || hasEnded());
     return hasReported && outer != null ? outer.pastEarlierTasks() : this;
+  }
+
+  /** Whether it is a task that is no part of that work, and has this thread's current permit. */
+  boolean isTaskOutside(Work other) {
+    return reportsBack && unit != null && unit.equals(Permit.current()) && !isWithin(other);
   }
 
   private boolean isWithin(Work other) {

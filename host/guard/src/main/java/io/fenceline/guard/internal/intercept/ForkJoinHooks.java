@@ -1,5 +1,7 @@
 package io.fenceline.guard.internal.intercept;
 
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.GiverLink;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.UndeclaredThrowableException;
@@ -7,11 +9,14 @@ import java.util.concurrent.CountedCompleter;
 import java.util.concurrent.ForkJoinTask;
 import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.RecursiveTask;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands off fork-join tasks, which cannot be wrapped as their caller joins them. */
 final class ForkJoinHooks {
-  private static final WeakIdentityMap<TaskWrapper> WAITING = new WeakIdentityMap<>();
+  private static final WeakIdentityMap<Function<Supplier<@Nullable Object>, @Nullable Object>>
+      WAITING = new WeakIdentityMap<>();
 
   private ForkJoinHooks() {}
 
@@ -23,17 +28,24 @@ final class ForkJoinHooks {
         throw new UnsupportedOperationException(
             "the guard cannot follow a direct subclass of ForkJoinTask; extend RecursiveTask");
       }
-      WAITING.put(task, new TaskWrapper());
+      WAITING.put(task, new TaskWrapper()::get);
+    } else if (task != null && task.getClass().getName().startsWith("java.util.stream.")) {
+      // Nothing says whose code a stream's part runs, so it gets no tickets, but its result is
+      // used.
+      var link = new GiverLink(Permit.current());
+      if (link.isHeard()) {
+        WAITING.put(task, body -> link.<@Nullable Object, RuntimeException>report(body::get));
+      }
     }
   }
 
   /** Runs the task's body as an effect. A refusal completes the task exceptionally. */
   static @Nullable Object executing(@Nullable Object task, @Nullable Object unused) {
-    TaskWrapper wrapper = task == null ? null : WAITING.remove(task);
+    var wrapper = task == null ? null : WAITING.remove(task);
     if (task == null || wrapper == null) {
       return null;
     }
-    return wrapper.get(() -> Exec.call(task));
+    return wrapper.apply(() -> Exec.call(task));
   }
 
   /** Loaded on first use, once the JDK's package can be opened. */

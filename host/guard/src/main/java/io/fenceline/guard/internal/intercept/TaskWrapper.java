@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.core.TaskRuns;
@@ -42,6 +43,7 @@ final class TaskWrapper {
 
   private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff;
   private final Runnable atEnd;
+  private final GiverLink link;
 
   /** Null for a function that is called many times for one job. */
   private final @Nullable TaskRuns runs;
@@ -57,6 +59,7 @@ final class TaskWrapper {
     runs = isAwaited ? new TaskRuns() : null;
     UnitOfWork unit = currentUnit();
     TaskOwner owner = unit == null ? null : answerableFor(unit);
+    link = new GiverLink(owner == null ? unit : null);
     handOff =
         unit == null
             ? HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get)
@@ -80,8 +83,16 @@ final class TaskWrapper {
     }
   }
 
-  private static Callable<@Nullable Object> ofCallable(UnitOfWork unit, Callable<?> task) {
-    TaskOwner owner = answerableFor(unit);
+  private static Callable<@Nullable Object> ofCallable(Callable<?> task) {
+    UnitOfWork unit = currentUnit();
+    TaskOwner owner = unit == null ? null : answerableFor(unit);
+    var link = new GiverLink(owner == null ? unit : null);
+    Callable<?> carried = unit == null ? HandOff.callable(task) : inUnit(unit, owner, task);
+    return () -> link.<@Nullable Object, Exception>run(false, carried::call);
+  }
+
+  private static Callable<@Nullable Object> inUnit(
+      UnitOfWork unit, @Nullable TaskOwner owner, Callable<?> task) {
     Runnable atEnd = TaskOwner.announceTask();
     return () -> {
       try {
@@ -112,20 +123,30 @@ final class TaskWrapper {
   }
 
   @Nullable Object get(Supplier<@Nullable Object> task) {
+    return get(false, task);
+  }
+
+  private @Nullable Object get(boolean isGivenValue, Supplier<@Nullable Object> task) {
     try {
-      return handOff.apply(task);
+      return link.<@Nullable Object, RuntimeException>run(isGivenValue, () -> handOff.apply(task));
     } finally {
       atEnd.run();
     }
   }
 
   void run(Runnable task) {
+    run(false, task);
+  }
+
+  private void run(boolean isGivenValue, Runnable task) {
     try (Permit.Scope run = runs == null ? null : runs.begin()) {
       var unused =
-          get(() -> {
-            task.run();
-            return true;
-          });
+          get(
+              isGivenValue,
+              () -> {
+                task.run();
+                return true;
+              });
     }
   }
 
@@ -143,8 +164,7 @@ final class TaskWrapper {
       return task;
     }
     if (task instanceof Callable<?> callable) {
-      UnitOfWork unit = currentUnit();
-      return unit == null ? HandOff.callable(callable) : ofCallable(unit, callable);
+      return ofCallable(callable);
     }
     TaskWrapper carried = new TaskWrapper(isAwaited);
     if (task instanceof Runnable runnable) {
@@ -154,18 +174,19 @@ final class TaskWrapper {
     } else if (task instanceof Function) {
       var function = (Function<@Nullable Object, @Nullable Object>) task;
       return (Function<@Nullable Object, @Nullable Object>)
-          a -> carried.get(() -> function.apply(a));
+          a -> carried.get(a != null, () -> function.apply(a));
     }
     if (task instanceof Consumer) {
-      return (Consumer<Object>) a -> carried.run(() -> ((Consumer<Object>) task).accept(a));
+      return (Consumer<Object>)
+          a -> carried.run(a != null, () -> ((Consumer<Object>) task).accept(a));
     } else if (task instanceof IntConsumer consumer) {
-      return (IntConsumer) a -> carried.run(() -> consumer.accept(a));
+      return (IntConsumer) a -> carried.run(true, () -> consumer.accept(a));
     } else if (task instanceof LongConsumer consumer) {
-      return (LongConsumer) a -> carried.run(() -> consumer.accept(a));
+      return (LongConsumer) a -> carried.run(true, () -> consumer.accept(a));
     } else if (task instanceof DoubleConsumer consumer) {
-      return (DoubleConsumer) a -> carried.run(() -> consumer.accept(a));
+      return (DoubleConsumer) a -> carried.run(true, () -> consumer.accept(a));
     }
-    return around(task, own -> (a, b) -> carried.get(() -> own.call(a, b)));
+    return around(task, own -> (a, b) -> carried.get(a != null || b != null, () -> own.call(a, b)));
   }
 
   /**
@@ -190,10 +211,12 @@ final class TaskWrapper {
             (result, failure) -> {
               AtomicBoolean started = new AtomicBoolean();
               try {
-                return carried.get(() -> {
-                  started.set(true);
-                  return own.call(result, failure);
-                });
+                return carried.get(
+                    result != null || failure != null,
+                    () -> {
+                      started.set(true);
+                      return own.call(result, failure);
+                    });
               } catch (UncheckedRefused refused) {
                 if (started.get()) {
                   throw refused;

@@ -442,7 +442,6 @@ class WardIT {
   }
 
   @Test
-  @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
   void aTaskThatIsChainedToAnothersGainsNoTicketFromIt() throws Exception {
     App app = site.app(Boot.BOOT4);
     Patient ann = site.patient();
@@ -460,8 +459,38 @@ class WardIT {
         .isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"guava", "stage", "composed"})
+  void norDoesOneThatIsQueuedBehindAnothersInAnyOtherWay(String way) throws Exception {
+    for (Boot boot : Boot.values()) {
+      assertEachQueuedRowHasItsOwnTicket(site.app(boot), "way=" + way + "&inEffect=true");
+      assertEachQueuedRowHasItsOwnTicket(site.app(boot), "way=" + way + "&inEffect=false");
+    }
+  }
+
   @Test
-  @KnownBug(name = "tasks-effect-is-lost-to-its-request", failsWith = "the late response")
+  @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
+  void norDoesAStageThatIsGivenItsOwnRequestsValue() throws Exception {
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=value&inEffect=true");
+  }
+
+  private static void assertEachQueuedRowHasItsOwnTicket(App app, String how) throws Exception {
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    for (Patient each : List.of(ann, bob)) {
+      String path = "/save-in-queue?" + how + "&queue=" + ann.id() + "&id=" + each.id();
+      assertThat(app.post(path, each.ticket()).statusCode()).isEqualTo(200);
+    }
+    site.open(bob.id());
+    site.open(ann.id());
+    app.awaitSaid("done " + bob.id());
+    assertThat(site.carries("person", ann.id(), ann.ticket())).as(how).isTrue();
+    assertThat(site.carries("person", bob.id(), bob.ticket()))
+        .as("the later row's tickets: " + how)
+        .isTrue();
+  }
+
+  @Test
   void whatATaskFetchedOnAPlainExecutorStopsWithItsTicket() throws Exception {
     App app = site.app(Boot.BOOT4);
     Patient ann = site.patient();
@@ -471,6 +500,33 @@ class WardIT {
     site.revoke(ann);
     site.open(ann.id());
     assertThat(bodyOf(late)).as("the late response").doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"callable", "nested", "stream"})
+  void soDoesWhatWasFetchedOnAnyOtherThread(String way) throws Exception {
+    App app = site.app(Boot.BOOT3);
+    Patient ann = site.patient();
+    String query = "?way=" + way + "&ticket=" + ann.ticket() + "&gate=" + ann.id();
+    var late = app.send("GET", "/fetch-further-away" + query, site.reader(ann, "viewer"));
+    app.awaitSaid("fetched secret " + ann.id());
+    site.revoke(ann);
+    site.open(ann.id());
+    assertThat(bodyOf(late)).doesNotContain("secret");
+  }
+
+  @Test
+  @KnownBug(name = "own-clients-answer-outlives-its-reader", failsWith = "after the revoke")
+  void aKeptAnswerOfTheApplicationsOwnClientEndsWithItsFirstReader() throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    String path = "/code?way=own-client&id=" + ann.id();
+    String code = app.get(path, ann.ticket()).body();
+    assertThat(code).startsWith("code-");
+    site.revoke(ann);
+    String later = app.get(path, site.patient().ticket()).body();
+    assertThat(later).startsWith("code-");
+    assertThat(later).as("after the revoke").isNotEqualTo(code);
   }
 
   private static String bodyOf(CompletableFuture<HttpResponse<String>> response) {

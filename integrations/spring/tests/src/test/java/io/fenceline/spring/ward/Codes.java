@@ -10,12 +10,14 @@ import jakarta.servlet.http.HttpSession;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.cache.annotation.Cacheable;
+import org.springframework.core.env.Environment;
 import org.springframework.stereotype.Component;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.client.RestClient;
+import org.springframework.web.client.RestTemplate;
 
 /** Keeps another service's answer, for which one reader has asked, and gives it to the next. */
 @RestController
@@ -61,6 +63,7 @@ class Codes {
   @Autowired private Titles titles;
   @Autowired private Memos.Methods methods;
   @Autowired private EntityManager context;
+  @Autowired private Environment settings;
 
   @GetMapping("/code")
   String code(String way, String id, HttpSession session) throws Refused {
@@ -72,8 +75,14 @@ class Codes {
       case "nested" -> titles.of(id);
       case "named" -> directory.named(id);
       case "unkeyed" -> methods.get(id, directory::ask);
+      case "own-client" -> methods.get(id, this::askByOwnClient);
       default -> (String) session.getAttribute(id);
     };
+  }
+
+  private String askByOwnClient() {
+    new RestTemplate().put(settings.getRequiredProperty("partner"), "code");
+    return "code-" + System.nanoTime();
   }
 
   @GetMapping("/late-code")

@@ -1,5 +1,6 @@
 package io.fenceline.spring.ward;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
@@ -8,9 +9,15 @@ import io.fenceline.spring.Work;
 import io.fenceline.spring.ward.Rows.Person;
 import jakarta.persistence.EntityManager;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -31,12 +38,45 @@ class Relays {
 
   private final Executor plain = Executors.newSingleThreadExecutor();
   private CompletableFuture<?> tail = CompletableFuture.completedFuture(true);
+  private final Map<String, Executor> queues = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<?>> chains = new ConcurrentHashMap<>();
 
   @PostMapping("/save-in-turn")
   synchronized void saveInTurn(String id) throws Refused {
     guard.run(
         Work.current().tickets().get(0),
         permit -> tail = tail.thenRunAsync(() -> save(id), executor));
+  }
+
+  @PostMapping("/save-in-queue")
+  void saveInQueue(String queue, String way, boolean inEffect, String id) throws Refused {
+    if (inEffect) {
+      guard.run(Work.current().tickets().get(0), permit -> enqueue(queue, way, id));
+    } else {
+      enqueue(queue, way, id);
+    }
+  }
+
+  private void enqueue(String queue, String way, String id) {
+    Runnable task =
+        () -> {
+          Ward.say("work with " + Work.current().tickets());
+          save(id);
+        };
+    if (way.equals("guava")) {
+      queues
+          .computeIfAbsent(queue, unused -> MoreExecutors.newSequentialExecutor(executor))
+          .execute(task);
+      return;
+    }
+    CompletableFuture<?> last = chains.getOrDefault(queue, CompletableFuture.completedFuture(true));
+    CompletableFuture<?> next =
+        switch (way) {
+          case "stage" -> last.thenRunAsync(task, executor);
+          case "composed" -> last.thenCompose(none -> CompletableFuture.runAsync(task, executor));
+          default -> last.thenApply(none -> id).thenAcceptAsync(own -> task.run(), executor);
+        };
+    chains.put(queue, next);
   }
 
   private void save(String id) {
@@ -52,6 +92,43 @@ class Relays {
     String text = CompletableFuture.supplyAsync(() -> fetch(Ticket.parse(ticket)), plain).join();
     Ward.awaitTest(gate);
     return text;
+  }
+
+  @GetMapping("/fetch-further-away")
+  String fetchFurtherAway(String way, String ticket, String gate) throws Exception {
+    Supplier<String> fetch = () -> fetch(Ticket.parse(ticket));
+    String text;
+    if (way.equals("stream")) {
+      text = inStream(fetch);
+    } else {
+      var task =
+          new FutureTask<String>(() ->
+              way.equals("nested")
+                  ? CompletableFuture.supplyAsync(fetch, plain).join()
+                  : fetch.get());
+      new Thread(task).start();
+      text = task.get();
+    }
+    Ward.say("fetched " + text + " " + gate);
+    Ward.awaitTest(gate);
+    return text;
+  }
+
+  /** The request's own thread fetches nothing, and waits until another has taken a part. */
+  private static String inStream(Supplier<String> fetch) {
+    Thread request = Thread.currentThread();
+    var taken = new Semaphore(0);
+    return Stream.of(1, 2)
+        .parallel()
+        .map(part -> {
+          if (request.equals(Thread.currentThread())) {
+            taken.acquireUninterruptibly();
+            return "";
+          }
+          taken.release();
+          return fetch.get();
+        })
+        .reduce("", (first, second) -> first.isEmpty() ? second : first);
   }
 
   private String fetch(Ticket ticket) {

@@ -1,0 +1,74 @@
+package io.fenceline.guard.internal.core;
+
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.spi.TaskGiver;
+import io.fenceline.guard.spi.TaskOwner;
+import io.fenceline.guard.spi.TaskOwner.Task;
+import org.jspecify.annotations.Nullable;
+
+/** Ties a task to the work that gave it, wherever it comes to run. It is made at the hand-off. */
+public final class GiverLink {
+  private static final ThreadLocal<@Nullable GiverLink> REPORTING = new ThreadLocal<>();
+
+  private final @Nullable Permit bare;
+  private final @Nullable TaskGiver giver;
+
+  /** A bare task's permits have no owner, so its own tasks report to the same work as it does. */
+  private final @Nullable TaskGiver hearer;
+
+  /** Takes the current permit if the task will be no work of its own, and otherwise null. */
+  public GiverLink(@Nullable Permit bare) {
+    this.bare = bare;
+    TaskOwner owner = TaskOwner.of(Permit.current());
+    if (owner == null) {
+      GiverLink outer = REPORTING.get();
+      giver = null;
+      hearer = outer == null ? null : outer.hearer;
+    } else {
+      giver = owner.giver();
+      hearer = bare == null ? null : giver;
+    }
+  }
+
+  public boolean isHeard() {
+    return hearer != null;
+  }
+
+  /**
+   * Runs the task outside any other work that an executor has carried to this thread. It never
+   * leaves an effect, nor a unit of work that is nested in another.
+   */
+  public <T extends @Nullable Object, X extends Exception> T run(
+      boolean isGivenValue, Task<T, X> task) throws X {
+    NestedPermit found = NestedPermit.current();
+    boolean mayLeave = found == null || (found instanceof UnitOfWork && found.enclosing() == null);
+    if (giver == null || !mayLeave || !giver.mayTakeThread(isGivenValue)) {
+      return this.<T, X>report(task);
+    }
+    try (Permit.Scope alone = NestedPermit.outside();
+        Permit.Scope work = giver.takeThread(bare)) {
+      return task.run();
+    }
+  }
+
+  /** Runs the task where it is, and tells its giver of its effects. */
+  public <T extends @Nullable Object, X extends Exception> T report(Task<T, X> task) throws X {
+    if (hearer == null) {
+      return task.run();
+    }
+    GiverLink before = REPORTING.get();
+    REPORTING.set(this);
+    try (Permit.Scope watch = Permit.watch(this::tell)) {
+      return task.run();
+    } finally {
+      REPORTING.set(before);
+    }
+  }
+
+  private void tell(Permit permit) {
+    if (hearer != null && !(permit instanceof UnitOfWork) && equals(REPORTING.get())) {
+      hearer.effectBegan(permit);
+    }
+  }
+}

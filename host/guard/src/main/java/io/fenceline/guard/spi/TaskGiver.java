@@ -1,0 +1,24 @@
+package io.fenceline.guard.spi;
+
+import io.fenceline.guard.Permit;
+import org.jspecify.annotations.Nullable;
+
+/** The work that has handed one task off. The task's thread calls it. */
+public interface TaskGiver {
+  /** An effect has begun in a task that is no work of its own, and whose result it may use. */
+  void effectBegan(Permit effect);
+
+  /**
+   * Whether an executor has set this thread up for someone else, or for everyone.
+   *
+   * @param isGivenValue whether the task has an argument, which may be that other's data
+   */
+  boolean mayTakeThread(boolean isGivenValue);
+
+  /**
+   * Sets such a thread up as the executor would have for this giver, until the scope is closed.
+   *
+   * @param bare the permit that the task was given under, or null if it enters work by itself
+   */
+  Permit.Scope takeThread(@Nullable Permit bare);
+}

@@ -1,0 +1,57 @@
+package io.fenceline.spring;
+
+import io.fenceline.base.Ticket;
+import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
+import io.fenceline.guard.spi.TaskGiver;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The work whose code gave a task. Another may pass that task to its executor, as when it completes
+ * the future that the task is a stage of.
+ *
+ * @param whole the work that the task reports to
+ * @param work the innermost that was part of it at the hand-off
+ * @param limit all that it could read then, or null
+ */
+record Submitter(Guard guard, Work whole, Work work, @Nullable Set<Ticket> limit)
+    implements TaskGiver {
+  private static final ThreadLocal<Boolean> SHARED = ThreadLocal.withInitial(() -> false);
+
+  /** For a task that runs everyone's tasks, each of which then brings its own work. */
+  static Runnable forEveryone(Runnable worker) {
+    return () -> {
+      boolean before = SHARED.get();
+      SHARED.set(true);
+      try {
+        worker.run();
+      } finally {
+        SHARED.set(before);
+      }
+    };
+  }
+
+  @Override
+  public void effectBegan(Permit effect) {
+    Work here = Work.orNull();
+    if (here == null || here.isStandaloneTransaction()) {
+      work.holdings().addEffect(effect, false);
+    }
+  }
+
+  @Override
+  public boolean mayTakeThread(boolean isGivenValue) {
+    Work here = Work.orNull();
+    return here == null
+        ? SHARED.get() && Permit.current() == null
+        : here.isTaskOutside(whole) && (!isGivenValue || here.tickets().isEmpty());
+  }
+
+  @Override
+  public Permit.Scope takeThread(@Nullable Permit bare) {
+    return bare == null
+        ? Work.unheard()
+        : Work.ofTask(guard, work, bare, true).limitedTo(limit).enterUntilEnd();
+  }
+}

@@ -105,6 +105,9 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
   The agent's log fits that. The test now waits for a lease.
 - `KnownIssuesTest` found two outdated entries in the README, on both versions of Java.
 
+A further model found those four replacements as strict. It thinks that the judge could still fail a sound receipt of
+format 5, if its only freed work is that of a component outside its registry.
+
 The branch that had 0.5.0's last fixes was lost, so its three failed jobs could not be traced. None of them failed here.
 
 ## An upgrade from 0.4.0

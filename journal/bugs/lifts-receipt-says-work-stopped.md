@@ -27,7 +27,7 @@ now demands that format for freed work, and allows such work only in a hold or a
 
 ## Test
 
-`SealsTest.aLiftsWorkIsNeverCalledStopped`, which failed without the fix.
+`SealsTest.aLiftsWorkIsCalledStoppedOnlyIfItWasKilled`, whose first case failed without the fix.
 
 ## Cost
 

@@ -309,6 +309,10 @@ class ProxyIT {
                   .body()) {
         // Time enough for an nginx that buffers to take it all.
         Thread.sleep(3_000);
+        Wait.until(
+            "the sidecar's own socket to back up",
+            Duration.ofMinutes(1),
+            () -> queuedIn("sport = :" + port) > 0);
         long earlier;
         do {
           earlier = queued;
@@ -326,7 +330,10 @@ class ProxyIT {
 
   /** The bytes in nginx's sockets and its readers'. The sidecar must drop those in its own. */
   private static long queuedBeyondTheSidecar(int front) throws IOException {
-    String sockets = "sport = :%1$d or dport = :%1$d or dport = :%2$d".formatted(front, port);
+    return queuedIn("sport = :%1$d or dport = :%1$d or dport = :%2$d".formatted(front, port));
+  }
+
+  private static long queuedIn(String sockets) throws IOException {
     Process ss = new ProcessBuilder("ss", "-Htn", "state", "established", sockets).start();
     try (BufferedReader rows = ss.inputReader()) {
       return rows.lines()

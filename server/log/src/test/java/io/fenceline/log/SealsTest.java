@@ -86,21 +86,26 @@ class SealsTest extends OnOneNode {
         .noneMatch(StoppedWork::getLifted);
   }
 
-  @Test
-  void aLiftsWorkIsNeverCalledStopped() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aLiftsWorkIsCalledStoppedOnlyIfItWasKilled(boolean wasKilled) {
     node.ask(OneNode.granting(List.of(LABS)));
     long hold = node.ask(HoldsTest.holding("case", LABS).build()).getFirstPosition();
     var a = host("a", 1);
     node.ask(HoldsTest.lifting(hold).build());
     long lift = hold + 1;
     FromAgent.Builder message = report(lift, roster(a).getVersion());
-    message.getReportBuilder().addOpenWorkBuilder().setComponent(1).setFirst(lift).setLast(lift);
+    OpenWork.Builder work = message.getReportBuilder().addOpenWorkBuilder();
+    work.setComponent(1).setFirst(lift).setLast(lift);
+    if (wasKilled) {
+      work.setKilledEarlierNanos(0);
+    }
     a.say(message);
     node.pass(1_000);
 
     assertThat(node.sealOf(lift).orElseThrow().getOpenWorkList())
-        .hasSize(1)
-        .allMatch(StoppedWork::getLifted);
+        .map(StoppedWork::getLifted)
+        .containsExactly(!wasKilled);
   }
 
   @Test

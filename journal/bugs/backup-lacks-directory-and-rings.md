@@ -25,8 +25,9 @@ still loses its values.
 
 ## Test
 
-`LateEvidenceIT.aBackupIsRecoveredAlthoughTheClustersDirectoryIsLost`. There is none for rings, since no right fix would
-pass it.
+`LateEvidenceIT.aBackupIsRecoveredAlthoughTheClustersDirectoryIsLost`. Beside it,
+`auditorsKeepTheirKeyAlthoughTheClustersDirectoryIsLost` is expected to fail. There is none for rings, since no right fix
+would pass it.
 
 ## Cost
 

@@ -56,4 +56,5 @@ this. Such an agent has one more thread, and writes each feed twice. Not timed.
 ## Why the rest stays open
 
 An agent with no lasting home still needs `--evidence-dir`. Hosts hear of a revoke only after its acceptance, so no design
-lets their tables show every accepted one. So there is no test that a right fix would pass.
+lets their tables show every accepted one. They could show every one that they have reported, and
+`SavedTableIT.aRevokeIsSavedByTheTimeItIsReported` is expected to fail until they do.

@@ -1,4 +1,4 @@
-# Open: a long stop hides a step of the clocks
+# A long stop hid a step of the clocks
 
 ## Who found it
 
@@ -10,17 +10,21 @@ The log was stopped for 2 minutes, and all clocks stepped 85 s ahead. It then re
 
 ## Cause
 
-A starting node takes a quarter of the time away for drift. Its saved reading also keeps it from doubting the silence.
+`ClockJumps` allowed a quarter of the time between two readings for drift. The same allowance hid a step back, and a step
+during a pause or a time with no leader. It also wore away the doubt about a step while the nodes disagreed on its size.
 
 ## Fix
 
-None was tried, for lack of time. A doubt about a step ahead only holds, so `ClockJumps.compare` could allow no drift in
-that direction.
+No drift is allowed, except for a step back after over a day. The first design changed only what a starting node makes of
+a step ahead, which would have left those other cases.
 
 ## Test
 
-None yet. `WrongClocksTest` can restart a node after eight hours with clocks one hour ahead.
+The three tests `aLong...HidesNoStep...` in `WrongClocksTest`, and
+`ClockJumpsTest.aStepBackOnWhichTheNodesNeverAgreeIsInDoubtForADay`.
 
 ## Cost
 
-None.
+A node whose boot clock drifts by over a minute while it is away takes that for a step. If it leads within a day, it holds
+ends early, or revokes held ones late, by that drift. A step ahead stays in doubt for as long as the nodes differ by over
+10 s. Not timed.

@@ -60,7 +60,7 @@ public record AgentOptions(
         null,
         List.of(),
         "",
-        EvidencePlaces.usual(directory));
+        EvidencePlaces.usual(directory, credential.name()));
   }
 
   public AgentOptions withPace(Pace value) {

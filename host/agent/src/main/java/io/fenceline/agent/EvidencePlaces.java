@@ -12,8 +12,8 @@ final class EvidencePlaces {
   private EvidencePlaces() {}
 
   /** The user's state directory, which outlasts a reboot, if that can be written. */
-  static Path usual(Path hostDirectory) {
-    Path wanted = inStateHome(hostDirectory);
+  static Path usual(Path hostDirectory, String host) {
+    Path wanted = inStateHome(hostDirectory, host);
     Path existing = wanted;
     while (existing != null && !Files.exists(existing)) {
       existing = existing.getParent();
@@ -32,17 +32,18 @@ final class EvidencePlaces {
     if (evidence == null) {
       return List.of();
     }
-    return evidence.equals(inStateHome(options.directory()))
+    return evidence.equals(inStateHome(options.directory(), options.credential().name()))
         ? List.of(options.directory(), evidence)
         : List.of(evidence);
   }
 
-  private static Path inStateHome(Path hostDirectory) {
+  /** Hosts may share a home, and their host directories usually have the same path. */
+  private static Path inStateHome(Path hostDirectory, String host) {
     Path named = Path.of(System.getenv().getOrDefault("XDG_STATE_HOME", ""));
     Path home =
         named.isAbsolute() ? named : Path.of(System.getProperty("user.home"), ".local", "state");
-    String host = hostDirectory.toAbsolutePath().normalize().toString();
+    String agent = host + " " + hostDirectory.toAbsolutePath().normalize();
     return home.resolve("fenceline")
-        .resolve("agent-" + Hashing.farmHashFingerprint64().hashString(host, UTF_8));
+        .resolve("agent-" + Hashing.farmHashFingerprint64().hashString(agent, UTF_8));
   }
 }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fenceline.base.TicketTags;
+import io.fenceline.harness.KnownBug;
+import io.fenceline.protocol.Authority;
 import io.fenceline.protocol.LostTable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,6 +48,31 @@ class SavedTableIT extends OnLiveHost {
         .as("where the table is kept")
         .isNotNull()
         .isNotEqualTo(host.directory);
+  }
+
+  @Test
+  void hostsThatShareAHomeKeepTheirTablesApart() {
+    AgentOptions other =
+        AgentOptions.of(host.directory, host.options().logs(), Authority.create().issueHost("h2"));
+
+    assertThat(other.evidence()).isNotEqualTo(host.options().evidence());
+  }
+
+  /** A kill leaves the file as it is. One look may come just after a write, so it takes many. */
+  @Test
+  @KnownBug(name = "killed-agent-saves-no-table", failsWith = "what a kill would leave")
+  void aRevokeIsSavedByTheTimeItIsReported() throws IOException {
+    try (Agent _ = restartWithEvidenceIn(host.directory)) {
+      awaitSaved(log.revoke(REVOKED));
+      for (int grant = 0; grant < 500; grant++) {
+        long position = log.revoke(grant);
+        await().until(() -> log.report().getThrough() == position);
+
+        assertThat(LostTable.read(savedTable()).position())
+            .as("what a kill would leave")
+            .isEqualTo(position);
+      }
+    }
   }
 
   @Test

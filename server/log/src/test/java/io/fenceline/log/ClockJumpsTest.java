@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.log.time.ClockJumps;
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +32,32 @@ class ClockJumpsTest {
     }
     assertThat(tick(0, 0)).isZero();
     assertThat(loggedMicros).isZero();
+  }
+
+  /** The follower reaches only the leader, and its own clock is the last to step. */
+  @ParameterizedTest
+  @ValueSource(ints = {-600, 600})
+  void aStepThatAFollowerSeesLateCountsOnce(int step) {
+    tick(0, 0);
+    for (int i = 0; i < 30; i++) {
+      seconds++;
+      loggedMicros = leader.observe(reading(step, 0), loggedMicros);
+      follower.observe(reading(Math.min(0, step), Math.abs(step)), loggedMicros);
+    }
+
+    assertThat(tick(step, 0)).isEqualTo(step * SECOND_MICROS);
+    assertThat(tick(0, 0)).isZero();
+  }
+
+  @Test
+  void aStepBackOnWhichTheNodesNeverAgreeIsInDoubtForADay() {
+    tick(0, 0);
+    tick(-630, 30);
+
+    seconds += 23 * 3_600;
+    assertThat(tick(-630, 30)).isEqualTo(-600 * SECOND_MICROS);
+    seconds += 2 * 3_600;
+    assertThat(tick(-630, 30)).isZero();
   }
 
   /** Lets a second pass, and gives the follower's jump. */

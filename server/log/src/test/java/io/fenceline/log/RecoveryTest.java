@@ -7,6 +7,7 @@ import io.fenceline.base.CarriedCells;
 import io.fenceline.base.CellValues;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.base.Ticket;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.log.core.Committed;
 import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.log.ledger.SettledEntries;
@@ -115,13 +116,39 @@ class RecoveryTest {
     confirmUntil(end);
     assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end);
 
-    Request.Builder renewal = OneNode.granting(LABS, 0).toBuilder();
-    renewal.getGrantBuilder().getItemsBuilder(0).setExtendsMicros(end).setEndsMicros(end + 5);
-    node.ask(renewal.build());
+    extend(end, end + 5);
     confirmUntil(end);
     assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end + 5);
     confirmUntil(end - 5);
     assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end - 5);
+  }
+
+  @Test
+  @KnownBug(name = "confirm-after-upgrade-undoes-extension", failsWith = "the end after the repeat")
+  void norDoesARepeatAfterAnUpgrade() throws IOException {
+    long offMicros = node.wallMicros();
+    recover();
+    long end = node.wallMicros() + 1_000_000_000L;
+    confirmUntil(end);
+    extend(end, end + 5);
+    try (OneNode old = new OneNode(directory.resolve("old"))) {
+      replayInVersion5(nodes.getFirst(), old);
+      old.ledger.recoveries().prepare(offMicros, List.of());
+      old.ledger.restore(0);
+      replayInVersion5(node, old);
+      old.checkpoint(directory.resolve("upgraded"));
+    }
+    node = new OneNode(directory.resolve("upgraded"));
+    nodes.add(node);
+    node.elect();
+    node.pass(2_000);
+    assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end + 5);
+
+    confirmUntil(end);
+
+    assertThat(node.grant(LABS, 0).getEndsMicros())
+        .as("the end after the repeat")
+        .isEqualTo(end + 5);
   }
 
   @Test
@@ -233,6 +260,24 @@ class RecoveryTest {
     node.ask(ending.build());
     foundAgain(true);
     node.skip(Duration.ofMinutes(2));
+  }
+
+  private void extend(long fromMicros, long toMicros) {
+    Request.Builder renewal = OneNode.granting(LABS, 0).toBuilder();
+    renewal
+        .getGrantBuilder()
+        .getItemsBuilder(0)
+        .setExtendsMicros(fromMicros)
+        .setEndsMicros(toMicros);
+    node.ask(renewal.build());
+  }
+
+  /** That is the version of release 0.5.0. */
+  private static void replayInVersion5(OneNode from, OneNode to) {
+    for (var entry : from.entries) {
+      LogEntry decoded = Committed.decode(entry, _ -> ReadAhead.NONE).entry();
+      to.ledger.apply(0, decoded.toBuilder().setVersion(5).build(), ReadAhead.NONE, false);
+    }
   }
 
   private void recover() throws IOException {

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WrongClocksTest extends OnOneNode {
   private static final long HOUR_MICROS = 3_600_000_000L;
 
+  private int takeOvers;
+
   @Test
   void aStepAheadOfRunningNodesIsLoggedBeforeTheyRestart() {
     grant(30 * 24, 0);
@@ -209,6 +211,65 @@ class WrongClocksTest extends OnOneNode {
     assertThat(isHeld()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {8, 48})
+  void aLongStopHidesNoStepAhead(int hoursDown) throws IOException {
+    grant(hoursDown + 1, 0);
+
+    restart(hoursDown, 1);
+
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(1);
+  }
+
+  @Test
+  void aLongPauseHidesNoStepAhead() {
+    grant(9, 0);
+
+    node.standStill(Duration.ofHours(8));
+    step(1);
+
+    assertHeldUntilTheClocksAreRightAndRevokedAfter(1);
+  }
+
+  @Test
+  void aLongStopHidesNoStepBack() throws IOException {
+    grant(8, 0);
+
+    restart(8, -1);
+
+    assertThat(isHeld()).isTrue();
+  }
+
+  /** The clocks are then five hours before the log's last request. */
+  @Test
+  @KnownBug(name = "rebooted-leader-misses-step-back", failsWith = "stopped after its end")
+  void aStepBackDuringARebootLetsNoGrantOutliveItsEnd() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(101, 0);
+
+    reboot(95);
+    lead();
+    node.skip(Duration.ofHours(2));
+
+    assertThat(node.ledger.cells().get(0)).as("stopped after its end").isNotZero();
+  }
+
+  @Test
+  @KnownBug(name = "next-leader-keeps-silence-in-doubt", failsWith = "revoked once all agree")
+  void theNextLeaderAlsoEndsTheDoubtOfARebootOnceAllAgree() throws IOException {
+    grant(90, 0);
+    reboot(100);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+    restart(0, 100);
+    assertThat(isHeld()).isTrue();
+
+    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
+    node.skip(Duration.ofMinutes(1));
+
+    assertThat(node.ledger.revokeCount()).as("revoked once all agree").isOne();
+  }
+
   @Test
   void anEndDuringARestartIsRevokedAtOnceAlthoughAMemberIsAway() throws IOException {
     grant(1, 0);
@@ -267,9 +328,10 @@ class WrongClocksTest extends OnOneNode {
   }
 
   private void takeOver(int wallHours, HostClockSamples kept) throws IOException {
-    node.checkpoint(directory.resolve("next"));
+    Path next = directory.resolve("next".repeat(++takeOvers));
+    node.checkpoint(next);
     try (OneNode earlier = node) {
-      node = new OneNode(directory.resolve("next"), new Ledger.Retention(64, 4), kept);
+      node = new OneNode(next, new Ledger.Retention(64, 4), kept);
       node.continueAfter(earlier);
     }
     node.wallErrorMicros = wallHours * HOUR_MICROS;

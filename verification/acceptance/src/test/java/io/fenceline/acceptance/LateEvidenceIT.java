@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Hold;
 import io.fenceline.client.Targets;
+import io.fenceline.harness.KnownBug;
 import io.fenceline.harness.Wait;
 import io.fenceline.protocol.LostTable;
 import io.fenceline.receipt.Receipt;
@@ -82,6 +83,31 @@ class LateEvidenceIT extends OnSite {
     Receipt early = client.revoke(Targets.patient("nobody")).await();
     Path backup = new Recovery(site).backUp();
     export(client.revoke(labs("bob")).await());
+
+    recoverWithoutTheDirectory(backup);
+    site.startNodes(FOUNDERS);
+    openClient();
+    site.ok("recover apply --no-table --evidence gap.json");
+    site.run(0, confirming(LONG_AGO, "ann"));
+
+    assertThat(client.lookUp(labs("ann")).get().ticket()).isEqualTo(ticket);
+    assertThat(client.lookUp(labs("bob")).get().ticket()).isNull();
+    assertServed(List.of(early), FOUNDERS);
+  }
+
+  @Test
+  @KnownBug(name = "backup-lacks-directory-and-rings", failsWith = "the key that auditors need")
+  void auditorsKeepTheirKeyAlthoughTheClustersDirectoryIsLost() throws Exception {
+    Path key = site.file(".fenceline/receipt.pub");
+    String trusted = Files.readString(key);
+    grant("ann");
+
+    recoverWithoutTheDirectory(new Recovery(site).backUp());
+
+    assertThat(Files.readString(key)).as("the key that auditors need").isEqualTo(trusted);
+  }
+
+  private void recoverWithoutTheDirectory(Path backup) throws Exception {
     site.kill(FOUNDERS);
     Files.move(site.file(".fenceline"), site.file("lost"));
 
@@ -91,14 +117,6 @@ class LateEvidenceIT extends OnSite {
     Path former = Files.createDirectory(site.file(".fenceline/replaced-lost"));
     Files.copy(backup.resolve("receipt.pub"), former.resolve("receipt.pub"));
     site.run(0, start);
-    site.startNodes(FOUNDERS);
-    openClient();
-    site.ok("recover apply --no-table --evidence gap.json");
-    site.run(0, confirming(LONG_AGO, "ann"));
-
-    assertThat(client.lookUp(labs("ann")).get().ticket()).isEqualTo(ticket);
-    assertThat(client.lookUp(labs("bob")).get().ticket()).isNull();
-    assertServed(List.of(early), FOUNDERS);
   }
 
   private static Target labs(String patient) {

@@ -134,7 +134,8 @@ public final class ClockJumps {
     if (step != 0 && !witnessed) {
       witnessed = true;
       // The log may have told of this very step, which must count once.
-      if (nowNanos - changedNanos < SAME_JUMP_NANOS
+      boolean toldSinceLastReading = last != null && changedNanos - last.bootNanos() > 0;
+      if ((toldSinceLastReading || nowNanos - changedNanos < SAME_JUMP_NANOS)
           && significant(jumpMicros - beforeMicros - step) == 0) {
         jumpMicros = beforeMicros;
       }
@@ -180,11 +181,16 @@ public final class ClockJumps {
     changedNanos = nowNanos;
   }
 
-  /** What neither the readings' widths nor the boot clock's drift can explain. */
+  /**
+   * What the readings' widths cannot explain. Drift counts too, since an allowance for it would
+   * hide a step between distant readings, and a needless doubt only holds. After a day, drift may
+   * explain a step back, so that clocks which never agree again do not hold valid grants for good.
+   */
   private static long step(Stamp from, Stamp to) {
-    long elapsed = TimeUnit.NANOSECONDS.toMicros(to.bootNanos() - from.bootNanos());
-    long drift = elapsed / 4;
-    long ahead = to.time().earliestMicros() - (from.time().latestMicros() + elapsed + drift);
+    long elapsedNanos = to.bootNanos() - from.bootNanos();
+    long elapsed = TimeUnit.NANOSECONDS.toMicros(elapsedNanos);
+    long drift = elapsedNanos > DOUBT_NANOS ? elapsed / 4 : 0;
+    long ahead = to.time().earliestMicros() - (from.time().latestMicros() + elapsed);
     long behind = to.time().latestMicros() - (from.time().earliestMicros() + elapsed - drift);
     return Math.max(0, ahead) + Math.min(0, behind);
   }

@@ -12,8 +12,11 @@ A run settles that hold if it has the withdrawing Consent's id, in any version. 
 [a fix that is now undone](deletion-on-incomplete-page-stays-held.md).
 
 ## Fix
-There was no time to try one. A run should count only if it has the newest version itself. `Reconciler.findPatients`
-adds the known deletion to every run that has the id, so a plan cannot tell that yet.
+[A patch that is not applied](older-export-revokes-held-deletion.patch)
+has the hold name the Consent that took the grant away. A run settles it only if it has itself read that
+Consent's newest version, or that of a later one about the grant. By the code, the holds for a withdrawal, a draft, a
+denial and a file that may be a part have the same mistake, and the patch covers them. It passed the lint, and is
+otherwise untested: a stale class in the build directory hid the new `Plan` from both runs of the tests.
 
 ## Test
 `IncompleteKnowledgeIT.aDeletedConsentsGrantOutlastsAnExportThatStillHasThatConsent` is the expected failure.

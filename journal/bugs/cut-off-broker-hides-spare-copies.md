@@ -22,11 +22,39 @@ not answer, the partition waits, and new clients ask again.
 
 `RetentionTest.aBrokerWithOldMetadataHidesNoCopy`.
 
-## Cost and what is left
+## Cost
 
 Each read in a hole asks the controller up to three times. While there is no controller, a partition waits at a hole that
 may hide kept jobs, and so does a group with no offset that starts at the end. That was not timed.
 
-By reading, the same broker can still mislead in three ways, of which none was reproduced. It may have led a copies' topic
-that already existed, and give its old end. The controller tells nothing to a consumer that lacks the right `Create`. And
-a census lists the copies' topics by their prefix, which only a broker can do for it. There was no time to try a fix.
+## The census
+
+A census lists the copies' topics by their prefix, which only a broker can do for it. If the cut-off broker had led the
+jobs' topic, the census could ask nobody else, and count no copy. A model found that by reading. The tester's script did not
+show it, since its jobs were still in their own topic.
+
+Kafka's clients cannot be tied to one broker. So before the topic, and again before the copies, `CurrentBrokers` waits until
+the controller has committed a new record, and every broker in service has fetched and applied it. New clients then start
+from those brokers alone. A deposed controller commits nothing, and a broker that has been fenced holds no census up. Joining
+every broker's list would need no new right, but the list of brokers may be just as old.
+
+The tests are `CutOffBrokerIT`, on two real brokers, and `SpareCopiesIT.aCensusThatMayNotAskTheControllerFails`.
+
+A census now needs `Describe` on the cluster, and waits twice for a record that comes every 0.5 s. That was not timed. It
+always fails under ZooKeeper, or if the controller's idle records are turned off. A Kafka client that cannot ask a named
+broker for its features, such as 3.9, confirms what each has fetched, but only what one has applied. By reading, a broker that
+fetches and does not apply could still mislead that client. So could one that returns to service in mid-census, in the moment
+before it has caught up.
+
+## What is left
+
+The cut-off broker may have led a copies' topic that already existed, and give a consumer its old end. The expected failure is
+`RetentionTest.norDoesOneThatOnceLedTheCopiesTopic`, with a stand-in for the brokers. The census's check would serve, but every
+consumer would then need KRaft and a right on the cluster, and would wait for it at each hole. That was not built.
+
+The controller also tells nothing to a consumer that lacks the right `Create`, which the manual asks for. Treating that as a
+missing `Read` is a small change. It would stop each lagging consumer that may only read, although its group never made a copy,
+so it was not made. That case has no test.
+
+**The census's fix, its test and the expected failure are only in [a patch](cut-off-broker-hides-spare-copies.patch) so
+far.** It was ready too late for the other tests that take a census, and it makes every census fail under ZooKeeper.

@@ -6,7 +6,7 @@ A model tester, by reading the code.
 
 ## How it showed
 
-In a test, two hosts with the same path for their host directories got the same default folder.
+By reading, two hosts with the same path for their host directories got the same default folder.
 It has not been shown on the running programs.
 
 ## Cause

@@ -95,6 +95,7 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 | 5f0d401b | about 30 min | 5,706 | None |
 | 5f0d401b, on another machine | 28.0 min | All | None |
 | 221a5559 | 33.6 min | 5,856 | Six jobs, for the five reasons below |
+| d0f17fe9 | 3 min | None ran | The check of formatting, for one comment that was too long |
 
 - The black box's judge [did not know format 5](bugs/lifts-receipt-says-work-stopped.md).
 - The acceptance test `LimitsIT` compared a full receipt with a compact one, which has gained a field. It now compares

@@ -68,7 +68,7 @@ class LostMinorityIT extends OnSite {
     site.startNodes(N1);
     revoke();
     site.addHost("h1");
-    // An agent says that it serves before it has heard from any node, and a lease shows that it has.
+    // An agent says that it serves before it has heard from any node, so wait for a lease.
     site.guard("h1");
 
     site.kill(List.of("n1", "n3"));

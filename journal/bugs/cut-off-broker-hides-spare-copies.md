@@ -41,12 +41,17 @@ every broker's list would need no new right, but the list of brokers may be just
 The tests are `CutOffBrokerIT`, on two real brokers, and `SpareCopiesIT.aCensusThatMayNotAskTheControllerFails`.
 
 A census now needs `Describe` on the cluster, and waits twice for a record that comes every 0.5 s. That was not timed. It
-always fails under ZooKeeper, or if the controller's idle records are turned off. A Kafka client that cannot ask a named
-broker for its features, such as 3.9, confirms what each has fetched, but only what one has applied. By reading, a broker that
-fetches and does not apply could still mislead that client. So could one that returns to service in mid-census, in the moment
-before it has caught up.
+always fails if the controller's idle records are turned off. A Kafka client that cannot ask a named broker for its features,
+such as 3.9, confirms what each has fetched, but only what one has applied. By reading, a broker that fetches and does not
+apply could still mislead that client. So could one that returns to service in mid-census, in the moment before it has caught
+up.
+
+The first version made every census fail under ZooKeeper, although the manual allows Kafka 3.6. Such a cluster has no log to
+ask about, so its census now goes on unchecked, as it did before. `CurrentBrokersTest` shows that with a stand-in.
 
 ## What is left
+
+Under ZooKeeper, a cut-off broker can still mislead a census. That case has no test.
 
 The cut-off broker may have led a copies' topic that already existed, and give a consumer its old end. The expected failure is
 `RetentionTest.norDoesOneThatOnceLedTheCopiesTopic`, with a stand-in for the brokers. The census's check would serve, but every
@@ -55,6 +60,3 @@ consumer would then need KRaft and a right on the cluster, and would wait for it
 The controller also tells nothing to a consumer that lacks the right `Create`, which the manual asks for. Treating that as a
 missing `Read` is a small change. It would stop each lagging consumer that may only read, although its group never made a copy,
 so it was not made. That case has no test.
-
-**The census's fix, its test and the expected failure are only in [a patch](cut-off-broker-hides-spare-copies.patch) so
-far.** It was ready too late for the other tests that take a census, and it makes every census fail under ZooKeeper.

@@ -23,5 +23,3 @@ back the loss of every such job whose hold outlasts its retention, which we judg
 ## Test
 
 `RetentionTest.nothingThatTheBrokersHoldOpensACopy` is the expected failure.
-
-**That test is only in [a patch](cut-off-broker-hides-spare-copies.patch) so far.**

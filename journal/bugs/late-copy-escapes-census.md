@@ -25,5 +25,3 @@ to try it.
 ## Test
 
 `SpareCopiesIT.noCopyComesAfterACensusThatMissedItsJob` is the expected failure.
-
-**That test is only in [a patch](cut-off-broker-hides-spare-copies.patch) so far.**

@@ -22,5 +22,3 @@ new format of copy, and was not tried.
 ## Test
 
 `SpareCopiesIT.aKeptJobThatIsRevokedAndRemovedIsReported` is the expected failure.
-
-**That test is only in [a patch](cut-off-broker-hides-spare-copies.patch) so far.**

@@ -38,7 +38,8 @@ public final class TopicCensus {
    *
    * @param config a consumer's settings
    * @throws IllegalArgumentException if there is no such topic
-   * @throws KafkaException if it could not look everywhere, as without the right to read copies
+   * @throws KafkaException if it could not look everywhere, as without the right to read copies, or
+   *     without the controller's word that the brokers are current
    */
   public static KeyCensus of(Guard guard, Map<String, ?> config, String topic) {
     try {
@@ -59,8 +60,9 @@ public final class TopicCensus {
         .removeAll(List.of(GROUP_ID_CONFIG, ENABLE_AUTO_COMMIT_CONFIG, INTERCEPTOR_CLASSES_CONFIG));
     settings.put(AUTO_OFFSET_RESET_CONFIG, "earliest");
     settings.put(ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-    try (var reader =
-        new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+    var bytes = new ByteArrayDeserializer();
+    Map<String, Object> current = CurrentBrokers.only(settings);
+    try (var reader = new KafkaConsumer<>(current, bytes, bytes)) {
       var partitions =
           reader.partitionsFor(topic).stream()
               .map(each -> new TopicPartition(topic, each.partition()))
@@ -68,9 +70,12 @@ public final class TopicCensus {
       if (partitions.isEmpty()) {
         throw new IllegalArgumentException("there is no topic " + topic);
       }
-      count(census, reader, settings, partitions);
-      // These come last, since a job may be copied and then removed while its topic is being read.
-      count(census, reader, settings, copiesOf(reader, topic));
+      count(census, reader, current, partitions);
+    }
+    // These come last, since a job may be copied and then removed while its topic is being read.
+    current = CurrentBrokers.only(current);
+    try (var reader = new KafkaConsumer<>(current, bytes, bytes)) {
+      count(census, reader, current, copiesOf(reader, topic));
     }
     return census;
   }

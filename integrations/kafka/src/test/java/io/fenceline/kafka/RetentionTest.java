@@ -116,9 +116,20 @@ class RetentionTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aBrokerWithOldMetadataHidesNoCopy(boolean restarts) throws Exception {
+    runBesideStaleBroker(restarts, false);
+  }
+
+  @Test
+  @KnownBug(name = "cut-off-broker-hides-spare-copies", failsWith = " lost Sent[key=0")
+  void norDoesOneThatOnceLedTheCopiesTopic() throws Exception {
+    runBesideStaleBroker(false, true);
+  }
+
+  private static void runBesideStaleBroker(boolean restarts, boolean led) throws Exception {
     for (int seed = 0; seed < 20; seed++) {
       var run = new Run(seed, "earliest", ring);
       run.broker.stalePercent = 50;
+      run.broker.staleBrokerLed = led;
       run.send(0, ticket(0), true);
       run.send(1, ticket(1), true);
       run.held.set(0);
@@ -158,6 +169,27 @@ class RetentionTest {
     run.broker.stalePercent = 0;
     run.restart(crashes);
     run.finish();
+  }
+
+  @Test
+  @KnownBug(name = "groups-offset-opens-spare-copies", failsWith = "what the group's offset opens")
+  void nothingThatTheBrokersHoldOpensACopy(@TempDir Path directory) throws Exception {
+    var run = new Run(0, "earliest", KeyRing.following(directory.resolve("none")));
+    run.send(0, ticket(0), false);
+    run.held.set(0);
+    for (int poll = 0; poll < 100; poll++) {
+      run.poll();
+      run.broker.runCopier();
+    }
+    run.broker.logOf(JOBS).removeFirst();
+    GroupKey key = GroupKey.in(run.broker.committed);
+    CopyCipher outsider = new CopyCipher(run.guard, run.settings, topic -> false).with(key);
+    List<String> opened =
+        run.broker.copies(Kind.KEPT).stream()
+            .filter(copy -> !CopyCipher.isLost(copy, key))
+            .map(copy -> new String(outsider.reveal(copy).value(), US_ASCII))
+            .toList();
+    assertThat(opened).as("what the group's offset opens").isEmpty();
   }
 
   @Test

@@ -42,6 +42,9 @@ final class SeededBroker implements Surroundings {
   /** How many of the clients ask a broker that has not heard of the copies' topics. */
   int stalePercent;
 
+  /** Whether that broker has heard of them after all, and led them while they were empty. */
+  boolean staleBrokerLed;
+
   long nowNanos;
   @Nullable OffsetAndMetadata committed;
 
@@ -90,6 +93,10 @@ final class SeededBroker implements Surroundings {
         log.removeFirst();
       }
     }
+  }
+
+  Collection<ConsumerRecord<byte[], byte[]>> copies(Kind kind) {
+    return logOf(shelf.of(kind).copies.partition()).records.values();
   }
 
   boolean hasCopy(Kind kind, long offset) {
@@ -203,9 +210,9 @@ final class SeededBroker implements Surroundings {
         case "paused" -> Set.copyOf(paused);
         case "committed" -> answer(Collections.singletonMap(JOBS, committed));
         case "beginningOffsets" -> answer(Map.of(named(arguments), logOf(named(arguments)).start));
-        case "endOffsets" -> answer(Map.of(named(arguments), logOf(named(arguments)).end));
+        case "endOffsets" -> answer(Map.of(named(arguments), endOf(named(arguments))));
         case "partitionsFor" ->
-            isMisled
+            isMisled && !staleBrokerLed
                 ? List.of()
                 : List.of(new PartitionInfo((String) arguments[0], 0, null, null, null));
         default -> {
@@ -235,6 +242,10 @@ final class SeededBroker implements Surroundings {
 
     private static TopicPartition named(Object[] arguments) {
       return (TopicPartition) ((Collection<?>) arguments[0]).iterator().next();
+    }
+
+    private long endOf(TopicPartition asked) {
+      return isMisled && staleBrokerLed && !asked.equals(JOBS) ? 0 : logOf(asked).end;
     }
 
     private long position() {

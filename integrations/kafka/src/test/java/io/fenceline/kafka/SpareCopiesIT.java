@@ -3,6 +3,7 @@ package io.fenceline.kafka;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.fenceline.base.KeyRingFile;
 import io.fenceline.base.Ticket;
@@ -33,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -86,6 +88,8 @@ class SpareCopiesIT {
 
   /** In the order of their first runs. */
   private final Set<String> ran = new LinkedHashSet<>();
+
+  private final List<Long> reportedRevoked = new ArrayList<>();
 
   @BeforeAll
   static void start(@TempDir Path directory) throws Exception {
@@ -229,6 +233,30 @@ class SpareCopiesIT {
       pollUntil(consumer, () -> ran.contains("ann3"));
     }
     assertThat(ran).containsSubsequence(held);
+  }
+
+  @Test
+  void aCensusThatMayNotAskTheControllerFails() throws Exception {
+    var whole = new ResourcePattern(ResourceType.CLUSTER, "kafka-cluster", PatternType.LITERAL);
+    var all = new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW);
+    var but = new AccessControlEntry("User:*", "*", AclOperation.DESCRIBE, AclPermissionType.DENY);
+    var denial = new AclBinding(whole, but);
+    // The first rule stays, and allows what having none did.
+    admin.createAcls(List.of(new AclBinding(whole, all))).all().get();
+    admin.createAcls(List.of(denial)).all().get();
+    try {
+      Wait.until("the rule", MINUTE, () -> !mayAskController());
+      assertThatThrownBy(() -> TopicCensus.of(guard, config, topic))
+          .hasMessageContaining("the right Describe on that cluster");
+    } finally {
+      admin.deleteAcls(List.of(denial.toFilter())).all().get();
+      Wait.until("the rule's end", MINUTE, SpareCopiesIT::mayAskController);
+    }
+  }
+
+  private static boolean mayAskController() {
+    var answer = admin.describeMetadataQuorum().quorumInfo().toCompletionStage();
+    return answer.handle((quorum, refusal) -> refusal == null).toCompletableFuture().join();
   }
 
   @ParameterizedTest
@@ -377,6 +405,93 @@ class SpareCopiesIT {
       Wait.until("the other copy", MINUTE, () -> copies("bob") > 0);
       assertThat(copies("ann")).as("the copies of the revoked job").isZero();
       assertThat(checks).hasValueGreaterThanOrEqualTo(check);
+    }
+  }
+
+  @Test
+  @KnownBug(name = "late-copy-escapes-census", failsWith = "the copies that the census missed")
+  void noCopyComesAfterACensusThatMissedItsJob(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("ring");
+    KeyRing old;
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(file, cluster::grantKey);
+      old = KeyRing.of(KeyRingFile.read(file));
+      KeyRingFile.addKey(file, cluster::grantKey);
+    }
+    Map<String, Object> settings = new HashMap<>(config);
+    settings.put(EncryptedRecords.KEY_RING_CONFIG, old);
+    var job = Ticketed.of(cluster.grant("ann", topic), new ProducerRecord<>(topic, "ann", "ann0"));
+    var text = new StringSerializer();
+    try (var sender = new GuardedProducer<>(guard, settings, text, text)) {
+      await()
+          .atMost(MINUTE)
+          .ignoreException(Refused.class)
+          .until(() -> sender.send(job).hasOffset());
+    }
+    hold("ann");
+    settings.put(EncryptedRecords.KEY_RING_CONFIG, file.toString());
+    var copier = new StalledCopier();
+    boolean isCounted;
+    try (var consumer = consumer(copier.asGuard(), settings)) {
+      try (copier) {
+        pollUntil(consumer, () -> copier.hasJob);
+        String retired = cluster.retireOldestKey(file);
+        expireBefore(-1);
+        isCounted = TopicCensus.of(guard, settings, topic).text().contains("\n" + retired + " ");
+      }
+      for (int i = 0; i < 400 && !isCounted && copies("ann") == 0; i++) {
+        Thread.sleep(100);
+      }
+    }
+    assertThat(isCounted ? 0 : copies("ann")).as("the copies that the census missed").isZero();
+  }
+
+  @Test
+  @KnownBug(name = "removed-revoked-job-is-not-reported", failsWith = "the reported offsets")
+  void aKeptJobThatIsRevokedAndRemovedIsReported() throws Exception {
+    var unused = send("ann", 0, 1);
+    hold("ann");
+    var copier = new StalledCopier();
+    try (var consumer = consumer(copier.asGuard(), Map.of())) {
+      try (copier) {
+        pollUntil(consumer, () -> copier.hasJob);
+        cluster.revoke("ann", topic);
+        expireBefore(-1);
+      }
+      List<String> later = send("bob", 0, 1);
+      pollUntil(consumer, () -> ran.containsAll(later));
+      pollFor(consumer, Duration.ofSeconds(3));
+    }
+    assertThat(reportedRevoked).as("the reported offsets").contains(0L);
+  }
+
+  /** Stops a copier that has read its first job, and has no permit yet, until this is closed. */
+  private static final class StalledCopier implements AutoCloseable {
+    private final CountDownLatch closed = new CountDownLatch(1);
+    volatile boolean hasJob;
+
+    Guard asGuard() {
+      InvocationHandler stalling =
+          (proxy, method, arguments) -> {
+            if (Thread.currentThread().getName().startsWith("fenceline-copier")
+                && method.getName().endsWith("Revoked")) {
+              hasJob = true;
+              closed.await();
+            }
+            try {
+              return method.invoke(guard, arguments);
+            } catch (InvocationTargetException failure) {
+              throw failure.getTargetException();
+            }
+          };
+      return (Guard)
+          Proxy.newProxyInstance(
+              Guard.class.getClassLoader(), new Class<?>[] {Guard.class}, stalling);
+    }
+
+    @Override
+    public void close() {
+      closed.countDown();
     }
   }
 
@@ -742,7 +857,9 @@ class SpareCopiesIT {
     var skipped =
         new Skipped<String, String>() {
           @Override
-          public void revoked(TopicPartition partition, long offset, Refused reason) {}
+          public void revoked(TopicPartition partition, long offset, Refused reason) {
+            reportedRevoked.add(offset);
+          }
 
           @Override
           public void deleted(ConsumerRecord<String, String> marker) {

@@ -1,6 +1,7 @@
 package io.fenceline.testkit;
 
 import io.fenceline.harness.Child;
+import io.fenceline.harness.FaultProxy;
 import io.fenceline.harness.FreePorts;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -12,6 +13,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -50,7 +52,7 @@ public final class TestKafka implements AutoCloseable {
    */
   public TestKafka(Path directory, List<Duration> clockErrors, String... javaOptions)
       throws Exception {
-    this(directory, "", clockErrors, javaOptions);
+    this(directory, broker -> "", clockErrors, javaOptions);
   }
 
   /** One broker that follows access rules, and allows whatever has none. */
@@ -60,18 +62,49 @@ public final class TestKafka implements AutoCloseable {
         authorizer.class.name=org.apache.kafka.metadata.authorizer.StandardAuthorizer
         allow.everyone.if.no.acl.found=true
         """;
-    return new TestKafka(directory, settings, List.of(Duration.ZERO));
+    return new TestKafka(directory, broker -> settings, List.of(Duration.ZERO));
+  }
+
+  /**
+   * Two brokers, of which the second reaches the controller only through the proxy. That takes a
+   * listener of its own, since a broker follows the address that the controller advertises.
+   *
+   * @param target the free port to which the proxy leads
+   */
+  public static TestKafka withSecondBrokerBehind(FaultProxy proxy, int target, Path directory)
+      throws Exception {
+    String both =
+        "listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,FAR:PLAINTEXT\n";
+    Function<Broker, String> own =
+        broker ->
+            broker.id == 1
+                ? """
+                listeners=%1$s,FAR://127.0.0.1:%2$d
+                advertised.listeners=%1$s,FAR://%3$s
+                controller.listener.names=CONTROLLER,FAR
+                """
+                    .formatted(broker.listeners, target, proxy.address())
+                : """
+                controller.listener.names=FAR
+                controller.quorum.voters=1@%s
+                """
+                    .formatted(proxy.address());
+    return new TestKafka(
+        directory, broker -> both + own.apply(broker), List.of(Duration.ZERO, Duration.ZERO));
   }
 
   private TestKafka(
-      Path directory, String settings, List<Duration> clockErrors, String... javaOptions)
+      Path directory,
+      Function<Broker, String> settings,
+      List<Duration> clockErrors,
+      String... javaOptions)
       throws Exception {
     int controllerPort = FreePorts.one();
     for (Duration error : clockErrors) {
       int id = brokers.size() + 1;
       Path own = id == 1 ? directory : directory.resolve("broker-" + id);
       var broker = new Broker(Files.createDirectories(own), id, controllerPort, error, javaOptions);
-      Files.writeString(broker.config, settings, StandardOpenOption.APPEND);
+      Files.writeString(broker.config, settings.apply(broker), StandardOpenOption.APPEND);
       brokers.add(broker);
     }
     startAll();
@@ -118,6 +151,8 @@ public final class TestKafka implements AutoCloseable {
 
   private static final class Broker {
     final int port = Fixtures.port();
+    final int id;
+    final String listeners;
     final Path config;
     final Duration clockError;
     final List<String> javaOptions;
@@ -130,12 +165,10 @@ public final class TestKafka implements AutoCloseable {
       this.javaOptions = List.of(javaOptions);
       this.clockError = clockError;
       config = directory.resolve("server.properties");
-      String roles = "broker";
-      String listeners = "PLAINTEXT://127.0.0.1:" + port;
-      if (id == 1) {
-        roles += ",controller";
-        listeners += ",CONTROLLER://127.0.0.1:" + controllerPort;
-      }
+      this.id = id;
+      String roles = id == 1 ? "broker,controller" : "broker";
+      String controller = id == 1 ? ",CONTROLLER://127.0.0.1:" + controllerPort : "";
+      listeners = "PLAINTEXT://127.0.0.1:" + port + controller;
       Files.writeString(
           config,
           CONFIG.formatted(id, roles, listeners, controllerPort, directory.resolve("data")));

@@ -1,0 +1,76 @@
+package io.fenceline.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fenceline.guard.Guard;
+import io.fenceline.harness.FaultProxy;
+import io.fenceline.harness.FreePorts;
+import io.fenceline.harness.Wait;
+import io.fenceline.testkit.TestCluster;
+import io.fenceline.testkit.TestKafka;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Clients can reach a topic's former leader, while its controller cannot. */
+class CutOffBrokerIT {
+  private static final Duration MINUTE = Duration.ofMinutes(1);
+  private static final TopicPartition JOBS = new TopicPartition("jobs", 0);
+
+  @Test
+  void aCensusCountsACopyThatItsFirstBrokerHasNotHeardOf(@TempDir Path directory) throws Exception {
+    int port = FreePorts.one();
+    try (var link = new FaultProxy(port);
+        var kafka = TestKafka.withSecondBrokerBehind(link, port, directory.resolve("kafka"));
+        var cluster = new TestCluster(directory, 1)) {
+      Guard guard = cluster.addHost("host").guard("census");
+      String[] addresses = kafka.address().split(",", -1);
+      Map<String, Object> sound = Map.of("bootstrap.servers", addresses[0]);
+      Map<String, Object> cutOff = Map.of("bootstrap.servers", addresses[1]);
+      Wait.until("two brokers", MINUTE, () -> brokers(sound) == 2);
+      create(sound, new NewTopic(JOBS.topic(), Map.of(0, List.of(2, 1))));
+      var unused = CurrentBrokers.only(sound);
+      link.hold();
+      Wait.until("one broker", MINUTE, () -> brokers(sound) == 1);
+
+      String copies = SpareCopies.allOf(JOBS, UUID.randomUUID()).get(0).partition().topic();
+      create(sound, new NewTopic(copies, Map.of(0, List.of(1))));
+      var tickets = List.of(cluster.grant("ann", "jobs"));
+      byte[] key = {1};
+      byte[] value = new EncryptedRecords(guard, sound).encrypt(tickets, key, key, List.of());
+      var copy = new ProducerRecord<>(copies, key, value);
+      copy.headers().add(EncryptedRecords.HEADER, new byte[0]);
+      var raw = new ByteArraySerializer();
+      try (var plain = new KafkaProducer<>(sound, raw, raw)) {
+        plain.send(copy).get();
+      }
+
+      // Kafka's clients choose some of their brokers at random.
+      for (int census = 0; census < 3; census++) {
+        assertThat(TopicCensus.of(guard, cutOff, JOBS.topic()).text()).endsWith(" 1\nend\n");
+      }
+    }
+  }
+
+  private static int brokers(Map<String, Object> config) throws Exception {
+    try (Admin admin = Admin.create(config)) {
+      return admin.describeCluster().nodes().get().size();
+    }
+  }
+
+  private static void create(Map<String, Object> config, NewTopic topic) throws Exception {
+    try (Admin admin = Admin.create(config)) {
+      admin.createTopics(List.of(topic)).all().get();
+    }
+  }
+}

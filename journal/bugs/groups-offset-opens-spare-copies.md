@@ -2,24 +2,28 @@
 
 ## Who found it
 
-A model that checked the [copies without a ring](retention-removes-kept-job.md#without-a-ring) against the promises. It is open.
+A model that checked the [copies without a ring](retention-removes-kept-job.md#without-a-ring) against the promises.
 
-## How it shows
+## How it showed
 
-Someone who may describe a group that has no ring, and read its copies, opens them with no guard and no right on the jobs'
-topic. That works after a job's revoke and after its retention, until the group has passed the job and the copy is deleted.
+Someone who could describe a group that had no ring, and read its copies, opened them with no guard and no right on the jobs'
+topic. That worked after a job's revoke and after its retention, until the group had passed the job. No release had the bug.
 
 ## Cause
 
-The brokers hold both the key and the copies. That weakens a promise: release 0.5.0 never copied a plain job, and the manual
-later said that no copy is readable. The promises about encrypted values stand, since only records that were readable in their
-topic get such a key. No copy is made after a receipt, and no guarded consumer runs a revoked one.
+The brokers held both the key and the copies. That weakened a promise: release 0.5.0 never copied a plain job, and the manual
+later said that no copy is readable.
 
-## Why it is open
+## Fix
 
-The next owner must open the copies, and owners without a ring share nothing but the brokers. Undoing the change would bring
-back the loss of every such job whose hold outlasts its retention, which we judged worse. A ring avoids both.
+The group's key is gone, so a consumer without a ring again copies no plain job, and warns. No key could have served. The next
+owner must open the copies, owners without a ring share only the brokers and the log, and keys never pass through the log.
 
 ## Test
 
-`RetentionTest.nothingThatTheBrokersHoldOpensACopy` is the expected failure.
+`SpareCopiesIT.aGroupWithoutAKeyRingCopiesNoPlainJob`.
+
+## Cost
+
+Without a ring, a plain job [is lost again](retention-removes-kept-job.md) if its hold outlasts its retention, as in every
+release. A ring avoids both faults.

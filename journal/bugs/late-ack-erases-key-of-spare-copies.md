@@ -16,13 +16,5 @@ key only once, and its partition was quiet.
 
 ## Fix
 
-The owner commits a key that is needed again every second, and as it leaves.
-
-## Test
-
-`RetentionTest.aFormerOwnersLateCommitCostsNoCopyItsKey`.
-
-## Cost and what is left
-
-It is one commit a second for a consumer with such keys. That was not timed. The key is still lost if the late commit
-comes after the owner's last one, and before the next owner has read the offset.
+At first, the owner committed its key again every second. That left a gap between its last commit and the next owner's first
+read. The group's key [has since been removed](groups-offset-opens-spare-copies.md), and this bug's test with it.

@@ -44,35 +44,21 @@ its copies' key could be destroyed.
 
 ## Without a ring
 
-A consumer with no ring used to make no copy. It now seals with a random key that every commit carries, until the group
-has passed each job that may have a copy. The copier takes the key from the broker's answer, so no copy exists before its
-key is durable. An owner that has kept every job has nothing to commit, so the consumer commits for it.
-
-- The next owner cannot tell from the metadata how far the copies reach, since they are made after the commit. It carries
-  the key up to the partition's end at its takeover.
-- A key can be lost, to an expiry, a reset, or the commit of an older release. Its copies then count as absent, so they are
-  made again, and no partition waits for them. They still count for deletion, since a former owner's view may be stale.
-- Kafka's client and Spring log a failed commit with its metadata, so a commit that has a key prints only its offset.
-- A key from the topic's id would need no state, and could not be lost. But every producer learns that id, so it hides nothing.
-
-Only records that were readable in their topic get such a key. Whoever may describe the group and read the copies' topic
-can open them, as a ring's holder can, and that includes a revoked job's copy until the group has passed it.
-
-It costs [a commit a second](late-ack-erases-key-of-spare-copies.md) while a key is needed,
-and a look at the partition's end at a takeover. That was not timed. An older consumer
-cannot read metadata that has a key, so it repeats the finished jobs behind the first kept one. If retention has removed
-a job that has such a copy, it waits there until it is upgraded, and its own commit may have dropped the key by then.
+For a while, a consumer with no ring sealed its copies with a random key that every commit carried. That saved its jobs, but
+[the brokers then held both key and copy](groups-offset-opens-spare-copies.md), so it was undone before any release. The key
+could also be lost to an expiry, a reset or [a late commit](late-ack-erases-key-of-spare-copies.md). A key from the topic's id
+would need no state, but every producer learns that id, so it hides nothing.
 
 ## What is left
 
-A consumer without the rights can store no copy, and warns. It has nowhere else that the next owner can read, since an
-offset's metadata holds 4 KB. A job that no consumer meets before retention ends is lost as any Kafka record is. So is a
-job whose copy's key is lost after retention has removed it.
+A consumer without a ring could only store a readable copy of held data, and one without the rights can store none. Both
+warn. Refusing to start them would break the documented use of plain topics with no ring. A job that no consumer meets
+before retention ends is lost as any Kafka record is.
 
 ## Test
 
 `aHeldJobOutlastsItsTopicsRetention` in `GuardedQueueIT` and `OffsetsIT`, `GuardedQueueIT.soDoesOneThatIsNotEncrypted`,
 `OffsetsIT.soDoesAnUnguardedTopicsJobThatNeedsAHeldTicket`, and `SpareCopiesIT.plainJobsRunFromCopiesThatNobodyCanRead`.
 `RetentionTest` runs the real consumer through seeded orders, with stand-ins for the broker, the guard and the copier.
-The group's key has `RetentionTest.soItDoesWithoutAKeyRing`, and `SpareCopiesIT.aPlainJobOutlastsRetentionWithoutAKeyRing`
-with the two tests after it. `SpareCopiesIT.aJobOutlastsRetentionWithoutTheRightsToCopyIt` is the expected failure.
+`SpareCopiesIT.aPlainJobOutlastsRetentionWithoutAKeyRing` and `aJobOutlastsRetentionWithoutTheRightsToCopyIt` are the
+expected failures.

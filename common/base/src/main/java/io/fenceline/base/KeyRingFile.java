@@ -60,11 +60,6 @@ public final class KeyRingFile {
       this.ticket = ticket;
     }
 
-    /** A key with no grant, for 32 random bytes that are kept in no ring's file. */
-    public static Key permanent(byte[] secret) {
-      return new Key(secret.clone(), null);
-    }
-
     /** That of the key's grant, or null if the key is permanent. */
     public @Nullable Ticket ticket() {
       return ticket;

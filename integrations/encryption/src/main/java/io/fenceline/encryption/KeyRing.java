@@ -64,13 +64,6 @@ public final class KeyRing {
     return ring;
   }
 
-  /** For an integration that keeps a key of its own. */
-  public static KeyRing ofOne(KeyRingFile.Key key) {
-    var ring = new KeyRing(null);
-    ring.keys = List.of(withCipher(key));
-    return ring;
-  }
-
   /** Takes the service's newer text. If that is refused as in {@link #of}, nothing changes. */
   public void update(String text) {
     keys = KeyRingFile.parse(text).stream().map(KeyRing::withCipher).toList();
@@ -90,10 +83,6 @@ public final class KeyRing {
       lastWarning = text;
       LOG.log(System.Logger.Level.WARNING, "nothing is written with " + this + ": " + text);
     }
-  }
-
-  boolean isEmpty() {
-    return current().isEmpty();
   }
 
   Key newest() {

@@ -19,9 +19,9 @@ public final class Seals {
     this.ring = ring;
   }
 
-  /** Whether the ring has a key, without which {@link #seal} fails. */
-  public boolean hasKey() {
-    return !ring.isEmpty();
+  /** Throws an {@link IllegalStateException} if the ring has no key. */
+  public void requireKey() {
+    var unused = ring.newest();
   }
 
   /** Encrypts with the ring's newest key. A census counts the result as it does any value. */

@@ -46,7 +46,6 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       try {
         owner.onPartitionsRevoked(partitions);
-        kept.commitKeys();
       } finally {
         kept.giveUp(partitions);
       }
@@ -107,7 +106,6 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
         return kept.takeovers.pausedByOwner();
       }
       case "assign", "unsubscribe" -> {
-        kept.commitKeys();
         Set<TopicPartition> before = Set.copyOf(consumer.assignment());
         forward(consumer, method, arguments);
         Set<TopicPartition> after = consumer.assignment();
@@ -119,15 +117,10 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
       }
       case "close" -> {
         try {
-          kept.commitKeys();
+          return forward(consumer, method, arguments);
         } finally {
-          try {
-            forward(consumer, method, arguments);
-          } finally {
-            kept.close();
-          }
+          kept.close();
         }
-        return null;
       }
       default -> {}
     }

@@ -254,17 +254,16 @@ class Copier implements AutoCloseable {
         throws ExecutionException, InterruptedException {
       TopicDescription source = Admins.describe(admin, partition.topic());
       UUID place = Places.nameOf(source.topicId(), partition, settings);
-      OffsetAndMetadata committed = committed(partition);
-      GroupKey key = cipher.groupKeys.confirmedBy(partition, committed);
       CopyShelf shelf =
           shelves.compute(
               partition,
               (same, old) ->
-                  old != null && old.isFor(place, key) ? old : new CopyShelf(same, place, key));
+                  old != null && old.place().equals(place) ? old : new CopyShelf(same, place));
+      OffsetAndMetadata committed = committed(partition);
       for (Kind kind : Kind.values()) {
         long from = offsets.of(kind).next(kind.unneededBefore(committed));
         if (from != OffsetSet.NONE) {
-          cipher.with(key).requireKeyFor(partition.topic());
+          cipher.requireKeyFor(partition.topic());
           int replicas = source.partitions().get(partition.partition()).replicas().size();
           shelf.of(kind).copies.open(admin, replicas);
           if (!copy(shelf, shelf.of(kind), offsets.of(kind), from)) {
@@ -321,7 +320,6 @@ class Copier implements AutoCloseable {
       }
       var unused = shelf.catchUp(reader, SpareCopies.NO_LIMIT);
       SpareCopies copies = index.copies;
-      CopyCipher keyed = cipher.with(shelf.key());
       long from = first;
       while (index.surelyHas(from)) {
         from = offsets.next(from + 1);
@@ -332,7 +330,7 @@ class Copier implements AutoCloseable {
         while (from != OffsetSet.NONE) {
           List<ConsumerRecord<byte[], byte[]>> some = new ArrayList<>();
           if (from < start) {
-            shelf.read(reader, from, start).forEach(copy -> some.add(keyed.reveal(copy)));
+            shelf.read(reader, from, start).forEach(copy -> some.add(cipher.reveal(copy)));
             from = some.isEmpty() ? start : some.get(some.size() - 1).offset() + 1;
           } else {
             from = SpareCopies.scan(reader, copies.source(), from, offsets.end(), STEP, some::add);
@@ -340,7 +338,7 @@ class Copier implements AutoCloseable {
           from = offsets.next(from);
           for (var job : some) {
             if (offsets.contains(job.offset()) && !index.surelyHas(job.offset())) {
-              writer().add(copies, job, keyed.hide(job));
+              writer().add(copies, job);
             }
           }
         }

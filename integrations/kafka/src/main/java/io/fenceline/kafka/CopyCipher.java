@@ -12,7 +12,6 @@ import io.fenceline.encryption.Unopened;
 import io.fenceline.guard.Guard;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,23 +25,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps {@link SpareCopies} unreadable. An encrypted job, a deletion marker or an unguarded topic's
- * job is copied as it is. Any other record is sealed whole, with its key and headers. That takes
- * the ring's newest key, or a {@link GroupKey} if there is no ring.
+ * job is copied as it is. Any other record is sealed whole, with its key and headers.
  */
 final class CopyCipher {
-  /** The only header of a sealed record. It is empty, or has the id of a {@link GroupKey}. */
+  /** The only header of a sealed record. */
   private static final String SEALED = "fenceline-sealed";
 
   private static final byte[] CONTEXT = "kafka-copy".getBytes(US_ASCII);
-
-  final GroupKeys groupKeys;
 
   private final Guard guard;
   private final EncryptedValues values;
   private final Seals seals;
   private final Predicate<String> isGuarded;
-  private final @Nullable GroupKey groupKey;
-  private final @Nullable Seals groupSeals;
 
   CopyCipher(Guard guard, Map<String, ?> settings, Predicate<String> isGuarded) {
     this.isGuarded = isGuarded;
@@ -50,44 +44,11 @@ final class CopyCipher {
     this.guard = guard;
     values = new EncryptedValues(guard, ring);
     seals = new Seals(guard, ring);
-    groupKeys = new GroupKeys();
-    groupKey = null;
-    groupSeals = null;
   }
 
-  private CopyCipher(CopyCipher base, GroupKey key) {
-    isGuarded = base.isGuarded;
-    guard = base.guard;
-    values = base.values;
-    seals = base.seals;
-    groupKeys = base.groupKeys;
-    groupKey = key;
-    groupSeals = new Seals(guard, KeyRing.ofOne(key.asKey()));
-  }
-
-  /** The cipher for a partition that has this key. */
-  CopyCipher with(@Nullable GroupKey key) {
-    return key == null ? this : new CopyCipher(this, key);
-  }
-
-  boolean hasRing() {
-    return seals.hasKey();
-  }
-
-  /** Whether the copy is under a group's key other than this one. Such a key never comes back. */
-  static boolean isLost(ConsumerRecord<byte[], byte[]> copy, @Nullable GroupKey key) {
-    return hasGroupKey(copy)
-        && (key == null || !Arrays.equals(key.id(), copy.headers().lastHeader(SEALED).value()));
-  }
-
-  private static boolean hasGroupKey(ConsumerRecord<byte[], byte[]> copy) {
-    byte[] id = isSealed(copy) ? copy.headers().lastHeader(SEALED).value() : null;
-    return id != null && id.length > 0;
-  }
-
-  /** The value under a ring's key in a record or a copy as its topic holds it, if it has one. */
+  /** The encrypted value in a record or a copy as its topic holds it, or null if it has none. */
   static byte @Nullable [] storedIn(ConsumerRecord<byte[], byte[]> record) {
-    return isSealed(record) && !hasGroupKey(record) ? record.value() : encryptedIn(record);
+    return isSealed(record) ? record.value() : encryptedIn(record);
   }
 
   private static byte @Nullable [] encryptedIn(ConsumerRecord<byte[], byte[]> record) {
@@ -107,9 +68,8 @@ final class CopyCipher {
    * Throws an {@link IllegalStateException} if the topic's copies need a key, and there is none.
    */
   void requireKeyFor(String topic) {
-    if (isGuarded(topic) && groupKey == null && !hasRing()) {
-      throw new IllegalStateException(
-          "there is no key ring, and the brokers have yet to store a key with the group's offset");
+    if (isGuarded(topic)) {
+      seals.requireKey();
     }
   }
 
@@ -146,19 +106,13 @@ final class CopyCipher {
       fields.add(header.key().getBytes(UTF_8));
       fields.add(header.value());
     }
-    GroupKey key = hasRing() ? null : groupKey;
-    byte[] sealed = sealsOf(key != null).seal(EncryptedRecords.join(fields), CONTEXT);
-    byte[] id = key == null ? new byte[0] : key.id();
-    return inPlaceOf(record, null, sealed, new RecordHeaders().add(SEALED, id));
-  }
-
-  private Seals sealsOf(boolean isOfGroup) {
-    return isOfGroup ? requireNonNull(groupSeals) : seals;
+    byte[] sealed = seals.seal(EncryptedRecords.join(fields), CONTEXT);
+    return inPlaceOf(record, null, sealed, new RecordHeaders().add(SEALED, new byte[0]));
   }
 
   /** False if {@link #hide} has sealed it with a key that is no longer current. */
   boolean mayBeStored(ConsumerRecord<byte[], byte[]> hidden) {
-    return !isSealed(hidden) || hasGroupKey(hidden) || seals.mayBeStored(hidden.value());
+    return !isSealed(hidden) || seals.mayBeStored(hidden.value());
   }
 
   /**
@@ -172,7 +126,7 @@ final class CopyCipher {
     }
     ByteBuffer fields;
     try {
-      fields = ByteBuffer.wrap(sealsOf(hasGroupKey(hidden)).unseal(hidden.value(), CONTEXT));
+      fields = ByteBuffer.wrap(seals.unseal(hidden.value(), CONTEXT));
     } catch (Unopened why) {
       throw new KafkaException(why.getMessage(), why);
     }

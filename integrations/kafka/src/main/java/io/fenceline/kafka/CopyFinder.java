@@ -209,8 +209,7 @@ final class CopyFinder implements AutoCloseable {
       } else {
         copier.follow(partition);
       }
-      CopyCipher opening = cipher.with(cipher.groupKeys.of(partition));
-      return new Found(jobs.stream().map(opening::reveal).toList(), end);
+      return new Found(jobs.stream().map(cipher::reveal).toList(), end);
     }
   }
 
@@ -257,9 +256,8 @@ final class CopyFinder implements AutoCloseable {
       return true;
     }
     UUID place = places.of(partition);
-    GroupKey key = cipher.groupKeys.of(partition);
-    if (trail.index == null || !trail.index.isFor(place, key)) {
-      trail.index = new CopyShelf(partition, place, key);
+    if (trail.index == null || !trail.index.place().equals(place)) {
+      trail.index = new CopyShelf(partition, place);
     }
     try {
       if (!trail.index.catchUp(reader(), STEP)) {

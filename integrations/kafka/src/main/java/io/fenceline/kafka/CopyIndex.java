@@ -11,31 +11,24 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Which jobs have one of a topic's {@link SpareCopies}, and roughly where. It comes from reading
  * that topic once, and takes about 100 bytes for each 64 offsets among which a job has a copy.
  */
 final class CopyIndex {
-  private static final System.Logger LOG = System.getLogger(KeptJobs.class.getName());
   private static final int MAX_READ_BYTES = 8 << 20;
   private static final int BYTES_PER_RECORD = 300;
 
   /** The copies of 64 neighbouring jobs, which lie between two offsets of their own topic. */
   private static final class Block {
     long jobs;
-
-    /** Those of them that have a copy whose key is not lost. */
-    long sound;
-
     long first = Long.MAX_VALUE;
     long last;
     long bytes;
   }
 
   final SpareCopies copies;
-  private final @Nullable GroupKey key;
   private final TreeMap<Long, Block> blocks = new TreeMap<>();
 
   /** The stretch of the copies' topic that has been read, and was not deleted by then. */
@@ -46,8 +39,7 @@ final class CopyIndex {
   /** What one broker said at the last {@link #catchUp}. */
   boolean exists;
 
-  CopyIndex(SpareCopies copies, @Nullable GroupKey key) {
-    this.key = key;
+  CopyIndex(SpareCopies copies) {
     this.copies = copies;
   }
 
@@ -72,16 +64,15 @@ final class CopyIndex {
     long job = copies.offsetOf(copy);
     Block block = blocks.computeIfAbsent(job / Long.SIZE, first -> new Block());
     block.jobs |= 1L << job;
-    block.sound |= CopyCipher.isLost(copy, key) ? 0 : 1L << job;
     block.first = Math.min(block.first, copy.offset());
     block.last = copy.offset();
     block.bytes += sizeOf(copy);
   }
 
-  /** False if the copy may have been deleted, or its key is lost. */
+  /** False if the copy may have been deleted. */
   boolean surelyHas(long job) {
     Block block = blocks.get(job / Long.SIZE);
-    return block != null && block.first >= start && (block.sound & (1L << job)) != 0;
+    return block != null && block.first >= start && (block.jobs & (1L << job)) != 0;
   }
 
   /** The first job from this offset on that may have a copy, or {@link OffsetSet#NONE}. */
@@ -135,11 +126,7 @@ final class CopyIndex {
         span.last + 1,
         copy -> {
           long job = copies.offsetOf(copy);
-          if (job < from || job >= limit[0]) {
-            return;
-          } else if (CopyCipher.isLost(copy, key)) {
-            reportLost(job);
-          } else if (found.put(job, copy) == null) {
+          if (job >= from && job < limit[0] && found.put(job, copy) == null) {
             bytes[0] += sizeOf(copy);
           }
           while (bytes[0] > MAX_READ_BYTES && found.size() > 1) {
@@ -147,15 +134,6 @@ final class CopyIndex {
             bytes[0] -= sizeOf(found.pollLastEntry().getValue());
           }
         });
-  }
-
-  private void reportLost(long job) {
-    if (!surelyHas(job)) {
-      LOG.log(
-          System.Logger.Level.ERROR,
-          "a copy of offset %d of %s is lost, since the group's offset no longer has its key"
-              .formatted(job, copies.source()));
-    }
   }
 
   /**

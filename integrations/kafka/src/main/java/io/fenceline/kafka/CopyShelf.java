@@ -2,7 +2,6 @@ package io.fenceline.kafka;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -14,7 +13,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's {@link SpareCopies} in every format, with the methods of a {@link CopyIndex}. */
-record CopyShelf(UUID place, @Nullable GroupKey key, List<CopyIndex> indexes) {
+record CopyShelf(UUID place, List<CopyIndex> indexes) {
   /** Why a record has a copy, in the order of {@link SpareCopies#allOf}. */
   enum Kind {
     KEPT(0),
@@ -35,15 +34,8 @@ record CopyShelf(UUID place, @Nullable GroupKey key, List<CopyIndex> indexes) {
     }
   }
 
-  CopyShelf(TopicPartition source, UUID place, @Nullable GroupKey key) {
-    this(
-        place,
-        key,
-        SpareCopies.allOf(source, place).stream().map(each -> new CopyIndex(each, key)).toList());
-  }
-
-  boolean isFor(UUID otherPlace, @Nullable GroupKey otherKey) {
-    return place.equals(otherPlace) && Objects.equals(key, otherKey);
+  CopyShelf(TopicPartition source, UUID place) {
+    this(place, SpareCopies.allOf(source, place).stream().map(CopyIndex::new).toList());
   }
 
   /** Where new copies go. One in format 1 is made again, as it may have too few replicas. */

@@ -50,10 +50,9 @@ final class CopyWriter implements Cover, AutoCloseable {
   }
 
   /** Has the job copied by {@link #finish} at the latest, unless it is revoked. */
-  void add(
-      SpareCopies copies, ConsumerRecord<byte[], byte[]> job, ConsumerRecord<byte[], byte[]> hidden)
+  void add(SpareCopies copies, ConsumerRecord<byte[], byte[]> job)
       throws Refused, ExecutionException, InterruptedException {
-    batch.add(new Copy(job, hidden));
+    batch.add(new Copy(job, cipher.hide(job)));
     bytes += CopyIndex.sizeOf(job);
     if (bytes >= BATCH_BYTES) {
       flush(copies);

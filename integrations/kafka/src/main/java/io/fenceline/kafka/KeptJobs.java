@@ -77,7 +77,6 @@ public final class KeptJobs<K, V> {
   private final Consumer<K, V> consumer;
   private final Places places;
   private final RemadeTopics remade;
-  private final CopyCipher cipher;
   private final Copier copier;
   private final CopyFinder finder;
   private final RemovedJobs<K, V> removed;
@@ -163,7 +162,7 @@ public final class KeptJobs<K, V> {
         topic ->
             deserializers != null
                 && !(deserializers.values() instanceof Decrypting<?> own && !own.opensTopic(topic));
-    cipher = new CopyCipher(guard, settings, opensTopic);
+    var cipher = new CopyCipher(guard, settings, opensTopic);
     copier = around.copier(guard, settings, cipher);
     finder = new CopyFinder(settings, places, copier, cipher, hasCopies, around);
     removed = new RemovedJobs<>(consumer, settings, deserializers, finder, around);
@@ -309,13 +308,11 @@ public final class KeptJobs<K, V> {
     finder.fetches();
     if (around.nanoTime() - nextLookNanos >= 0) {
       lookForResets();
-      cipher.groupKeys.renew();
     }
     boolean isInUse = backlogs.values().stream().anyMatch(Backlog::isInUse);
     if (isInUse && around.nanoTime() - nextPlanNanos >= 0) {
       plan();
     }
-    commitDueKeys();
     finder.fetches();
     try {
       Originals noted = originals == null ? null : new Originals();
@@ -466,7 +463,7 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogOf(partition);
       backlog.finish(offset.offset());
       if (!backlog.isInUse()) {
-        allowed.put(partition, forBroker(partition, offset));
+        allowed.put(partition, beforeSetAside(partition, offset));
       } else if (backlog.hasPosition()) {
         allowed.put(partition, commitOf(partition, backlog));
       }
@@ -475,50 +472,12 @@ public final class KeptJobs<K, V> {
   }
 
   private OffsetAndMetadata commitOf(TopicPartition partition, Backlog backlog) {
-    return forBroker(partition, backlog.commit(() -> places.orAny(partition)));
+    return beforeSetAside(partition, backlog.commit(() -> places.orAny(partition)));
   }
 
-  /** Every commit passes here. */
-  private OffsetAndMetadata forBroker(TopicPartition partition, OffsetAndMetadata offset) {
+  private OffsetAndMetadata beforeSetAside(TopicPartition partition, OffsetAndMetadata offset) {
     SetAside aside = asides.get(partition);
-    return cipher.groupKeys.addTo(
-        partition,
-        aside == null ? offset : aside.before(offset, cluster, () -> places.orAny(partition)));
-  }
-
-  /**
-   * No copy is made under a key until the broker has it, and the owner may have no commit to make.
-   */
-  private void commitDueKeys() {
-    List<TopicPartition> due = cipher.groupKeys.takeDue(each -> backlogOf(each).hasPosition());
-    if (due.isEmpty()) {
-      return;
-    }
-    boolean isSent = false;
-    try {
-      Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
-      due.forEach(partition -> commits.put(partition, commitOf(partition, backlogOf(partition))));
-      consumer.commitAsync(
-          commits,
-          (offsets, failure) -> {
-            if (failure != null) {
-              due.forEach(cipher.groupKeys::failed);
-            }
-          });
-      isSent = true;
-    } catch (ApiException unanswered) {
-      LOG.log(Level.DEBUG, "a later poll commits the keys of " + due, unanswered);
-    } finally {
-      if (!isSent) {
-        due.forEach(cipher.groupKeys::failed);
-      }
-    }
-  }
-
-  /** Call it before any partition leaves. */
-  void commitKeys() {
-    cipher.groupKeys.renew();
-    commitDueKeys();
+    return aside == null ? offset : aside.before(offset, cluster, () -> places.orAny(partition));
   }
 
   private void takeOver(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
@@ -528,10 +487,6 @@ public final class KeptJobs<K, V> {
     }
     if (hasCopies) {
       copier.takeOver(partition);
-    }
-    GroupKey key = GroupKey.in(committed);
-    if (key != null) {
-      cipher.groupKeys.inherit(partition, key, SpareCopies.endOf(consumer, partition));
     }
     if (committed != null) {
       finder.hasOffset(partition, committed.offset());
@@ -596,7 +551,6 @@ public final class KeptJobs<K, V> {
       places.forget(partition);
       remade.forget(partition);
       finder.forget(partition);
-      cipher.groupKeys.forget(partition);
       withoutOffset.remove(partition);
       markers.forget(partition);
       if (asides.remove(partition) != null || (backlog != null && backlog.isInUse())) {
@@ -706,9 +660,6 @@ public final class KeptJobs<K, V> {
 
   private void copy(TopicPartition partition, Kind kind, long offset) {
     if (hasCopies) {
-      if (!cipher.hasRing()) {
-        cipher.groupKeys.need(partition, offset);
-      }
       copier.add(partition, kind, offset);
     }
   }

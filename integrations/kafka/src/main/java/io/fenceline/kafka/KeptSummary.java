@@ -62,7 +62,7 @@ final class KeptSummary {
 
   /** What that commit proves about the partition at that place and with that end, if anything. */
   static @Nullable KeptSummary parse(OffsetAndMetadata committed, UUID place, long endOfLog) {
-    Matcher fields = METADATA.matcher(GroupKey.metadataBefore(committed));
+    Matcher fields = METADATA.matcher(committed.metadata());
     if (!fields.matches() || !fields.group(1).equals(place + "@" + committed.offset())) {
       return null;
     }

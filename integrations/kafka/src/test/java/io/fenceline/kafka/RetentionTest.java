@@ -75,26 +75,8 @@ class RetentionTest {
   })
   void everyJobRunsInItsKeysOrder(String reset, boolean fails, boolean compacts, boolean hasBare)
       throws Exception {
-    runSeeds(ring, reset, fails, compacts, hasBare);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "latest, false, true, false",
-    "earliest, true, true, true",
-    "latest, true, false, true"
-  })
-  void soItDoesWithoutAKeyRing(
-      String reset, boolean fails, boolean compacts, boolean hasBare, @TempDir Path directory)
-      throws Exception {
-    runSeeds(KeyRing.following(directory.resolve("none")), reset, fails, compacts, hasBare);
-  }
-
-  private static void runSeeds(
-      KeyRing keys, String reset, boolean fails, boolean compacts, boolean hasBare)
-      throws Exception {
     for (int seed = 0; seed < SEEDS; seed++) {
-      var run = new Run(seed, reset, keys);
+      var run = new Run(seed, reset);
       run.broker.silencePercent = fails ? seed % 4 : 0;
       for (int step = 0; step < 300; step++) {
         switch (run.random.nextInt(16)) {
@@ -127,7 +109,7 @@ class RetentionTest {
 
   private static void runBesideStaleBroker(boolean restarts, boolean led) throws Exception {
     for (int seed = 0; seed < 20; seed++) {
-      var run = new Run(seed, "earliest", ring);
+      var run = new Run(seed, "earliest");
       run.broker.stalePercent = 50;
       run.broker.staleBrokerLed = led;
       run.send(0, ticket(0), true);
@@ -145,56 +127,9 @@ class RetentionTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFormerOwnersLateCommitCostsNoCopyItsKey(boolean crashes, @TempDir Path directory)
-      throws Exception {
-    var run = new Run(0, "earliest", KeyRing.following(directory.resolve("none")));
-    run.send(0, ticket(0), false);
-    run.held.set(0);
-    for (int poll = 0; poll < 100; poll++) {
-      run.poll();
-      run.broker.runCopier();
-    }
-    assertThat(run.broker.hasCopy(Kind.KEPT, 0)).isTrue();
-    run.broker.logOf(JOBS).removeFirst();
-    run.restart(true);
-    // This owner has no offset of its own to commit, since it is given nothing.
-    run.broker.stalePercent = 100;
-    run.poll();
-    run.broker.committed = new OffsetAndMetadata(0);
-    for (int poll = 0; crashes && poll < 20; poll++) {
-      run.poll();
-    }
-    run.broker.stalePercent = 0;
-    run.restart(crashes);
-    run.finish();
-  }
-
-  @Test
-  @KnownBug(name = "groups-offset-opens-spare-copies", failsWith = "what the group's offset opens")
-  void nothingThatTheBrokersHoldOpensACopy(@TempDir Path directory) throws Exception {
-    var run = new Run(0, "earliest", KeyRing.following(directory.resolve("none")));
-    run.send(0, ticket(0), false);
-    run.held.set(0);
-    for (int poll = 0; poll < 100; poll++) {
-      run.poll();
-      run.broker.runCopier();
-    }
-    run.broker.logOf(JOBS).removeFirst();
-    GroupKey key = GroupKey.in(run.broker.committed);
-    CopyCipher outsider = new CopyCipher(run.guard, run.settings, topic -> false).with(key);
-    List<String> opened =
-        run.broker.copies(Kind.KEPT).stream()
-            .filter(copy -> !CopyCipher.isLost(copy, key))
-            .map(copy -> new String(outsider.reveal(copy).value(), US_ASCII))
-            .toList();
-    assertThat(opened).as("what the group's offset opens").isEmpty();
-  }
-
   @Test
   void aNewOwnerSoonTakesNewJobs() throws Exception {
-    var run = new Run(0, "earliest", ring);
+    var run = new Run(0, "earliest");
     run.send(0, ticket(0), false);
     run.held.set(0);
     for (int i = 0; i < 1_000; i++) {
@@ -218,7 +153,7 @@ class RetentionTest {
   }
 
   private static void restartBehindKeptKeys(int keys) throws Exception {
-    var run = new Run(0, "earliest", ring);
+    var run = new Run(0, "earliest");
     for (int key = 1; key <= keys; key++) {
       run.send(key, ticket(0), false);
       for (int i = 0; key >= keys - 1 && i < 500; i++) {
@@ -247,7 +182,6 @@ class RetentionTest {
     int repeats;
 
     private final int seed;
-    private final boolean hasRing;
     private final Map<String, Object> settings;
     private final Guard guard;
     private final List<Sent> sent = new ArrayList<>();
@@ -255,13 +189,12 @@ class RetentionTest {
     private GuardedConsumer<String, String> consumer;
     private boolean takesBare;
 
-    Run(int seed, String reset, KeyRing keys) {
-      hasRing = keys.equals(ring);
+    Run(int seed, String reset) {
       this.seed = seed;
       random = new Random(seed * 0x9E3779B97F4A7C15L);
       broker = new SeededBroker(random);
       broker.committed = reset.equals("latest") ? new OffsetAndMetadata(0) : null;
-      settings = Map.of("auto.offset.reset", reset, EncryptedRecords.KEY_RING_CONFIG, keys);
+      settings = Map.of("auto.offset.reset", reset, EncryptedRecords.KEY_RING_CONFIG, ring);
       guard =
           (Guard)
               Proxy.newProxyInstance(
@@ -314,7 +247,7 @@ class RetentionTest {
       byte[] name = ("key" + key).getBytes(US_ASCII);
       byte[] value = Integer.toString(sent.size()).getBytes(US_ASCII);
       var headers = new RecordHeaders();
-      if (ticket != null && encrypts && hasRing) {
+      if (ticket != null && encrypts) {
         value =
             new EncryptedRecords(guard, settings).encrypt(List.of(ticket), name, value, List.of());
         headers.add(EncryptedRecords.HEADER, new byte[0]);

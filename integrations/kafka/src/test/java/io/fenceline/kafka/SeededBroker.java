@@ -50,7 +50,7 @@ final class SeededBroker implements Surroundings {
 
   private final Random random;
   private final Map<String, Log> logs = new HashMap<>();
-  private final CopyShelf shelf = new CopyShelf(JOBS, PLACE, null);
+  private final CopyShelf shelf = new CopyShelf(JOBS, PLACE);
 
   /** The copies that the present owner has asked for. */
   private final List<Runnable> wanted = new ArrayList<>();
@@ -95,14 +95,9 @@ final class SeededBroker implements Surroundings {
     }
   }
 
-  Collection<ConsumerRecord<byte[], byte[]>> copies(Kind kind) {
-    return logOf(shelf.of(kind).copies.partition()).records.values();
-  }
-
   boolean hasCopy(Kind kind, long offset) {
     SpareCopies copies = shelf.of(kind).copies;
     return logOf(copies.partition()).records.values().stream()
-        .filter(copy -> !CopyCipher.isLost(copy, GroupKey.in(committed)))
         .anyMatch(copy -> copies.offsetOf(copy) == offset);
   }
 
@@ -142,12 +137,9 @@ final class SeededBroker implements Surroundings {
       void add(TopicPartition partition, Kind kind, long offset) {
         wanted.add(() -> {
           var job = logOf(JOBS).records.get(offset);
-          GroupKey key = cipher.groupKeys.confirmedBy(partition, committed);
-          if (key == null && !cipher.hasRing()) {
-            add(partition, kind, offset);
-          } else if (job != null) {
+          if (job != null) {
             SpareCopies copies = shelf.of(kind).copies;
-            var copy = copies.copyOf(cipher.with(key).hide(job));
+            var copy = copies.copyOf(cipher.hide(job));
             logOf(copies.partition()).append(copy.key(), copy.value(), copy.headers());
           }
         });

@@ -1,6 +1,5 @@
 package io.fenceline.kafka;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -62,7 +61,6 @@ import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -571,6 +569,7 @@ class SpareCopiesIT {
   }
 
   @Test
+  @KnownBug(name = "retention-removes-kept-job", failsWith = "the jobs after the lift")
   void aPlainJobOutlastsRetentionWithoutAKeyRing(@TempDir Path directory) throws Exception {
     var noRing = Map.of(EncryptedRecords.KEY_RING_CONFIG, directory.resolve("none").toString());
     sendPlain("ann", "ann", "bob");
@@ -586,58 +585,20 @@ class SpareCopiesIT {
     assertThat(ran).as("the jobs after the lift").contains("ann0");
   }
 
-  /** The owner has nothing to commit, and the next one commits before it meets the kept jobs. */
-  @ParameterizedTest
-  @ValueSource(strings = {"classic", "consumer"})
-  void aGroupsKeyStaysWithItsOffsetForAsLongAsACopyNeedsIt(String protocol) throws Exception {
-    var noRing =
-        Map.of(
-            EncryptedRecords.KEY_RING_CONFIG,
-            topic,
-            "group.protocol",
-            protocol,
-            "max.poll.records",
-            1);
-    sendPlain("ann", "bob", "ann");
+  /** Its owners share only the brokers, which would then hold both the copy and its key. */
+  @Test
+  void aGroupWithoutAKeyRingCopiesNoPlainJob(@TempDir Path directory) throws Exception {
+    var noRing = Map.of(EncryptedRecords.KEY_RING_CONFIG, directory.resolve("none").toString());
+    sendPlain("ann", "bob");
     long hold = hold("ann");
-    hold("bob");
     try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> allCopies().size() >= 3);
+      pollUntil(consumer, () -> ran.contains("bob1"));
+      pollFor(consumer, Duration.ofSeconds(5));
     }
-    GroupKey key = requireNonNull(committedKey());
-    assertThat(allCopies()).allSatisfy(copy -> assertThat(copy.key()).isNull());
-    assertThat(allCopies().toString()).doesNotContain("ann0", "bob1", "ann2", key.secret());
-    assertThat(key.addTo(new OffsetAndMetadata(0)).toString()).doesNotContain(key.secret());
-    expireBefore(-1);
-    cluster.revoke("bob", topic);
+    assertThat(allCopies()).as("the copies").isEmpty();
     lift(hold);
     try (var consumer = consumer(noRing)) {
       pollUntil(consumer, () -> ran.contains("ann0"));
-    }
-    try (var withRing = consumer(Map.of())) {
-      pollUntil(withRing, () -> ran.contains("ann2"));
-    }
-    assertThat(ran).containsExactly("ann0", "ann2");
-    assertThat(committedKey()).isNull();
-    assertThat(allCopies()).isEmpty();
-  }
-
-  @Test
-  void copiesWhoseKeyIsLostAreMadeAgainAndStopNoPartition() throws Exception {
-    var noRing = Map.of(EncryptedRecords.KEY_RING_CONFIG, topic);
-    sendPlain("ann", "ann");
-    long hold = hold("ann");
-    try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> allCopies().size() >= 2);
-    }
-    int before = allCopies().size();
-    admin.deleteConsumerGroups(List.of(topic)).all().get();
-    expireBefore(1);
-    try (var consumer = consumer(noRing)) {
-      pollUntil(consumer, () -> allCopies().stream().anyMatch(copy -> copy.offset() >= before));
-      expireBefore(-1);
-      lift(hold);
-      pollUntil(consumer, () -> ran.contains("ann1"));
     }
   }
 
@@ -662,11 +623,6 @@ class SpareCopiesIT {
       pollUntil(consumer, () -> ran.contains("ann1"));
     }
     assertThat(ran).as("the jobs after the lift").contains("ann0");
-  }
-
-  private @Nullable GroupKey committedKey() throws Exception {
-    var offsets = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
-    return GroupKey.in(offsets.get(new TopicPartition(topic, 0)));
   }
 
   /** If an earlier owner has kept them, they are set aside when only their copies are left. */

@@ -18,11 +18,14 @@ that giver's, it leaves that work and enters its own. Guava's worker is carried 
 
 Simply not to carry such a task would have failed the reads of an ordinary later stage.
 
+A stage that is given the other's value must stay, or that data would get out unchecked. So each future remembers whose
+stage made its result (`Stage`), if that stage had no other work's value and ran in no other work. A stage whose values
+are all its own work's leaves too. To remember the maker by the value alone would have confused two works' `true`.
+
 ## What is still open
-A stage that is given a value or a failure stays where it is, unless that work has no tickets, and its own request may not
-hear of what it reads. The value may be the other's data, and to leave would let that out unchecked.
-Nothing yet tells such a value from one that the stage's own request has made. The design to try is
-that each future remembers whose stage made its result.
+A stage that is given a failure stays where it is, unless that work has no tickets, and its own request may not hear of
+what it reads. A failure passes through stages that never run, and to follow it was not tried. So does one stay whose
+value came from `completedFuture`, `complete`, a library's stage or the first of two futures.
 
 A task also stays if it runs inside the other's handler, transaction or effect, as after `complete` there or under
 `CallerRunsPolicy`, since it shares that one's connection and deadline. A library's stage, or one that the application
@@ -30,10 +33,12 @@ has wrapped in a `HandOff` itself, has no link to its giver. These cases are fro
 
 ## Test
 `WardIT.aTaskThatIsChainedToAnothersGainsNoTicketFromIt` was the expected failure, and
-`norDoesOneThatIsQueuedBehindAnothersInAnyOtherWay` is new. `norDoesAStageThatIsGivenItsOwnRequestsValue` is an expected
-failure.
+`norDoesOneThatIsQueuedBehindAnothersInAnyOtherWay` is new. `norDoesAStageThatIsGivenItsOwnRequestsValue` failed without
+`Stage` in all five ways, and `aStageThatIsGivenAnothersValueComesUnderItsTickets` guards the other side.
+`norDoesOneThatIsGivenItsOwnRequestsFailure` is an expected failure.
 
 ## Cost
-Each hand-off makes two small objects, which was not timed. A library's task in Guava's queue, such as a callback of a
+Each hand-off makes two small objects, and each stage under a permit gets an entry in a weak map. That was not timed.
+A library's task in Guava's queue, such as a callback of a
 `ListenableFuture`, no longer borrows the work that started the worker. Its reads and writes are refused, as they are
 over an executor of the JDK's. A stage that takes the other's data from a field no longer gets its tickets by chance.

@@ -8,6 +8,15 @@ public interface TaskGiver {
   /** An effect has begun in a task that is no work of its own, and whose result it may use. */
   void effectBegan(Permit effect);
 
+  /** As {@link TaskOwner#callingService}, for such a task. */
+  void callingService();
+
+  /** The same object for all tasks of one work, which it does not keep alive. */
+  Object workIdentity();
+
+  /** Whether this thread is in that work already, or in none and under no permit. */
+  boolean hasThread();
+
   /**
    * Whether an executor has set this thread up for someone else, or for everyone.
    *

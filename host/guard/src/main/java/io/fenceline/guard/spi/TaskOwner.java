@@ -61,6 +61,9 @@ public interface TaskOwner {
   /** An effect on this thread is given a value that came under just these tickets. */
   default void dataHandedOver(List<Ticket> tickets) {}
 
+  /** This thread is calling another service, under no effect of its own. It may keep the answer. */
+  default void callingService() {}
+
   /** Called on a task's thread, for as long as it runs under these tickets. */
   Permit.Scope enterTask(List<Ticket> tickets);
 

@@ -196,6 +196,11 @@ final class Holdings {
     });
   }
 
+  /** Notes a call to another service, whose answer may be meant for its readers. */
+  void addOwnAskers() {
+    addAskers(principal.readers());
+  }
+
   void addAskers(Collection<Ticket> readers) {
     report(each -> each.sources.addAskers(readers));
   }

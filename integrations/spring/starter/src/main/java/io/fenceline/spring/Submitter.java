@@ -41,6 +41,25 @@ record Submitter(Guard guard, Work whole, Work work, @Nullable Set<Ticket> limit
   }
 
   @Override
+  public void callingService() {
+    Work here = Work.orNull();
+    if (here == null || here.isStandaloneTransaction()) {
+      work.holdings().addOwnAskers();
+    }
+  }
+
+  @Override
+  public Object workIdentity() {
+    return whole.identity();
+  }
+
+  @Override
+  public boolean hasThread() {
+    Work here = Work.orNull();
+    return here == null ? Permit.current() == null : here.isWithin(whole);
+  }
+
+  @Override
   public boolean mayTakeThread(boolean isGivenValue) {
     Work here = Work.orNull();
     return here == null

@@ -168,6 +168,14 @@ public final class Work {
     }
 
     @Override
+    public void callingService() {
+      Work caller = CURRENT.get();
+      if (caller != null) {
+        caller.holdings.addOwnAskers();
+      }
+    }
+
+    @Override
     public Runnable taskGiven() {
       return recurs ? UNAWAITED : work.taskGiven();
     }
@@ -628,6 +636,10 @@ public final class Work {
     return identity.equals(other);
   }
 
+  Object identity() {
+    return identity;
+  }
+
   void answerWith(Response answer) {
     response = answer;
   }
@@ -662,7 +674,7 @@ public final class Work {
     return reportsBack && unit != null && unit.equals(Permit.current()) && !isWithin(other);
   }
 
-  private boolean isWithin(Work other) {
+  boolean isWithin(Work other) {
     return equals(other) || (outer != null && outer.isWithin(other));
   }
 

@@ -31,6 +31,33 @@ public final class GiverLink {
     }
   }
 
+  /** Tells the work that this thread is in, or whose task it runs, of a call to another service. */
+  public static void callingService() {
+    TaskOwner owner = TaskOwner.of(Permit.current());
+    GiverLink task = REPORTING.get();
+    if (owner != null) {
+      owner.callingService();
+    }
+    if (task != null && task.hearer != null) {
+      task.hearer.callingService();
+    }
+  }
+
+  /** Stands for the work that gave the task, if there is one. */
+  public @Nullable Object work() {
+    return giver == null ? null : giver.workIdentity();
+  }
+
+  /** Whether {@link #run} would keep the task out of all other work, if it is given no value. */
+  public boolean wouldRunAlone() {
+    return giver != null && (giver.hasThread() || (mayLeave() && giver.mayTakeThread(false)));
+  }
+
+  private static boolean mayLeave() {
+    NestedPermit found = NestedPermit.current();
+    return found == null || (found instanceof UnitOfWork && found.enclosing() == null);
+  }
+
   public boolean isHeard() {
     return hearer != null;
   }
@@ -41,9 +68,7 @@ public final class GiverLink {
    */
   public <T extends @Nullable Object, X extends Exception> T run(
       boolean isGivenValue, Task<T, X> task) throws X {
-    NestedPermit found = NestedPermit.current();
-    boolean mayLeave = found == null || (found instanceof UnitOfWork && found.enclosing() == null);
-    if (giver == null || !mayLeave || !giver.mayTakeThread(isGivenValue)) {
+    if (giver == null || !mayLeave() || !giver.mayTakeThread(isGivenValue)) {
       return this.<T, X>report(task);
     }
     try (Permit.Scope alone = NestedPermit.outside();

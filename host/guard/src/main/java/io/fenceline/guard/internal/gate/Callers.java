@@ -198,6 +198,10 @@ public final class Callers {
             .anyMatch(frame -> frame.getClassName().startsWith(INTERRUPTER)));
   }
 
+  static boolean isDriver(String writer) {
+    return writer.startsWith(DRIVER);
+  }
+
   /** Whether PostgreSQL's driver is only keeping up a connection, for a pool or after a failure. */
   public static boolean isDriverUpkeep() {
     // This class of Hikari's runs only the SQL that the pool was configured with.

@@ -106,6 +106,11 @@ public final class Output {
     return Callers.isLogger(writer);
   }
 
+  /** Whether it is a connection to another service. A database's rows have tickets of their own. */
+  boolean leadsToService() {
+    return destination instanceof Destination.Address && !isLog() && !Callers.isDriver(writer);
+  }
+
   boolean isAnotherCopys() {
     return OtherCopies.claim(destination, writer);
   }

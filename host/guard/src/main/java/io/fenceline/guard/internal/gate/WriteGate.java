@@ -5,6 +5,7 @@ import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
+import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.NestedPermit;
 import io.fenceline.guard.internal.core.OpenEffect;
 import java.io.IOException;
@@ -123,6 +124,9 @@ public final class WriteGate {
     if (current == null || tickets.isEmpty()) {
       refuse(output);
       return null;
+    }
+    if (output.leadsToService()) {
+      GiverLink.callingService();
     }
     if (isHeldByReceiver(current, output)) {
       return isEnforcing() ? () -> {} : null;

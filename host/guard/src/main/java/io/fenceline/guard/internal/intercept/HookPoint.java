@@ -112,7 +112,7 @@ record HookPoint(
           ZIP + "$1",
           "jdk/nio/zipfs/ByteArrayChannel");
   static final String CIPHER = "javax/crypto/CipherOutputStream";
-  private static final String FUTURE = "java/util/concurrent/CompletableFuture";
+  static final String FUTURE = "java/util/concurrent/CompletableFuture";
   static final String CHANNEL = "sun/nio/ch/FileChannelImpl";
   private static final String STATEMENT = "org/postgresql/jdbc/PgStatement";
   static final String SOCKET = "sun/nio/ch/NioSocketImpl";
@@ -326,7 +326,9 @@ record HookPoint(
               GatePoints.all(),
               BufferPoints.filling(),
               ZipComments.points(),
+              Stage.opening(),
               EFFECTS,
+              Stage.closing(),
               BufferPoints.failing())
           .flatMap(List::stream)
           .toList();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.gate.WriteGate;
 import java.lang.reflect.Field;
@@ -48,6 +49,7 @@ final class HttpClientHooks {
     if (current == null || WriteGate.tickets().isEmpty()) {
       return null;
     }
+    GiverLink.callingService();
     UnitOfWork unit = new UnitOfWork(current.guard());
     unit.add(WriteGate.tickets());
     return new SocketHooks.Sender(unit);

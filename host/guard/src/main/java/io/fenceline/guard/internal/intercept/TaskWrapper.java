@@ -44,6 +44,7 @@ final class TaskWrapper {
   private final Function<Supplier<@Nullable Object>, @Nullable Object> handOff;
   private final Runnable atEnd;
   private final GiverLink link;
+  private final Stage stage = Stage.ofNewTask();
 
   /** Null for a function that is called many times for one job. */
   private final @Nullable TaskRuns runs;
@@ -123,29 +124,31 @@ final class TaskWrapper {
   }
 
   @Nullable Object get(Supplier<@Nullable Object> task) {
-    return get(false, task);
+    return get(null, null, task);
   }
 
-  private @Nullable Object get(boolean isGivenValue, Supplier<@Nullable Object> task) {
+  private @Nullable Object get(
+      @Nullable Object a, @Nullable Object b, Supplier<@Nullable Object> task) {
     try {
-      return link.<@Nullable Object, RuntimeException>run(isGivenValue, () -> handOff.apply(task));
+      return stage.run(link, a, b, () -> handOff.apply(task));
     } finally {
       atEnd.run();
     }
   }
 
   void run(Runnable task) {
-    run(false, task);
+    run(null, task);
   }
 
-  private void run(boolean isGivenValue, Runnable task) {
+  private void run(@Nullable Object value, Runnable task) {
     try (Permit.Scope run = runs == null ? null : runs.begin()) {
       var unused =
           get(
-              isGivenValue,
+              value,
+              null,
               () -> {
                 task.run();
-                return true;
+                return null;
               });
     }
   }
@@ -174,19 +177,18 @@ final class TaskWrapper {
     } else if (task instanceof Function) {
       var function = (Function<@Nullable Object, @Nullable Object>) task;
       return (Function<@Nullable Object, @Nullable Object>)
-          a -> carried.get(a != null, () -> function.apply(a));
+          a -> carried.get(a, null, () -> function.apply(a));
     }
     if (task instanceof Consumer) {
-      return (Consumer<Object>)
-          a -> carried.run(a != null, () -> ((Consumer<Object>) task).accept(a));
+      return (Consumer<Object>) a -> carried.run(a, () -> ((Consumer<Object>) task).accept(a));
     } else if (task instanceof IntConsumer consumer) {
-      return (IntConsumer) a -> carried.run(true, () -> consumer.accept(a));
+      return (IntConsumer) a -> carried.run(a, () -> consumer.accept(a));
     } else if (task instanceof LongConsumer consumer) {
-      return (LongConsumer) a -> carried.run(true, () -> consumer.accept(a));
+      return (LongConsumer) a -> carried.run(a, () -> consumer.accept(a));
     } else if (task instanceof DoubleConsumer consumer) {
-      return (DoubleConsumer) a -> carried.run(true, () -> consumer.accept(a));
+      return (DoubleConsumer) a -> carried.run(a, () -> consumer.accept(a));
     }
-    return around(task, own -> (a, b) -> carried.get(a != null || b != null, () -> own.call(a, b)));
+    return around(task, own -> (a, b) -> carried.get(a, b, () -> own.call(a, b)));
   }
 
   /**
@@ -212,7 +214,8 @@ final class TaskWrapper {
               AtomicBoolean started = new AtomicBoolean();
               try {
                 return carried.get(
-                    result != null || failure != null,
+                    result,
+                    failure,
                     () -> {
                       started.set(true);
                       return own.call(result, failure);

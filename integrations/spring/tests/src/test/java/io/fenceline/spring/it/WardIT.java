@@ -249,9 +249,18 @@ class WardIT {
   @ParameterizedTest
   @EnumSource
   void aKeptAnswerEndsWithItsFirstReaderAndTiesNoRowToThem(Boot boot) throws Exception {
-    App app = site.app(boot);
+    assertEachAnswerEndsWithItsReader(site.app(boot), "cached", "nested", "unkeyed", "session");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own-client", "own-rest-client", "jdk-client", "client-in-task"})
+  void soDoesThatOfAnyOtherClient(String way) throws Exception {
+    assertEachAnswerEndsWithItsReader(site.app(Boot.BOOT3), way);
+  }
+
+  private static void assertEachAnswerEndsWithItsReader(App app, String... ways) throws Exception {
     var each = new SoftAssertions();
-    for (String way : List.of("cached", "nested", "unkeyed", "session")) {
+    for (String way : ways) {
       Patient ann = site.patient();
       Patient bob = site.patient();
       String query = "?way=" + way + "&id=" + ann.id();
@@ -468,10 +477,30 @@ class WardIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"value", "relayed", "combined", "watched", "handled"})
+  void norDoesAStageThatIsGivenItsOwnRequestsValue(String way) throws Exception {
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=" + way + "&inEffect=true");
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT3), "way=" + way + "&inEffect=false");
+  }
+
   @Test
   @KnownBug(name = "queued-task-runs-in-anothers-work", failsWith = "the later row's tickets")
-  void norDoesAStageThatIsGivenItsOwnRequestsValue() throws Exception {
-    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=value&inEffect=true");
+  void norDoesOneThatIsGivenItsOwnRequestsFailure() throws Exception {
+    assertEachQueuedRowHasItsOwnTicket(site.app(Boot.BOOT4), "way=failure&inEffect=true");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"given", "derived", "relayed", "combined"})
+  void aStageThatIsGivenAnothersValueComesUnderItsTickets(String way) throws Exception {
+    App app = site.app(Boot.BOOT4);
+    Patient ann = site.patient();
+    Patient bob = site.patient();
+    assertThat(app.post("/make?id=" + ann.id(), ann.ticket()).statusCode()).isEqualTo(200);
+    String path = "/take?way=" + way + "&id=" + ann.id() + "&ticket=" + ann.ticket();
+    assertThat(app.post(path, bob.ticket()).statusCode()).isEqualTo(200);
+    site.open(ann.id());
+    app.awaitSaid("taken under its maker's ticket " + ann.id());
   }
 
   private static void assertEachQueuedRowHasItsOwnTicket(App app, String how) throws Exception {
@@ -516,7 +545,6 @@ class WardIT {
   }
 
   @Test
-  @KnownBug(name = "own-clients-answer-outlives-its-reader", failsWith = "after the revoke")
   void aKeptAnswerOfTheApplicationsOwnClientEndsWithItsFirstReader() throws Exception {
     App app = site.app(Boot.BOOT4);
     Patient ann = site.patient();

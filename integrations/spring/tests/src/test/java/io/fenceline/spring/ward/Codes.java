@@ -7,6 +7,13 @@ import io.fenceline.spring.Work;
 import io.fenceline.spring.ward.Rows.Person;
 import jakarta.persistence.EntityManager;
 import jakarta.servlet.http.HttpSession;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Value;
 import org.springframework.cache.annotation.Cacheable;
@@ -65,6 +72,9 @@ class Codes {
   @Autowired private EntityManager context;
   @Autowired private Environment settings;
 
+  private final HttpClient client = HttpClient.newHttpClient();
+  private final Executor plain = Executors.newSingleThreadExecutor();
+
   @GetMapping("/code")
   String code(String way, String id, HttpSession session) throws Refused {
     if (way.equals("session") && session.getAttribute(id) == null) {
@@ -76,6 +86,10 @@ class Codes {
       case "named" -> directory.named(id);
       case "unkeyed" -> methods.get(id, directory::ask);
       case "own-client" -> methods.get(id, this::askByOwnClient);
+      case "own-rest-client" -> methods.get(id, this::askByOwnRestClient);
+      case "jdk-client" -> methods.get(id, this::askByJdkClient);
+      case "client-in-task" ->
+          methods.get(id, () -> CompletableFuture.supplyAsync(this::askByOwnClient, plain).join());
       default -> (String) session.getAttribute(id);
     };
   }
@@ -83,6 +97,17 @@ class Codes {
   private String askByOwnClient() {
     new RestTemplate().put(settings.getRequiredProperty("partner"), "code");
     return "code-" + System.nanoTime();
+  }
+
+  private String askByOwnRestClient() {
+    RestClient.create(settings.getRequiredProperty("partner")).get().retrieve().toBodilessEntity();
+    return "code-" + System.nanoTime();
+  }
+
+  private String askByJdkClient() {
+    var request = HttpRequest.newBuilder(URI.create(settings.getRequiredProperty("partner")));
+    int status = client.sendAsync(request.build(), BodyHandlers.discarding()).join().statusCode();
+    return "code-" + status + "-" + System.nanoTime();
   }
 
   @GetMapping("/late-code")

@@ -1,5 +1,7 @@
 package io.fenceline.spring.ward;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
@@ -16,8 +18,10 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Qualifier;
 import org.springframework.transaction.support.TransactionTemplate;
@@ -74,9 +78,60 @@ class Relays {
         switch (way) {
           case "stage" -> last.thenRunAsync(task, executor);
           case "composed" -> last.thenCompose(none -> CompletableFuture.runAsync(task, executor));
+          case "relayed" ->
+              last.thenCompose(none -> last.thenApply(again -> id))
+                  .thenAcceptAsync(own -> task.run(), executor);
+          case "combined" ->
+              CompletableFuture.supplyAsync(() -> id, Runnable::run)
+                  .thenAcceptBothAsync(last, (own, none) -> task.run(), executor);
+          case "watched" ->
+              last.thenApply(none -> id)
+                  .whenComplete((own, failure) -> {})
+                  .thenAcceptAsync(own -> task.run(), executor);
+          case "handled" -> last.thenApply(none -> id).handleAsync(handler(task), executor);
+          case "failure" ->
+              last.thenRun(() -> Ticket.parse("")).handleAsync(handler(task), executor);
           default -> last.thenApply(none -> id).thenAcceptAsync(own -> task.run(), executor);
         };
     chains.put(queue, next);
+  }
+
+  private static BiFunction<Object, Throwable, @Nullable Void> handler(Runnable task) {
+    return (result, failure) -> {
+      task.run();
+      return null;
+    };
+  }
+
+  @PostMapping("/make")
+  void make(String id) {
+    Supplier<Boolean> finding =
+        () -> {
+          Ward.awaitTest(id);
+          return true;
+        };
+    chains.put(id, CompletableFuture.supplyAsync(finding, executor));
+  }
+
+  /** Its own stages give the very same object as the other's. */
+  @PostMapping("/take")
+  void take(String way, String id, String ticket) {
+    CompletableFuture<?> others = requireNonNull(chains.get(id));
+    var own = CompletableFuture.supplyAsync(() -> true, Runnable::run);
+    Runnable task =
+        () -> {
+          boolean has = Work.current().tickets().contains(Ticket.parse(ticket));
+          Ward.say("taken " + (has ? "under" : "without") + " its maker's ticket " + id);
+        };
+    var unused =
+        switch (way) {
+          case "derived" ->
+              others.thenApply(String::valueOf).thenAcceptAsync(text -> task.run(), executor);
+          case "relayed" ->
+              own.thenCompose(same -> others).thenAcceptAsync(value -> task.run(), executor);
+          case "combined" -> own.thenAcceptBothAsync(others, (a, b) -> task.run(), executor);
+          default -> others.thenAcceptAsync(value -> task.run(), executor);
+        };
   }
 
   private void save(String id) {

@@ -96,6 +96,8 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 | 5f0d401b, on another machine | 28.0 min | All | None |
 | 221a5559 | 33.6 min | 5,856 | Six jobs, for the five reasons below |
 | d0f17fe9 | 3 min | None ran | The check of formatting, for one comment that was too long |
+| 8a05c25f | 33.9 min | 5,883 | None |
+| 8a05c25f, on another machine | 34.3 min | 5,882 | `RestartMarkTest`, from [a race in one expected failure](bugs/expected-failure-passes-after-hand-over.md) |
 
 - The black box's judge [did not know format 5](bugs/lifts-receipt-says-work-stopped.md).
 - The acceptance test `LimitsIT` compared a full receipt with a compact one, which has gained a field. It now compares
@@ -128,3 +130,22 @@ are the times until a receipt was complete.
 | --- | --- | --- |
 | c3e92095 | 7.4, 7.0, 7.4 | 26.8, 23.6, 23.8 |
 | 5f0d401b | 7.0, 7.6, 7.4 | 29.4, 32.2, 32.8 |
+
+`RatesBench` and `TableBench` ran on c3e92095 and 221a5559 in the same way, on 32 cores with PostgreSQL 15. Each figure
+is one run's share of the rate without Fenceline, in percent. A limit of 245 s cut the first benchmark's runs short, so
+its ward cases ran apart.
+
+| case | c3e92095 | 221a5559 |
+| --- | --- | --- |
+| Spring, one row | 78, 79, 74 | 78, 78, 80 |
+| Spring, twenty rows | 71, 73, 74 | 70, 70, 73 |
+| Spring, a listener that saves and sends | 49, 46, 47 | 44, 45, 46 |
+| Spring, a ward's search | 77, 78, 78 | 72, 80, 76 |
+| A point read | 71, 73, 72 | 69, 70, 72 |
+| One insert | 60, 62, 60 | 59, 61, 61 |
+| One update | 60, 64, 61 | 60, 63, 62 |
+| 100,000 rows, streamed | 42, 43, 49 | 45, 40, 40 |
+| 100,000 rows, at once | 46, 51, 48 | 51, 49, 35 |
+
+Only the listener's cost is beyond the spread between runs. Its service used 848 to 987 µs of processor time for a job,
+and then 1,007 to 1,247 µs. The guard, the sidecar, FHIR, Keycloak, Python and `grant --file` were not timed.

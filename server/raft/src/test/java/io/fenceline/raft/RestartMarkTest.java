@@ -172,9 +172,7 @@ class RestartMarkTest {
       Node rebooted = cluster.nodes.getFirst();
       await()
           .until(() -> cluster.nodes.stream().allMatch(node -> rebooted.viewOf(node).reachable()));
-      rebooted.stop();
-      rebooted.loseMemory();
-      cluster.nodes.getLast().stop();
+      reboot(cluster, rebooted).getLast().stop();
 
       rebooted.start();
 
@@ -381,15 +379,17 @@ class RestartMarkTest {
   void aRemovalAndALossDuringARebootDoNotStopTheLog() throws Exception {
     try (TestCluster cluster = settled(5)) {
       Node rebooted = cluster.nodes.get(0);
-      Node removed = cluster.nodes.get(1);
-      rebooted.stop();
-      rebooted.loseMemory();
+      List<Node> holders = reboot(cluster, rebooted);
+      Node removed = holders.getFirst();
       removed.stop();
       cluster.commit(1);
       cluster.leader().log.removeNode(removed.name).get(20, SECONDS);
       cluster.assertAgree(cluster.running(), cluster.commit(1));
-      cluster.nodes.get(2).stop();
-      await().until(() -> cluster.running().stream().noneMatch(Node::leads));
+      holders.getLast().stop();
+      // A leader could vouch for the node, even one that has just been elected and cannot commit.
+      await()
+          .during(A_WHILE)
+          .until(() -> cluster.running().stream().allMatch(node -> node.log.leader().isEmpty()));
 
       rebooted.start();
 
@@ -398,6 +398,14 @@ class RestartMarkTest {
               () -> await().atMost(5, SECONDS).until(() -> rebooted.log.leader().isPresent()));
       assertThat(timeout).as("three of four members resume").isNull();
     }
+  }
+
+  /** Stops a node as for a reboot, and returns those that answered in time to hold its mark. */
+  private static List<Node> reboot(TestCluster cluster, Node node) throws IOException {
+    node.stop();
+    List<String> holders = node.mark().getHoldersList();
+    node.loseMemory();
+    return cluster.nodes.stream().filter(each -> holders.contains(each.name)).toList();
   }
 
   @Test
@@ -439,7 +447,9 @@ class RestartMarkTest {
       resumed.start();
 
       // A node that waited would lose nothing.
-      await().until(() -> resumed.log.leader().isPresent() || resumed.trouble().contains("disk"));
+      await()
+          .until(
+              () -> resumed.log.leader().isPresent() || resumed.trouble().contains("node trust"));
       if (resumed.log.leader().isPresent()) {
         cluster.assertAgree(cluster.running(), cluster.commit(1));
         assertThat(resumed.replica.texts())

@@ -52,3 +52,20 @@ Of the weaker promises, the pipes, paused virtual machines, former keys, starved
 known issues again, and the mass of end dates is no longer excluded from the promises. **The others are not settled:**
 frozen receivers, slow clocks, repeated sends, withheld log lines, child processes, refused exports, slow disks, the only
 copy of an old receipt, a recovery's gap and the speed of a wide fleet.
+
+## Ends that are only held
+The page of promises had gained an exception: while the time is in doubt or a recovery is closed, a grant is only held at
+its end. It was taken out, and the promise stands that a grant is revoked at its end date. Two known issues break it.
+
+**A rebooted leader with a member away** ([`absent-member-puts-ends-off`](bugs/absent-member-puts-ends-off.md)). Take a
+grant with 30 days left, and a log whose third node is cut off. In one run, the other nodes and the hosts are off for 40
+days. In the other, they reboot at once, all clocks step 40 days ahead, and only the third node sees the step. Until it
+answers, the leader has the same disk, clocks and messages in both. A revoke at the end date is due in the first, and
+destroys valid data in the second. No rule does both, so the log holds, which stops the work and can be undone. The
+exception was wider than this proof, which says nothing of a log in which a member that stayed up does answer.
+
+**A closed recovery** ([`closed-recovery-puts-ends-off`](bugs/closed-recovery-puts-ends-off.md)). There is no such proof.
+The loss that the wait avoids comes from how revokes are counted, and another design could avoid both.
+
+A jump that the log has seen needs no exception of its own. The clocks were then wrong together, before it or after it,
+and the page already says what that does to end dates.

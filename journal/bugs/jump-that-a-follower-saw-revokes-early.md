@@ -30,4 +30,4 @@ In `WrongClocksTest`, `aJumpThatOnlyAnAbsentMemberSawEndsNoGrantEarly` and
 ## Cost
 
 After a reboot of most nodes with a member away, ends are holds until it returns, and for a day at most. Work stops as
-early as before, and purging is later. If the lead moves meanwhile, the doubt lasts its whole day. Not timed.
+early as before, and purging is later. That is [a known bug](absent-member-puts-ends-off.md). Not timed.

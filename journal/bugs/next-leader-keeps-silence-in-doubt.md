@@ -1,4 +1,4 @@
-# Open: the next leader keeps a reboot's silence in doubt
+# The next leader kept a reboot's silence in doubt
 
 ## Who found it
 
@@ -11,18 +11,25 @@ It has not been shown on the running programs.
 
 ## Cause
 
-A rebooted leader [logs the silence as a jump](jump-that-a-follower-saw-revokes-early.md). Only its own memory says that
-this was a guess, so the next leader doubts it for the whole day.
+A rebooted leader [logs the silence as a jump](jump-that-a-follower-saw-revokes-early.md). Only its own memory said that
+this was a guess, so the next leader doubted it for the whole day. A node also saved the guess with its reading of the
+clocks, and after a restart told others of it as a jump that it had seen.
 
 ## Fix
 
-None was tried, for lack of time. The log would have to say which part of a jump is a guess, in the same entry as the jump.
+The setting `clock-jump-ahead` says which part of the logged jump is a guess, and the next leader carries on the wait for
+the members. A saved reading leaves the guess out.
+
+A setting needs no new kind of entry, but it follows the jump's own entry by about 0.1 s. If the leader is lost between
+the two, the whole jump counts as seen, and ends are held for the day. That errs on the safe side.
+
 Ending every inherited doubt once all members agree would believe a real jump after a reboot of all nodes.
 
 ## Test
 
-`WrongClocksTest.theNextLeaderAlsoEndsTheDoubtOfARebootOnceAllAgree` is expected to fail.
+In `WrongClocksTest`, `theNextLeaderAlsoEndsTheDoubtOfARebootOnceAllAgree`, `theNextLeaderKeepsAJumpThatWasSeenBeforeASilence`
+and `aMemberThatRestartsDoesNotVouchForASilence` failed without the fix.
 
 ## Cost
 
-None.
+Two more entries for each jump ahead, and for each silence that outlasts the first look at it. Not timed.

@@ -116,6 +116,7 @@ public final class LogNode implements Service, AutoCloseable {
             .withdrawn(this::withdrawn)
             .onFatal(onFatal)
             .earlierOffsetMicros(hostClocks::unjumpedOffsetMicros)
+            .unjumpedMicros(hostClocks::unjumpedMicros)
             .build();
     name = raft.name();
     MeterRegistry meters = options.meters();

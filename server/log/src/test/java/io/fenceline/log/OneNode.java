@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -68,6 +69,7 @@ final class OneNode implements ReplicatedLog, Clock {
   boolean clockAtFault;
   long wallErrorMicros;
   Supplier<OptionalLong> earliestOfAll = ReplicatedLog.super::earliestOfAllMicros;
+  LongSupplier latestUnjumped = () -> 0;
 
   /** As on a real node until it restarts: the time covers both readings of a clock that stepped. */
   boolean straddles;
@@ -356,6 +358,11 @@ final class OneNode implements ReplicatedLog, Clock {
   @Override
   public OptionalLong earliestOfAllMicros() {
     return earliestOfAll.get();
+  }
+
+  @Override
+  public long latestUnjumpedMicros() {
+    return latestUnjumped.getAsLong();
   }
 
   @Override

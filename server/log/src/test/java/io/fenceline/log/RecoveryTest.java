@@ -203,6 +203,14 @@ class RecoveryTest {
   }
 
   @Test
+  @KnownBug(name = "closed-recovery-puts-ends-off", failsWith = "revoked at its end")
+  void aGrantIsRevokedAtItsEndWhileARecoveryIsClosed() throws IOException {
+    recoverPastTheEnd();
+
+    assertThat(node.ledger.revokeCount()).as("revoked at its end").isOne();
+  }
+
+  @Test
   void noConfirmationGetsAheadOfAnEndThatWaitedForTheOpening() throws IOException {
     recoverPastTheEnd();
     var early = node.offer(confirming(0));

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -242,7 +243,6 @@ class WrongClocksTest extends OnOneNode {
 
   /** The clocks are then five hours before the log's last request. */
   @Test
-  @KnownBug(name = "rebooted-leader-misses-step-back", failsWith = "stopped after its end")
   void aStepBackDuringARebootLetsNoGrantOutliveItsEnd() throws IOException {
     node.skip(Duration.ofHours(100));
     grant(101, 0);
@@ -254,8 +254,131 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.cells().get(0)).as("stopped after its end").isNotZero();
   }
 
+  /** The step of five hours is less than the log's silence, so only a member can show it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRebootedLeaderLearnsOfAStepBackFromAMember(boolean late) throws IOException {
+    grant(12, 0);
+    node.skip(Duration.ofHours(10));
+    LongSupplier member = asAMember();
+    reboot(5);
+    if (late) {
+      node.earliestOfAll = OptionalLong::empty;
+      lead();
+      node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
+    }
+    node.latestUnjumped = member;
+    lead();
+    node.skip(Duration.ofHours(1));
+    assertThat(isHeld()).isFalse();
+
+    node.skip(Duration.ofHours(1));
+    assertThat(isHeld()).as("stopped after its end").isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+    step(10);
+    assertThat(node.ledger.revokeCount()).isOne();
+    assertThat(node.ledger.doubtedEnds().jumpMicros()).isZero();
+  }
+
   @Test
-  @KnownBug(name = "next-leader-keeps-silence-in-doubt", failsWith = "revoked once all agree")
+  void aMembersStepBackIsInDoubtForOneDayAlthoughAnotherStaysAway() throws IOException {
+    grant(130, 0);
+    reboot(50);
+    node.earliestOfAll = OptionalLong::empty;
+    node.latestUnjumped = () -> node.wallMicros() + 90 * HOUR_MICROS;
+    lead();
+    assertThat(isHeld()).isTrue();
+
+    node.skip(Duration.ofHours(25));
+
+    assertThat(isHeld()).isFalse();
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  /** The log's last request and a member's last reading are both from the wrong time. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theMendingOfAJumpAheadIsNoStepBackToARebootedLeader(boolean beforeTheReboot)
+      throws IOException {
+    grant(10, 0);
+    step(5);
+    grant(10, 0);
+    LongSupplier member = asAMember();
+    if (beforeTheReboot) {
+      step(0);
+    }
+    reboot(0);
+    node.latestUnjumped = member;
+    lead();
+
+    node.skip(Duration.ofHours(9));
+
+    assertThat(node.ledger.position()).isZero();
+  }
+
+  @Test
+  void aMemberThatWasAwayForOverADayTellsOfNoStepBack() throws IOException {
+    grant(31, 0);
+    LongSupplier member = asAMember();
+    reboot(-5);
+    node.standStill(Duration.ofHours(30));
+    node.latestUnjumped = member;
+    lead();
+
+    node.skip(Duration.ofHours(2));
+
+    assertThat(node.ledger.position()).isZero();
+  }
+
+  @Test
+  void theNextLeaderKeepsAJumpThatWasSeenBeforeASilence() throws IOException {
+    grant(30 * 24, 0);
+    step(40 * 24);
+    reboot(41 * 24);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+    reboot(42 * 24);
+    lead();
+
+    assertThat(node.ledger.doubtedEnds().jumpMicros()).isEqualTo(40 * 24 * HOUR_MICROS);
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  @Test
+  void aMemberThatRestartsDoesNotVouchForASilence() throws IOException {
+    grant(90, 0);
+    reboot(100);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+
+    assertThat(node.hostClocks.unjumpedOffsetMicros()).isEqualTo(100 * HOUR_MICROS);
+  }
+
+  @Test
+  void aSilenceStaysInDoubtAcrossARestartWithAStepAhead() throws IOException {
+    grant(30 * 24, 0);
+    reboot(40 * 24);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+
+    restart(0, 41 * 24);
+
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  /** To the leader, this is the same as a jump that only the absent member saw. */
+  @Test
+  @KnownBug(name = "absent-member-puts-ends-off", failsWith = "revoked at its end")
+  void anEndDuringARebootIsRevokedAtOnceAlthoughAMemberIsAway() throws IOException {
+    grant(90, 0);
+    reboot(100);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+
+    assertThat(node.ledger.revokeCount()).as("revoked at its end").isOne();
+  }
+
+  @Test
   void theNextLeaderAlsoEndsTheDoubtOfARebootOnceAllAgree() throws IOException {
     grant(90, 0);
     reboot(100);
@@ -320,6 +443,13 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isZero();
     node.skip(Duration.ofHours(hours));
     assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  /** What this node would tell the one that takes over, if it stayed up and read no more clocks. */
+  private LongSupplier asAMember() {
+    HostClockSamples kept = node.hostClocks;
+    long bootNanos = node.bootNanos();
+    return () -> kept.unjumpedMicros(bootNanos + node.bootNanos());
   }
 
   /** A new node takes over the state. Its boot clock starts from zero, at this wall time. */

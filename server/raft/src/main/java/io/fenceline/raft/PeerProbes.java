@@ -43,6 +43,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the other members for their clocks and their health, and keeps the latest answers. */
@@ -87,6 +88,7 @@ final class PeerProbes {
   private final Clock clock;
   private final Anchor anchor;
   private final Anchor earliestInThisBoot;
+  private final LongUnaryOperator unjumpedMicros;
   private final JRaftNode jraft;
   private final Peers peers;
   private final StartGate gate;
@@ -110,8 +112,7 @@ final class PeerProbes {
 
   PeerProbes(
       LocalNode self,
-      Clock clock,
-      long earlierOffsetMicros,
+      RaftOptions options,
       JRaftNode jraft,
       Peers peers,
       StartGate gate,
@@ -126,9 +127,11 @@ final class PeerProbes {
     this.timeout = timeout;
     this.readNanos = System.nanoTime() - RECENT_NANOS;
     this.self = self;
-    this.clock = clock;
+    this.clock = options.clock();
+    this.unjumpedMicros = options.unjumpedMicros();
     this.anchor = anchor(clock);
-    this.earliestInThisBoot = new Anchor(Math.min(anchor.offsetMicros(), earlierOffsetMicros));
+    this.earliestInThisBoot =
+        new Anchor(Math.min(anchor.offsetMicros(), options.earlierOffsetMicros().getAsLong()));
     this.jraft = jraft;
     this.peers = peers;
     this.gate = gate;
@@ -309,6 +312,7 @@ final class PeerProbes {
         .setWallMicros(wallMicros)
         .setEarlierByMicros(
             time.earliestMicros() - earliestInThisBoot.read(bootNanos, wallMicros).earliestMicros())
+        .setUnjumpedMicros(unjumpedMicros.applyAsLong(bootNanos))
         .setLearned(gate.isLearned())
         .setLineage(mark.lineage())
         .setMark(mark.sighting())
@@ -430,6 +434,15 @@ final class PeerProbes {
       }
     }
     return OptionalLong.of(earliest);
+  }
+
+  /** An answer is not brought up to date, so its age cannot pass for a step back. */
+  long latestUnjumpedMicros() {
+    return heard.values().stream()
+        .filter(this::isRecent)
+        .mapToLong(answer -> answer.probe().getUnjumpedMicros())
+        .max()
+        .orElse(0);
   }
 
   boolean isClockAtFault() {

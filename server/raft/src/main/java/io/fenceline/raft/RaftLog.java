@@ -189,18 +189,7 @@ public final class RaftLog implements ReplicatedLog {
     Standing standing = new Standing(options, driver::appliedIndex, millis);
     probes =
         new PeerProbes(
-            self,
-            options.clock(),
-            options.earlierOffsetMicros().getAsLong(),
-            jraft,
-            peers,
-            gate,
-            mark,
-            images,
-            disk,
-            timeout,
-            replica,
-            standing);
+            self, options, jraft, peers, gate, mark, images, disk, timeout, replica, standing);
     election =
         new Election(self.member(), new ElectionNode(jraft, gate, peers, probes, timeout), millis);
     compactor = new Compactor(options, jraft, driver, sender, storage.log());
@@ -372,6 +361,11 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public OptionalLong earliestOfAllMicros() {
     return probes.earliestOfAllMicros();
+  }
+
+  @Override
+  public long latestUnjumpedMicros() {
+    return probes.latestUnjumpedMicros();
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -47,7 +48,8 @@ public record RaftOptions(
     long snapshotBytes,
     Predicate<String> withdrawn,
     Consumer<Throwable> onFatal,
-    LongSupplier earlierOffsetMicros) {
+    LongSupplier earlierOffsetMicros,
+    LongUnaryOperator unjumpedMicros) {
 
   public RaftOptions {
     members = Map.copyOf(members);
@@ -95,6 +97,7 @@ public record RaftOptions(
     private Predicate<String> withdrawn = id -> false;
     private Consumer<Throwable> onFatal = cause -> {};
     private LongSupplier earlierOffsetMicros = () -> Long.MAX_VALUE;
+    private LongUnaryOperator unjumpedMicros = _ -> 0;
 
     private Builder(Path directory, Map<String, String> members, Credential credential) {
       this.directory = directory;
@@ -168,6 +171,15 @@ public record RaftOptions(
       return this;
     }
 
+    /**
+     * For a time on the boot clock, what most nodes' wall clocks would read had they not jumped, or
+     * 0 if this node cannot say. It must not block.
+     */
+    public Builder unjumpedMicros(LongUnaryOperator unjumpedMicros) {
+      this.unjumpedMicros = unjumpedMicros;
+      return this;
+    }
+
     public RaftOptions build() {
       return new RaftOptions(
           credential.name(),
@@ -186,7 +198,8 @@ public record RaftOptions(
           snapshotBytes,
           withdrawn,
           onFatal,
-          earlierOffsetMicros);
+          earlierOffsetMicros,
+          unjumpedMicros);
     }
   }
 }

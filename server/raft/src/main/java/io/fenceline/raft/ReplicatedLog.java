@@ -64,6 +64,14 @@ public interface ReplicatedLog extends AutoCloseable {
     return OptionalLong.of(roughlyNow().time().earliestMicros());
   }
 
+  /**
+   * The latest time that another member has worked out from its last reading of most nodes' wall
+   * clocks, without a jump that it doubts. It is 0 if none has said.
+   */
+  default long latestUnjumpedMicros() {
+    return 0;
+  }
+
   /** Whether the other nodes show that the rate of this node's clock is outside the allowance. */
   default boolean isClockAtFault() {
     return false;

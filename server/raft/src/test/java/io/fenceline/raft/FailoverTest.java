@@ -61,6 +61,21 @@ class FailoverTest {
   }
 
   @Test
+  void theOthersLearnOfAStepBackThatOneMemberNoticed() throws Exception {
+    try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {
+      Node leader = cluster.leader();
+      Node node = cluster.others(leader).getFirst();
+      long laterMicros = Clock.system().wallMicros() + 86_400_000_000L;
+      assertThat(leader.log.latestUnjumpedMicros()).isZero();
+      node.stop();
+      node.settings = options -> options.unjumpedMicros(_ -> laterMicros);
+      node.start();
+
+      await().until(() -> leader.log.latestUnjumpedMicros() == laterMicros);
+    }
+  }
+
+  @Test
   void aLeaderWhoseDiskStallsGivesUpTheLead() throws Exception {
     CompletableFuture<Void> released = new CompletableFuture<>();
     try (TestCluster cluster = new TestCluster(root, 3, 0).start()) {

@@ -15,6 +15,7 @@ import io.fenceline.log.seal.Sealer;
 import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.JumpAhead;
 import io.fenceline.log.time.StepBack;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.Call;
@@ -186,9 +187,10 @@ public final class Core {
     EndTime now = endTime();
     jumps.date(StepBack.in(ledger.settings()), now.surelyMicros(), clock.bootNanos());
     if (ledger.founded() && ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON) {
-      long silentMicros =
-          Math.max(now.likelyMicros(), clock.wallMicros()) - ledger.lastOrderedMicros();
-      jumps.doubtSilence(silentMicros, ledger.doubtedEnds().jumpMicros(), clock.bootNanos());
+      jumps.doubtSilence(
+          ledger.lastOrderedMicros(),
+          Math.max(now.likelyMicros(), clock.wallMicros()),
+          clock.bootNanos());
     }
   }
 
@@ -197,9 +199,11 @@ public final class Core {
     EndTime plain = setting.endTime().get();
     Stamp wall = log.byWallClocks();
     if (jumps.awaitsMembers()) {
-      log.earliestOfAllMicros().ifPresent(earliest -> jumps.heard(earliest, wall));
+      jumps.heard(log.earliestOfAllMicros(), log.latestUnjumpedMicros(), wall);
     }
-    EndTime adjusted = jumps.adjust(plain, wall, ledger.doubtedEnds().jumpMicros());
+    long loggedMicros = ledger.doubtedEnds().jumpMicros();
+    jumps.inherit(JumpAhead.silenceOf(loggedMicros, ledger.settings()));
+    EndTime adjusted = jumps.adjust(plain, wall, loggedMicros);
     jumps.seen().ifPresent(setting.hostClocks()::keepOfNodes);
     return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON
         ? adjusted

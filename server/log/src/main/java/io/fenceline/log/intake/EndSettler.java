@@ -3,6 +3,7 @@ package io.fenceline.log.intake;
 import io.fenceline.log.ledger.DoubtedEnds;
 import io.fenceline.log.ledger.Ledger;
 import io.fenceline.log.time.EndTime;
+import io.fenceline.log.time.JumpAhead;
 import io.fenceline.log.time.StepBack;
 import io.fenceline.protocol.pb.Expiry;
 import io.fenceline.protocol.pb.Reply;
@@ -56,6 +57,9 @@ public final class EndSettler {
     } else if (StepBack.of(now).jumpMicros() != StepBack.in(ledger.settings()).jumpMicros()) {
       inFlight = true;
       ask.accept(StepBack.of(now).asRequest(), _ -> inFlight = false);
+    } else if (!JumpAhead.of(now).equals(JumpAhead.in(ledger.settings()))) {
+      inFlight = true;
+      ask.accept(JumpAhead.of(now).asRequest(), _ -> inFlight = false);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,26 @@ public final class ClockJumps {
   /** Nodes see one jump within this long of each other. */
   private static final long SAME_JUMP_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  /** What most nodes' wall clocks read, and the jump that was then in doubt. */
-  public record Seen(Stamp wall, long jumpMicros) {}
+  /** What most nodes' wall clocks read, and the jump that some node had then seen. */
+  public record Seen(Stamp wall, long jumpMicros) {
+    /** It is 0 after a day, by when the others may have come to believe a step. */
+    long unjumpedMicros(long nowNanos) {
+      long ageNanos = nowNanos - wall.bootNanos();
+      return ageNanos > DOUBT_NANOS
+          ? 0
+          : wall.time().earliestMicros() + TimeUnit.NANOSECONDS.toMicros(ageNanos) - jumpMicros;
+    }
+  }
+
+  /**
+   * A leader's search for a step back that came before it watched the clocks.
+   *
+   * @param notBeforeMicros when the log's last request came, without the jump that was then known
+   * @param backMicros the largest step that it has heard of, which must not begin its day again
+   */
+  private record Inquiry(long notBeforeMicros, long backMicros) {}
+
+  private @Nullable Inquiry inquiry;
 
   /** From before this start, until it has been compared with the present. */
   private @Nullable Seen earlier;
@@ -52,32 +71,61 @@ public final class ClockJumps {
   }
 
   public Optional<Seen> seen() {
-    return Optional.ofNullable(last).map(wall -> new Seen(wall, jumpMicros));
+    return Optional.ofNullable(last).map(wall -> new Seen(wall, jumpMicros - silenceMicros));
   }
 
-  /**
-   * For a new leader. Unless it has watched the clocks, it cannot tell the log's silence from a
-   * jump ahead, and so takes it for one until it has {@link #heard} every member.
-   */
-  public void doubtSilence(long silentMicros, long loggedMicros, long nowNanos) {
-    boolean watched = watchedSinceNanos != null && nowNanos - watchedSinceNanos >= SAME_JUMP_NANOS;
-    if (!watched && !witnessed && loggedMicros >= 0 && significant(silentMicros) > 0) {
-      witnessed = true;
-      silenceMicros = silentMicros;
-      set(loggedMicros + silentMicros, nowNanos);
+  /** Call before {@link #adjust}, with the part of the log's jump that is only a guess. */
+  public void inherit(long loggedSilenceMicros) {
+    if (!witnessed) {
+      silenceMicros = loggedSilenceMicros;
     }
   }
 
-  public boolean awaitsMembers() {
-    return silenceMicros > 0;
+  /**
+   * For a new leader, after an {@link #adjust}. Unless it has watched the clocks, it cannot tell
+   * the log's silence from a jump ahead, and so takes it for one until it has {@link #heard} every
+   * member. It also carries on an earlier leader's wait for them.
+   */
+  public void doubtSilence(long lastRequestMicros, long wallMicros, long nowNanos) {
+    boolean watched = watchedSinceNanos != null && nowNanos - watchedSinceNanos >= SAME_JUMP_NANOS;
+    if (witnessed || (watched && silenceMicros == 0)) {
+      return;
+    }
+    inquiry =
+        new Inquiry(lastRequestMicros - (jumpMicros - silenceMicros), Math.min(0, jumpMicros));
+    long silentMicros = significant(wallMicros - lastRequestMicros);
+    if (!watched && jumpMicros >= 0 && silentMicros > 0) {
+      silenceMicros += silentMicros;
+      set(jumpMicros + silentMicros, nowNanos);
+    }
+    witnessed = silenceMicros > 0;
   }
 
-  /** Keeps as much of a silence in doubt as the wall clocks are ahead of some member's time. */
-  public void heard(long earliestOfAllMicros, Stamp wall) {
-    if (isNarrow(wall)) {
-      long ahead = significant(wall.time().latestMicros() - earliestOfAllMicros);
+  public boolean awaitsMembers() {
+    return inquiry != null || (witnessed && silenceMicros > 0);
+  }
+
+  /**
+   * Takes it for a step back if the wall clocks are before the log's last request or any member's
+   * time. Once all have answered, keeps as much of a silence in doubt as the clocks are ahead of
+   * some member's time.
+   */
+  public void heard(OptionalLong earliestOfAllMicros, long latestUnjumpedMicros, Stamp wall) {
+    if (inquiry != null && stepTo(wall) == 0) {
+      long back =
+          wall.time().latestMicros() - Math.max(inquiry.notBeforeMicros(), latestUnjumpedMicros);
+      if (significant(back - inquiry.backMicros()) < 0) {
+        inquiry = new Inquiry(inquiry.notBeforeMicros(), back);
+        witnessed = true;
+        silenceMicros = 0;
+        set(back, wall.bootNanos());
+      }
+    }
+    if (earliestOfAllMicros.isPresent() && isNarrow(wall)) {
+      long ahead = significant(wall.time().latestMicros() - earliestOfAllMicros.getAsLong());
       jumpMicros -= silenceMicros - Math.clamp(ahead, 0, silenceMicros);
       silenceMicros = 0;
+      inquiry = null;
     }
   }
 
@@ -98,9 +146,9 @@ public final class ClockJumps {
    * @param loggedMicros the jump as the log has it
    */
   public EndTime adjust(EndTime time, Stamp wall, long loggedMicros) {
-
     straddles = jumpMicros > 0 && wall.time().latestMicros() - time.passedMicros() > jumpMicros / 2;
-    return time.afterJump(observe(wall, loggedMicros), wall.time().earliestMicros());
+    long micros = observe(wall, loggedMicros);
+    return time.afterJump(micros, silenceMicros, wall.time().earliestMicros());
   }
 
   /**
@@ -114,7 +162,7 @@ public final class ClockJumps {
     if (earlier != null) {
       compare(earlier, now);
     }
-    long step = last == null ? 0 : significant(step(last, now));
+    long step = stepTo(now);
     if (!witnessed && loggedMicros != jumpMicros) {
       set(loggedMicros, nowNanos);
     } else if (jumpMicros != 0
@@ -145,6 +193,7 @@ public final class ClockJumps {
       last = now;
       watchedSinceNanos = Objects.requireNonNullElse(watchedSinceNanos, nowNanos);
       if (step != 0) {
+        inquiry = null;
         set(total, nowNanos);
       }
     }
@@ -161,11 +210,15 @@ public final class ClockJumps {
           before.wall().time().earliestMicros() + TimeUnit.NANOSECONDS.toMicros(awayNanos);
       last = new Stamp(now.bootNanos(), new Interval(micros, micros));
       witnessed = true;
-      set(before.jumpMicros(), now.bootNanos());
+      set(before.jumpMicros() + silenceMicros, now.bootNanos());
     }
     if (step != 0 || isNarrow(now)) {
       earlier = null;
     }
+  }
+
+  private long stepTo(Stamp now) {
+    return last == null ? 0 : significant(step(last, now));
   }
 
   private static boolean isNarrow(Stamp wall) {

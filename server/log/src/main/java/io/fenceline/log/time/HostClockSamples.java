@@ -88,6 +88,12 @@ public final class HostClockSamples {
             - seen.wall().bootNanos() / 1_000;
   }
 
+  /** The time by that reading without its jump, or else 0. */
+  public long unjumpedMicros(long nowNanos) {
+    ClockJumps.Seen seen = ofNodes;
+    return seen == null ? 0 : seen.unjumpedMicros(nowNanos);
+  }
+
   public void keepOfNodes(ClockJumps.Seen seen) {
     ofNodes = seen;
   }

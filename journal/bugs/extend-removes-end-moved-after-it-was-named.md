@@ -1,4 +1,4 @@
-# Open: a repeat with `--extend` replaces an end that was moved after it was named
+# A repeat with `--extend` replaced an end that was moved after it was named
 
 ## Who found it
 A model tester.
@@ -8,14 +8,26 @@ A run named a grant's earlier end, and the patient then moved that end earlier s
 her new end, with status 0.
 
 ## Cause
-[The batch's record](repeated-grant-file-undoes-later-end.md) says which rows were named, but not with which ends.
+[The batch's record](repeated-grant-file-undoes-later-end.md) said which rows were named, but not with which ends.
 
 ## Fix
-[A patch that is not applied](extend-removes-end-moved-after-it-was-named.patch)
-keeps each row's first named end in format 2 of the record, and extends only from that end. Rows
-that an earlier release named would need `--again`. It passed the lint and `InterruptedGrantsIT`. `BulkResultsIT`,
-`ConsentIT` and `EndDatesIT` failed at a load of over 100, the last of them twice, and `BulkIT` did not finish. There
-was no time to trace that, or to run them on a quiet machine.
+Format 2 of the record keeps the end with which each row was first named. A repeat extends only from that end. It also
+compares the end in the log's answer, since a patient may move one after the lookup.
+
+## Wrong guesses
+The first design kept one digest for the batch. One moved end would then have stopped all its named rows, and the
+remedy, `--again`, would have removed that end too. It was not built.
+
+The fix waited a while because `BulkResultsIT`, `ConsentIT` and `EndDatesIT` had failed with it, with nine classes on six
+cores. Their logs show that none had reached the changed code. All three failed in `fenceline up`, whose question to the
+nodes got no answer within a second. In a second run, `theFirstLeaseAfterAnOutageHoldsEveryOverdueRevoke` got no ticket
+for a grant that it sends through the client, with an end 6 s away. That end had most likely passed. With at most two
+classes on three cores, all three pass unchanged.
 
 ## Test
-`InterruptedGrantsIT.aRepeatThatMayExtendLeavesAnEndThatWasMovedAfterItWasNamed` is the expected failure.
+In `InterruptedGrantsIT`, `aRepeatThatMayExtendLeavesAnEndThatWasMovedAfterItWasNamed` was the expected failure.
+`aFullBatchOfNamedRowsIsExtendedButForTheOneThatMoved` and `aRecordThatLacksTheNamedEndsExtendsOnlyAnew` are new.
+
+## Cost
+A record grows by about 11 bytes for each named row. Rows that an earlier release named need `--again` with `--extend`.
+A command that knows only format 1 refuses to repeat a file that this one has run. Nothing was timed.

@@ -14,13 +14,15 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -80,40 +82,43 @@ public final class BulkGrant {
   private CompletableFuture<List<Result>> start(
       List<Row> rows, List<GrantState> states, GrantedBatches batches, Batch known) {
     if (known.isInDoubt(states)) {
-      return send(rows, states, _ -> false, UUID.randomUUID().toString());
+      return send(rows, states, Owed.none(), UUID.randomUUID().toString());
     }
-    Owed before = known.owed();
-    IntPredicate owed =
-        i ->
-            before.all()
-                || before.held().get(i)
-                || (before.longer().get(i) && wouldExtend(rows.get(i), states.get(i)));
-    Function<List<Result>, Owed> left =
-        results ->
-            new Owed(
-                false,
-                places(results, RowStatus.HELD, owed),
-                places(results, RowStatus.ENDS_EARLIER, owed.or(before.longer()::get)));
+    Owed owed = known.owed();
     return batches
         .begin(known, states)
         .thenCompose(begun ->
             send(rows, states, owed, begun.key())
                 .thenCompose(
-                    results -> batches.finish(begun, left.apply(results)).thenApply(_ -> results)));
+                    results -> batches.finish(begun, left(owed, results)).thenApply(_ -> results)));
   }
 
-  private static BitSet places(List<Result> results, RowStatus status, IntPredicate among) {
-    BitSet places = new BitSet();
-    IntStream.range(0, results.size())
-        .filter(among.and(i -> results.get(i).status() == status))
-        .forEach(places::set);
-    return places;
+  /** A row keeps the end with which it was first named, since any other is newer than the file. */
+  private static Owed left(Owed before, List<Result> results) {
+    BitSet held = new BitSet();
+    Map<Integer, Instant> named = new HashMap<>(before.named());
+    for (int i = 0; i < results.size(); i++) {
+      Result result = results.get(i);
+      if (result.status() == RowStatus.HELD) {
+        held.set(i, before.isNew(i));
+      } else if (result.status() != RowStatus.ENDS_EARLIER) {
+        named.remove(i);
+      } else if (before.isNew(i)) {
+        named.put(i, (Instant) result.detail());
+      }
+    }
+    return new Owed(false, held, named);
   }
 
   /** Sends the rows that are not live, and those of the others whose ends are still owed. */
   private CompletableFuture<List<Result>> send(
-      List<Row> rows, List<GrantState> states, IntPredicate owed, String key) {
-    IntPredicate isSent = owed.or(i -> states.get(i).ticket() == null);
+      List<Row> rows, List<GrantState> states, Owed owed, String key) {
+    IntPredicate isSent =
+        i ->
+            owed.isNew(i)
+                || states.get(i).ticket() == null
+                || (wouldExtend(rows.get(i), states.get(i))
+                    && owed.mayReplace(i, states.get(i).ends()));
     return start(IntStream.range(0, rows.size()).filter(isSent).mapToObj(rows::get).toList(), key)
         .thenApply(sent -> {
           Iterator<Result> next = sent.iterator();
@@ -123,7 +128,8 @@ public final class BulkGrant {
                       ? next.next()
                       : asItStands(rows.get(i), states.get(i)).under(states.get(i).hold()))
               .toList();
-        });
+        })
+        .thenCompose(results -> extend(rows, results, owed, key));
   }
 
   private boolean wouldExtend(Row row, GrantState live) {
@@ -151,7 +157,7 @@ public final class BulkGrant {
     Instant now = Instant.now();
     List<Grant> grants =
         rows.stream().filter(row -> !row.isOver(now)).map(repeated::grant).toList();
-    return call(grants, mayExtend, key)
+    return call(grants, key)
         .thenApply(sent -> {
           Iterator<Result> next = sent.iterator();
           return rows.stream()
@@ -160,18 +166,16 @@ public final class BulkGrant {
         });
   }
 
-  private CompletableFuture<List<Result>> call(List<Grant> grants, boolean thenExtend, String key) {
+  private CompletableFuture<List<Result>> call(List<Grant> grants, String key) {
     if (grants.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    CompletableFuture<List<Result>> first =
-        BatchSplitter.call(
-            grants,
-            part ->
-                client
-                    .grantBatch(part, rowReport.reportsEachRow(), CLOSED_HOLDS, key)
-                    .thenCompose(granted -> pastStaleHolds(granted, part)));
-    return thenExtend ? first.thenCompose(results -> extend(grants, results, key)) : first;
+    return BatchSplitter.call(
+        grants,
+        part ->
+            client
+                .grantBatch(part, rowReport.reportsEachRow(), CLOSED_HOLDS, key)
+                .thenCompose(granted -> pastStaleHolds(granted, part)));
   }
 
   /** An unconfirmed grant has its ticket, so such a hold refuses a row only once it has ended. */
@@ -196,20 +200,23 @@ public final class BulkGrant {
         });
   }
 
+  /** It goes by the ends in the log's answer, since one may have moved after the lookup. */
   private CompletableFuture<List<Result>> extend(
-      List<Grant> grants, List<Result> results, String key) {
-    List<Grant> later = new ArrayList<>();
-    for (int i = 0; i < grants.size(); i++) {
-      if (results.get(i).status() == RowStatus.ENDS_EARLIER) {
-        later.add(grants.get(i).extending((Instant) results.get(i).detail()));
+      List<Row> rows, List<Result> results, Owed owed, String key) {
+    Map<Integer, Grant> later = new LinkedHashMap<>();
+    for (int i = 0; i < rows.size(); i++) {
+      if (mayExtend
+          && results.get(i).status() == RowStatus.ENDS_EARLIER
+          && results.get(i).detail() instanceof Instant end
+          && owed.mayReplace(i, end)) {
+        later.put(i, repeated.grant(rows.get(i)).extending(end));
       }
     }
-    return call(later, false, key)
+    return call(List.copyOf(later.values()), key)
         .thenApply(extended -> {
-          Iterator<Result> next = extended.iterator();
-          return results.stream()
-              .map(result -> result.status() == RowStatus.ENDS_EARLIER ? next.next() : result)
-              .toList();
+          List<Result> all = new ArrayList<>(results);
+          Streams.forEachPair(later.keySet().stream(), extended.stream(), all::set);
+          return all;
         });
   }
 

@@ -10,13 +10,21 @@ import io.fenceline.client.FencelineClient;
 import io.fenceline.client.FencelineException;
 import io.fenceline.client.GrantState;
 import io.fenceline.client.Problem;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Base64;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log's records of the batches of one file of grants that have set their ends. A repeat must
@@ -26,17 +34,32 @@ import java.util.regex.Pattern;
  * A repeat sends that batch again only if they still stand so, and under the same idempotency key.
  */
 record GrantedBatches(FencelineClient client, String rows) {
+  /** Format 1 lacks the last part, which has the ends that were named. */
   private static final Pattern VALUE =
-      Pattern.compile("1 (true|false) (\\p{XDigit}*) (\\p{XDigit}*) (\\S*) (\\S*)");
+      Pattern.compile("[12] (true|false) (\\p{XDigit}*) (\\p{XDigit}*) (\\S*) (\\S*)(?: (\\S*))?");
 
   /**
    * The rows of a batch whose ends have not been set.
    *
    * @param all whether no run has finished the batch
    * @param held the places of those that a hold has refused
-   * @param longer the places of those whose grants kept earlier ends
+   * @param named by their places, the earlier ends that their grants kept, as a run first named
+   *     them
    */
-  record Owed(boolean all, BitSet held, BitSet longer) {}
+  record Owed(boolean all, BitSet held, Map<Integer, Instant> named) {
+    static Owed none() {
+      return new Owed(false, new BitSet(), Map.of());
+    }
+
+    /** Whether no run has met that row's grant yet. */
+    boolean isNew(int place) {
+      return all || held.get(place);
+    }
+
+    boolean mayReplace(int place, @Nullable Instant end) {
+      return isNew(place) || (end != null && end.equals(named.get(place)));
+    }
+  }
 
   /**
    * One batch's record.
@@ -46,7 +69,7 @@ record GrantedBatches(FencelineClient client, String rows) {
    */
   record Batch(String name, long revision, Owed owed, String before, String key) {
     static Batch unsent(String name, long revision) {
-      return new Batch(name, revision, new Owed(true, new BitSet(), new BitSet()), "", "");
+      return new Batch(name, revision, new Owed(true, new BitSet(), Map.of()), "", "");
     }
 
     /** Whether a run that may have sent it found its grants otherwise than they are now. */
@@ -73,9 +96,13 @@ record GrantedBatches(FencelineClient client, String rows) {
     if (!parts.matches()) {
       throw SentBatches.ofALaterRelease();
     }
-    Owed owed =
-        new Owed(
-            Boolean.parseBoolean(parts.group(1)), places(parts.group(2)), places(parts.group(3)));
+    Map<Integer, Instant> named = new HashMap<>();
+    if (parts.group(6) != null) {
+      ByteBuffer ends = ByteBuffer.wrap(Base64.getDecoder().decode(parts.group(6)));
+      places(parts.group(3)).stream()
+          .forEach(i -> named.put(i, Instant.EPOCH.plus(ends.getLong(), ChronoUnit.MICROS)));
+    }
+    Owed owed = new Owed(Boolean.parseBoolean(parts.group(1)), places(parts.group(2)), named);
     return new Batch(stored.key(), stored.revision(), owed, parts.group(4), parts.group(5));
   }
 
@@ -105,10 +132,22 @@ record GrantedBatches(FencelineClient client, String rows) {
     return digest.hash().toString();
   }
 
+  /** A batch whose rows are all named takes about 55,000 of a record's 64,000 characters. */
+  private static String format(Owed owed, String before, String key) {
+    BitSet named = new BitSet();
+    ByteBuffer ends = ByteBuffer.allocate(Long.BYTES * owed.named.size());
+    new TreeMap<>(owed.named)
+        .forEach((place, end) -> {
+          named.set(place);
+          ends.putLong(ChronoUnit.MICROS.between(Instant.EPOCH, end));
+        });
+    String encoded = Base64.getEncoder().encodeToString(ends.array());
+    return String.join(
+        " ", "2", String.valueOf(owed.all), hex(owed.held), hex(named), before, key, encoded);
+  }
+
   private CompletableFuture<Batch> write(Batch old, Owed owed, String before, String key) {
-    String value =
-        String.join(
-            " ", "1", String.valueOf(owed.all), hex(owed.held), hex(owed.longer), before, key);
+    String value = format(owed, before, key);
     Batch next = new Batch(old.name, old.revision + 1, owed, before, key);
     var written =
         client

@@ -4,10 +4,10 @@ import static io.fenceline.client.FencelineClient.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fenceline.client.ConsentRecord;
 import io.fenceline.client.FencelineClient;
 import io.fenceline.client.Grant;
 import io.fenceline.client.Hold;
-import io.fenceline.harness.KnownBug;
 import io.fenceline.testkit.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,12 +98,44 @@ class InterruptedGrantsIT {
   }
 
   @Test
-  @KnownBug(name = "extend-removes-end-moved-after-it-was-named", failsWith = "her newer end")
   void aRepeatThatMayExtendLeavesAnEndThatWasMovedAfterItWasNamed() throws Exception {
     await(client.grant(grant.until(year(2035))));
     run(false, true);
     await(client.grant(grant.until(year(2033))));
     assertThat(endAfterARepeat(true)).as("her newer end").isEqualTo(year(2033));
+  }
+
+  @Test
+  void aFullBatchOfNamedRowsIsExtendedButForTheOneThatMoved() throws Exception {
+    List<Grant> grants =
+        IntStream.range(0, BulkFile.BATCH_ROWS)
+            .mapToObj(i -> Grant.of("full" + i, "a", "s").until(year(3000 + i).plusNanos(1_000)))
+            .toList();
+    await(client.grantBatch(grants, false));
+    read(
+        grants.stream()
+            .map(one -> one.target().patient() + ",a,s")
+            .collect(Collectors.joining("\n", "patient,app,scope\n", "")));
+    run(false, false);
+    await(client.grant(grants.get(7).until(year(2033))));
+    run(false, false);
+    run(true, false);
+    run(true, false);
+    assertThat(await(client.lookUpBatch(grants.stream().map(Grant::target).toList())))
+        .filteredOn(state -> state.ends() != null)
+        .singleElement()
+        .matches(state -> year(2033).equals(state.ends()));
+  }
+
+  @Test
+  void aRecordThatLacksTheNamedEndsExtendsOnlyAnew() throws Exception {
+    await(client.grant(grant.until(year(2035))));
+    var begun = await(new GrantedBatches(client, file.digest()).read(0));
+    var older = new ConsentRecord(begun.name(), begun.revision(), "1 false  01  ", false);
+    await(client.writeConsentRecords(List.of(older)));
+    assertThat(endAfterARepeat(true)).isEqualTo(year(2035));
+    run(true, true);
+    assertThat(await(client.lookUp(grant.target())).ends()).isEqualTo(year(2040));
   }
 
   @Test

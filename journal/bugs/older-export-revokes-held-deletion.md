@@ -1,4 +1,4 @@
-# Open: an older export revokes a grant that is held for a missing page
+# An older export revoked a grant that was held for a missing page
 
 ## Who found it
 A model tester.
@@ -8,15 +8,32 @@ A history had a Consent's deletion, and lacked the page of its replacement. An e
 loaded again, and revoked the held grant. All pages later gave only a new ticket.
 
 ## Cause
-A run settles that hold if it has the withdrawing Consent's id, in any version. A second form came from
+A run settled that hold if it had the withdrawing Consent's id, in any version. A second form came from
 [a fix that is now undone](deletion-on-incomplete-page-stays-held.md).
 
 ## Fix
-[A patch that is not applied](older-export-revokes-held-deletion.patch)
-has the hold name the Consent that took the grant away. A run settles it only if it has itself read that
-Consent's newest version, or that of a later one about the grant. By the code, the holds for a withdrawal, a draft, a
-denial and a file that may be a part have the same mistake, and the patch covers them. It passed the lint, and is
-otherwise untested: a stale class in the build directory hid the new `Plan` from both runs of the tests.
+The hold names the Consent that took the grant away. Files settle it only if they have that Consent's newest version, or
+that of a later one about the grant. The holds for a withdrawal, a draft, a denial and a file that may be a part had the
+same mistake. A server's writes settle a hold as before.
+
+## What failed
+The first form of the fix failed `ConsentModelIT` twice, each time with a grant that stayed held.
+
+- Files that withdrew a held grant, and could not settle its hold, did not name the remedy. They now do. I also found
+  there that a denial which had since been closed could no longer settle its own hold.
+- A hold could name a Consent of which the pages had only an old version, so that all pages did not settle it. It now
+  names one whose newest version the run has read.
+
+## What is left
+A hold for a missing page that an earlier release placed names no Consent. Nor does one whose pages had only old versions
+of its causes. The newest version of any Consent about that grant settles it, so an older export still does if it has a
+former, withdrawn Consent for the same grant. This is from the code.
 
 ## Test
-`IncompleteKnowledgeIT.aDeletedConsentsGrantOutlastsAnExportThatStillHasThatConsent` is the expected failure.
+In `IncompleteKnowledgeIT`, `aDeletedConsentsGrantOutlastsAnExportThatStillHasThatConsent` was the expected failure.
+`anOlderExportSettlesNoHold`, `aLaterWithdrawalSettlesTheHoldForAnEarlierOne` and
+`aHoldForADenialThatIsClosedLaterGivesWayToAWithdrawal` are new.
+
+## Cost
+If either Consent lacks `meta.lastUpdated`, another Consent's withdrawal no longer settles the hold by itself. Nothing was
+timed.

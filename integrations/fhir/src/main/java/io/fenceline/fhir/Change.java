@@ -118,6 +118,14 @@ record Change(
         .orElse(null);
   }
 
+  /** Whether the run itself has read a newest version of the Consent that is not of some kind. */
+  boolean hasRead(Consent consent, Predicate<Consent> outdated) {
+    List<Consent> read =
+        given().stream().filter(one -> !one.isRecalled()).map(Given::consent).toList();
+    return notGainsaid(consent, outdated)
+        .anyMatch(one -> read.contains(one) && !consent.version().follows(one.version()));
+  }
+
   /** The first version that had the end that the permit has now. */
   Version ending(Consent consent, Permit permit) {
     return notGainsaid(consent, version -> !endsAs(version, permit))

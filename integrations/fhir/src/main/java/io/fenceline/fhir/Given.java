@@ -13,8 +13,10 @@ import java.util.List;
  *     Consent that is not active has here the permits that give an app two names, as having always
  *     been over. One that was entered in error has all of them, ending at {@link #IN_ERROR}. A
  *     denial has one with no scope for each app that it names twice.
+ * @param isRecalled whether only the {@link IdRecord} has it, and the run has read another version
  */
-record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) {
+record Given(
+    String place, Consent consent, List<Consent.Permit> pastTheirEnds, boolean isRecalled) {
   static final Comparator<Given> OLDEST_FIRST =
       Comparator.comparing(given -> given.consent.version(), Version.ORDER);
 
@@ -23,6 +25,10 @@ record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) 
 
   Given(String place, Consent consent) {
     this(place, consent, List.of());
+  }
+
+  Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) {
+    this(place, consent, pastTheirEnds, false);
   }
 
   boolean isInError() {
@@ -35,6 +41,6 @@ record Given(String place, Consent consent, List<Consent.Permit> pastTheirEnds) 
             .filter(
                 one -> one.target().scope().isEmpty() || other.withdrawn().contains(one.target()))
             .toList();
-    return new Given(place, other, its);
+    return new Given(place, other, its, isRecalled);
   }
 }

@@ -115,7 +115,11 @@ final class Pauses {
             .max(Comparator.comparing(one -> plan.change.withdrawal(one, grant).decided()));
     Optional<Pause> known = onRecord(Kind.WITHDRAWN, grant).findAny();
     if (known.isPresent()) {
-      if (known.get().stands() && (source != Standing.Source.WHOLE || by.isEmpty())) {
+      boolean isSettled =
+          source == Standing.Source.WHOLE
+              && by.isPresent()
+              && new Causes(plan, grant).areAtHand(known.get());
+      if (known.get().stands() && !isSettled) {
         all.put(known.get(), Optional.empty());
       }
     } else if (by.isPresent() && source == Standing.Source.PERHAPS_A_PART && held.isLive(grant)) {
@@ -140,8 +144,14 @@ final class Pauses {
   private void ofMissingPage(Target revoke) {
     held.liveGrants().stream()
         .filter(grant -> RevokeHistory.covers(revoke, grant))
-        .forEach(grant ->
-            ask(Kind.LACKS_PAGE, grant, "", Instant.EPOCH, Optional.of(plan.change.firstPlace())));
+        .forEach(grant -> {
+          String id =
+              onRecord(Kind.LACKS_PAGE, grant)
+                  .map(Pause::id)
+                  .findFirst()
+                  .orElseGet(new Causes(plan, grant)::newest);
+          ask(Kind.LACKS_PAGE, grant, id, Instant.EPOCH, Optional.of(plan.change.firstPlace()));
+        });
   }
 
   /**

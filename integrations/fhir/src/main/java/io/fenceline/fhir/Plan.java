@@ -145,9 +145,11 @@ final class Plan {
 
   /** A live grant has outlasted every other denial of it. */
   boolean isDeniedAnew(Target grant) {
-    return inEffect.stream()
-        .anyMatch(one ->
-            one.denials().stream().anyMatch(denial -> denial.touches(grant) && isNew(one, denial)));
+    return inEffect.stream().anyMatch(one -> deniesAnew(one, grant));
+  }
+
+  boolean deniesAnew(Consent consent, Target grant) {
+    return consent.denials().stream().anyMatch(one -> one.touches(grant) && isNew(consent, one));
   }
 
   /** The provisional versions as this plan leaves them. */
@@ -223,7 +225,11 @@ final class Plan {
     return change.after().isDatedOnly(consent) && !overrules(consent);
   }
 
-  private boolean overrules(Consent consent) {
+  boolean isOfFiles() {
+    return standing.source() != Standing.Source.WRITES;
+  }
+
+  boolean overrules(Consent consent) {
     return findings.isOfThisRun(consent) && standing.overrules().test(consent.id());
   }
 
@@ -493,24 +499,22 @@ final class Plan {
    * run cannot count may give it. If one has taken it away, it is held meanwhile.
    */
   private boolean awaitsAnotherConsent(Target grant) {
-    boolean waiting =
+    List<Pause> waiting =
         change.after().doubts().pauses().stream()
-            .anyMatch(one ->
+            .filter(one ->
                 one.kind() == Pause.Kind.LACKS_PAGE
                     && one.stands()
                     && one.grant().equals(grant)
-                    && one.epoch() == held.state(grant).epoch());
+                    && one.epoch() == held.state(grant).epoch())
+            .toList();
     List<Consent> atHand = inEffect.stream().filter(findings::isOfThisRun).toList();
-    boolean named =
-        atHand.stream()
-            .anyMatch(one ->
-                overrules(one)
-                    || decisions.withdrawsByAnyName(one, grant)
-                    || one.denies(grant)
-                    || one.permit(grant).isPresent());
-    boolean waits = waiting && !named;
+    Causes causes = new Causes(this, grant);
+    boolean waits = !waiting.stream().allMatch(causes::areAtHand);
+    if (waits && isOfFiles() && standing.source() != Standing.Source.LACKS_PAGES) {
+      causes.reportWaiting();
+    }
     if (unread.of(grant).isPresent()) {
-      if (!waiting
+      if (waiting.isEmpty()
           && atHand.stream()
               .noneMatch(one ->
                   one.withdrawn().contains(grant) && (isNew(one, grant) || unread.areMissed))) {

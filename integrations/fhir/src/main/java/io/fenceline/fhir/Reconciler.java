@@ -269,7 +269,12 @@ final class Reconciler {
       }
       versions.removeIf(given -> given.consent().patient().isEmpty());
       for (Consent implied : next.forEachPatient(stored.name())) {
-        versions.add(new Given(place, implied));
+        boolean isRecalled =
+            atHand.stream()
+                .map(Given::consent)
+                .filter(one -> !one.patient().equals(implied.patient()))
+                .allMatch(one -> implied.version().follows(one.version()));
+        versions.add(new Given(place, implied, List.of(), isRecalled));
       }
       found.put(stored.name(), versions);
       if (mode == Mode.APPLY && !next.equals(stored.value())) {

@@ -355,12 +355,55 @@ class IncompleteKnowledgeIT extends OnePatient {
   }
 
   @Test
-  @KnownBug(name = "older-export-revokes-held-deletion", failsWith = "a replaced Consent's grant")
   void aDeletedConsentsGrantOutlastsAnExportThatStillHasThatConsent() {
     GrantState before = deleteOnAnIncompletePage();
     load(consent("a", V1), consent("b", V1, GOALS));
     load(consent("b", V1, GOALS), consent("successor", V1));
     assertThat(state()).as("a replaced Consent's grant").isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"withdrawal", "draft", "denial", "withdrawal in a file"})
+  void anOlderExportSettlesNoHold(String how) {
+    JsonNode[] older = {consent("former", V1, INACTIVE), consent("a", V1)};
+    load(older);
+    GrantState before = state();
+    JsonNode taking = takingAway(how);
+    loadPart(how.endsWith("file") ? taking : firstOfTwoPages(taking));
+    load(older);
+    load(older[0]);
+    assertThat(state().epoch()).isEqualTo(before.epoch());
+    assertThat(usable()).isEmpty();
+    load(older[0], older[1], taking);
+    assertThat(state()).isEqualTo(new GrantState(1, null));
+  }
+
+  @Test
+  void aLaterWithdrawalSettlesTheHoldForAnEarlierOne() {
+    load(consent("a", V1));
+    loadPart(firstOfTwoPages(consent("a", V1.replace("'1'", "'2'"), INACTIVE)));
+    load(consent("successor", written(2), INACTIVE));
+    assertThat(state()).isEqualTo(new GrantState(1, null));
+  }
+
+  @Test
+  void aHoldForADenialThatIsClosedLaterGivesWayToAWithdrawal() {
+    load(consent("a", "/meta={'versionId':'1'}"));
+    loadPart(firstOfTwoPages(takingAway("denial")));
+    JsonNode withdrawal = consent("a", "/meta={'versionId':'2'}", INACTIVE);
+    assertThat(load(withdrawal).notes).singleElement().asString().contains("STAYS HELD");
+    assertThat(state().epoch()).isZero();
+    assertThat(usable()).isEmpty();
+    load(withdrawal, consent("no", written(2), DENY, INACTIVE));
+    assertThat(state()).isEqualTo(new GrantState(1, null));
+  }
+
+  private JsonNode takingAway(String how) {
+    return switch (how) {
+      case "draft" -> consent("a", written(2), "/status='draft'");
+      case "denial" -> consent("no", now(), written(1), DENY);
+      default -> consent("a", written(2), INACTIVE);
+    };
   }
 
   private GrantState deleteOnAnIncompletePage() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.fenceline.base.CellValues;
 import io.fenceline.base.Ticket;
+import io.fenceline.log.core.Committed;
+import io.fenceline.log.ledger.ReadAhead;
 import io.fenceline.protocol.RunReader;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.ClosedHold;
@@ -13,6 +15,7 @@ import io.fenceline.protocol.pb.Event;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Hold;
 import io.fenceline.protocol.pb.HoldQuery;
+import io.fenceline.protocol.pb.LogEntry;
 import io.fenceline.protocol.pb.Rejection;
 import io.fenceline.protocol.pb.Request;
 import io.fenceline.protocol.pb.Revoked;
@@ -24,6 +27,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of holds, judged by what the cells would tell a host. */
 class HoldsTest extends OnOneNode {
@@ -59,6 +64,31 @@ class HoldsTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isZero();
     node.pass(50);
     assertThat(node.ledger.firstOpen()).isEqualTo(9);
+  }
+
+  /**
+   * An ended grant's cell does not show a hold that an older release placed, nor one for which it
+   * had no turns left. What a node has read ahead depends on its timing.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, CellValues.MAX_HOLDS})
+  void aRevokeUnderAHoldLeavesTheSameCellWhateverWasReadAhead(int earlierHolds) throws IOException {
+    for (int i = 0; i < earlierHolds; i++) {
+      lift(hold("a", LABS));
+    }
+    node.revoke(APP);
+    hold("b", PATIENT);
+    node.revoke(LABS);
+
+    try (OneNode other = new OneNode(directory.resolve("other"))) {
+      for (Replica.Entry entry : node.entries) {
+        LogEntry decoded = Committed.decode(entry, _ -> ReadAhead.NONE).entry();
+        other.ledger.apply(entry.index(), decoded, ReadAhead.NONE, false);
+      }
+      int number = tickets.getFirst().grant();
+      assertThat(other.ledger.position()).isEqualTo(node.ledger.position());
+      assertThat(other.ledger.cells().get(number)).isEqualTo(node.ledger.cells().get(number));
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.common.hash.Hashing;
+import io.fenceline.base.CellValues;
 import io.fenceline.base.LeaseTerms;
 import io.fenceline.protocol.pb.Answer;
 import io.fenceline.protocol.pb.CallRow;
@@ -274,7 +275,7 @@ public final class Ledger {
       }
       case RENEWALS -> {}
       case TIDY -> {
-        ahead.confirm(asOf(), epochs::isLive, numbers.pinned());
+        confirm(ahead);
         tidying.apply(entry.getTidy(), ahead, firstOpen());
       }
       case BEGIN_HOLDS -> holds.reach(HoldsStage.HOLDS_STAGE_ON);
@@ -288,7 +289,7 @@ public final class Ledger {
   }
 
   public Answer read(Request request, ReadAhead ahead) {
-    ahead.confirm(asOf(), epochs::isLive, numbers.pinned());
+    confirm(ahead);
     Answer.Builder answer = Answer.newBuilder();
     Rejection excess = RequestCosts.excess(costs.of(request, Map.of()));
     if (excess != null) {
@@ -538,6 +539,13 @@ public final class Ledger {
     request(ordered, ReadAhead.NONE, Answer.newBuilder(), false);
   }
 
+  private void confirm(ReadAhead ahead) {
+    ahead.confirm(
+        asOf(),
+        epochs::isLive,
+        number -> number < numbers.pinned() || CellValues.isHeld(epochs.cells().get(number)));
+  }
+
   private void request(
       OrderedRequest ordered, ReadAhead ahead, Answer.Builder answer, boolean answered) {
 
@@ -569,7 +577,7 @@ public final class Ledger {
     if (Requests.revokes(request)) {
       ends.revokeAnnouncedBefore(Requests.targets(request), ordered.getOrdered());
     }
-    ahead.confirm(asOf(), epochs::isLive, numbers.pinned());
+    confirm(ahead);
     CallRow.Builder outcome = CallRow.newBuilder();
     try {
       switch (request.getKindCase()) {

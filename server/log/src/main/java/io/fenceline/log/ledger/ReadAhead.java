@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -144,9 +145,10 @@ public final class ReadAhead {
   /**
    * Drops the rows that may be out of date. Call it when the entry's turn has come.
    *
-   * @param pinned a revoke may change the row of any grant whose number is below this
+   * @param needsPatient whether a revoke of the grant with this number depends on more of its
+   *     patient's row, or may change that. Nodes read ahead differently, and must end up alike.
    */
-  void confirm(AsOf now, Predicate<GrantRow> isLive, int pinned) {
+  void confirm(AsOf now, Predicate<GrantRow> isLive, IntPredicate needsPatient) {
     if (!requireNonNull(now.rows()).equals(asOf.rows())) {
       Arrays.fill(grants, null);
       Arrays.fill(patients, null);
@@ -154,7 +156,8 @@ public final class ReadAhead {
     }
     boolean changed = now.endedRowsChanged() != asOf.endedRowsChanged();
     for (int i = 0; i < grants.length; i++) {
-      if (has(i) && (grant(i).getNumber() < pinned || (changed && !isLive.test(grant(i))))) {
+      if (has(i)
+          && (needsPatient.test(grant(i).getNumber()) || (changed && !isLive.test(grant(i))))) {
         grants[i] = null;
       }
     }

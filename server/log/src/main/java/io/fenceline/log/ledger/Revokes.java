@@ -53,6 +53,7 @@ record Revokes(
         item = RevokedItem.newBuilder().setTarget(target).setEnded(0);
         int before = epochs.cells().get(ahead.grant(i).getNumber());
         raise(ahead.grant(i), item);
+        // Only the row of a stored end comes here with a held cell, and every node has that.
         if (CellValues.isHeld(before)
             && !CarriedCells.isUnconfirmed(before, epochs.head().getEarlierKeysCount())) {
           HeldCells.holdAgain(ahead.grant(i), epochs, recent);
@@ -222,6 +223,9 @@ record Revokes(
     List<Integer> places = epochs.find(patient, target);
     for (int place : places) {
       GrantRow grant = patient.get(place);
+      // A free cell stays free, as it does if only the grant's row was read ahead.
+      boolean wasHeld =
+          Epochs.hasNumber(grant) && CellValues.isHeld(epochs.cells().get(grant.getNumber()));
       if (Epochs.hasNumber(grant) && !numbers.isSpent(grant)) {
         raise(grant, item);
       } else {
@@ -231,7 +235,7 @@ record Revokes(
             place, grant.toBuilder().setOffset(TicketMaker.oneMore(grant.getOffset())).build());
         item.setKnown(item.getKnown() || grant.hasGrantedIn());
       }
-      if (patient.holdCount() > 0
+      if (wasHeld
           && patient.holdOver(Texts.canonical(apps.get(grant.getApp()).name), grant.getScope())
               != null) {
         HeldCells.holdAgain(grant, epochs, recent);

@@ -35,6 +35,11 @@ public final class KeyCensus {
     }
   }
 
+  /** Whether any key had been retired when it began. Otherwise it lets none be destroyed. */
+  public boolean hasRetiredKey() {
+    return !retired.isEmpty();
+  }
+
   /** The text for the store's file beside the ring. It holds no secret and no patient's data. */
   public String text() {
     return KeyStores.census(retired, needed);

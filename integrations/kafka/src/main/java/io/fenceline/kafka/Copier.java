@@ -219,7 +219,11 @@ class Copier implements AutoCloseable {
 
   private final class Clients implements AutoCloseable {
     private final Admin admin = Admins.beside(settings);
-    private final Consumer<byte[], byte[]> reader = SpareCopies.reader(settings);
+
+    /** A reader fetches ahead, so only its own age limits that of the records which it gives. */
+    private long readerSinceNanos = guard.lease().nowNanos();
+
+    private Consumer<byte[], byte[]> reader = SpareCopies.reader(settings);
     private @Nullable CopyWriter writer;
 
     private final Map<TopicPartition, CopyShelf> shelves = new HashMap<>();
@@ -327,20 +331,28 @@ class Copier implements AutoCloseable {
       try {
         // A record that retention has removed may have a copy of another kind.
         long start = Math.min(SpareCopies.startOf(reader, copies.source()), offsets.end());
-        while (from != OffsetSet.NONE) {
+        for (long renewedAt = OffsetSet.NONE; from != OffsetSet.NONE; ) {
           List<ConsumerRecord<byte[], byte[]>> some = new ArrayList<>();
+          long next;
           if (from < start) {
             shelf.read(reader, from, start).forEach(copy -> some.add(cipher.reveal(copy)));
-            from = some.isEmpty() ? start : some.get(some.size() - 1).offset() + 1;
+            next = some.isEmpty() ? start : some.get(some.size() - 1).offset() + 1;
           } else {
-            from = SpareCopies.scan(reader, copies.source(), from, offsets.end(), STEP, some::add);
+            next = SpareCopies.scan(reader, copies.source(), from, offsets.end(), STEP, some::add);
           }
-          from = offsets.next(from);
+          some.removeIf(job -> !offsets.contains(job.offset()) || index.surelyHas(job.offset()));
+          boolean hasOldKey = some.stream().anyMatch(cipher::hasOldKey);
+          if (hasOldKey && renewedAt != from && renewOldReader()) {
+            renewedAt = from;
+            continue;
+          }
           for (var job : some) {
-            if (offsets.contains(job.offset()) && !index.surelyHas(job.offset())) {
-              writer().add(copies, job);
-            }
+            writer().add(copies, job, readerSinceNanos);
           }
+          if (hasOldKey) {
+            writer().flush(copies);
+          }
+          from = offsets.next(next);
         }
         if (writer != null) {
           writer.finish(copies);
@@ -353,6 +365,19 @@ class Copier implements AutoCloseable {
           writer.clear();
         }
       }
+    }
+
+    /** Returns false if what the reader has given is still fresh enough to be sent. */
+    private boolean renewOldReader() {
+      long nowNanos = guard.lease().nowNanos();
+      if (nowNanos - readerSinceNanos < CopyWriter.FRESH.toNanos() / 2) {
+        return false;
+      }
+      Consumer<byte[], byte[]> old = reader;
+      reader = SpareCopies.reader(settings);
+      readerSinceNanos = nowNanos;
+      old.close();
+      return true;
     }
 
     private CopyWriter writer() {

@@ -115,6 +115,12 @@ final class CopyCipher {
     return !isSealed(hidden) || seals.mayBeStored(hidden.value());
   }
 
+  /** Whether the record is encrypted with a key that may have been retired. */
+  boolean hasOldKey(ConsumerRecord<byte[], byte[]> record) {
+    byte[] stored = encryptedIn(record);
+    return stored != null && !seals.mayBeStored(stored);
+  }
+
   /**
    * Undoes {@link #hide}. A revoked job comes without its value.
    *

@@ -5,6 +5,7 @@ import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.kafka.Encoder.Encoded;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +20,17 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  *
  * <p>No permit can name a held ticket. So each request has one that every receipt waits for, and
  * goes out only if none of its jobs is revoked once that is open.
+ *
+ * <p>A job keeps its key in its copy, even a retired one. Such a copy must soon follow the read of
+ * its original, so that a {@link TopicCensus} meets one of the two.
  */
 final class CopyWriter implements Cover, AutoCloseable {
+  /** How long after its read a job with an old key may still be sent. */
+  static final Duration FRESH = Duration.ofSeconds(5);
+
+  /** That time and a send's own, on clocks that run 10% slow here and 10% fast at a census. */
+  static final Duration STORED_WITHIN = FRESH.plusSeconds(3);
+
   /** A request has a second to reach its broker. */
   private static final int BATCH_BYTES = 256 << 10;
 
@@ -33,7 +43,13 @@ final class CopyWriter implements Cover, AutoCloseable {
   /** Whether a job has been left out since {@link #clear}, and must be added again later. */
   private boolean lacksKey;
 
-  private record Copy(ConsumerRecord<byte[], byte[]> job, ConsumerRecord<byte[], byte[]> hidden) {}
+  /** The same for a job that must be read again. */
+  private boolean hasLateJob;
+
+  private record Copy(
+      ConsumerRecord<byte[], byte[]> job,
+      ConsumerRecord<byte[], byte[]> hidden,
+      long readAfterNanos) {}
 
   CopyWriter(Guard guard, Map<String, Object> consumerSettings, CopyCipher cipher) {
     this.guard = guard;
@@ -49,10 +65,14 @@ final class CopyWriter implements Cover, AutoCloseable {
     delivery = Delivery.ofCopies(guard, own, new Encoder<>(own, raw, raw));
   }
 
-  /** Has the job copied by {@link #finish} at the latest, unless it is revoked. */
-  void add(SpareCopies copies, ConsumerRecord<byte[], byte[]> job)
+  /**
+   * Has the job copied by {@link #finish} at the latest, unless it is revoked.
+   *
+   * @param readAfterNanos a time on the guard's clock from before the broker gave the job out
+   */
+  void add(SpareCopies copies, ConsumerRecord<byte[], byte[]> job, long readAfterNanos)
       throws Refused, ExecutionException, InterruptedException {
-    batch.add(new Copy(job, cipher.hide(job)));
+    batch.add(new Copy(job, cipher.hide(job), readAfterNanos));
     bytes += CopyIndex.sizeOf(job);
     if (bytes >= BATCH_BYTES) {
       flush(copies);
@@ -66,13 +86,16 @@ final class CopyWriter implements Cover, AutoCloseable {
       guard.requireLease();
       throw new IllegalStateException(
           "the newest key is retired, on hold or another cluster's. Give the consumer a newer ring.");
+    } else if (hasLateJob) {
+      throw new IllegalStateException("a job with an old key took too long, and is read again");
     }
   }
 
-  private void flush(SpareCopies copies) throws Refused, ExecutionException, InterruptedException {
+  void flush(SpareCopies copies) throws Refused, ExecutionException, InterruptedException {
     while (true) {
       batch.removeIf(copy -> cipher.isRevoked(copy.job()));
       lacksKey |= batch.removeIf(copy -> !cipher.mayBeStored(copy.hidden()));
+      hasLateJob |= batch.removeIf(this::isLate);
       try {
         if (!batch.isEmpty()) {
           var unused =
@@ -96,6 +119,7 @@ final class CopyWriter implements Cover, AutoCloseable {
   /** Forgets the jobs that have not been stored. */
   void clear() {
     lacksKey = false;
+    hasLateJob = false;
     batch.clear();
     bytes = 0;
   }
@@ -116,7 +140,12 @@ final class CopyWriter implements Cover, AutoCloseable {
   }
 
   private boolean mayBeStored(Copy copy) {
-    return !cipher.isRevoked(copy.job()) && cipher.mayBeStored(copy.hidden());
+    return !cipher.isRevoked(copy.job()) && cipher.mayBeStored(copy.hidden()) && !isLate(copy);
+  }
+
+  private boolean isLate(Copy copy) {
+    return cipher.hasOldKey(copy.job())
+        && guard.lease().nowNanos() - copy.readAfterNanos() > FRESH.toNanos();
   }
 
   @Override

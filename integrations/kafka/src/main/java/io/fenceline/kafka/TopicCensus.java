@@ -34,7 +34,8 @@ public final class TopicCensus {
 
   /**
    * Reads all that the topic holds, and the spare copies of its kept jobs, in no group. If a key
-   * has been retired, it first waits about 4.4 s for the last send under it.
+   * has been retired, it waits about 4.4 s for the last send under it, and 8 or 16 s for the last
+   * copy.
    *
    * @param config a consumer's settings
    * @throws IllegalArgumentException if there is no such topic
@@ -61,6 +62,7 @@ public final class TopicCensus {
     settings.put(AUTO_OFFSET_RESET_CONFIG, "earliest");
     settings.put(ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
     var bytes = new ByteArrayDeserializer();
+    Map<TopicPartition, Long> reached = new HashMap<>();
     Map<String, Object> current = CurrentBrokers.only(settings);
     try (var reader = new KafkaConsumer<>(current, bytes, bytes)) {
       var partitions =
@@ -70,12 +72,22 @@ public final class TopicCensus {
       if (partitions.isEmpty()) {
         throw new IllegalArgumentException("there is no topic " + topic);
       }
-      count(census, reader, current, partitions);
+      count(census, reader, current, partitions, reached);
     }
     // These come last, since a job may be copied and then removed while its topic is being read.
-    current = CurrentBrokers.only(current);
-    try (var reader = new KafkaConsumer<>(current, bytes, bytes)) {
-      count(census, reader, current, copiesOf(reader, topic));
+    // In the same way, a copy may move to its group's other topic during the first pass.
+    for (int passes = census.hasRetiredKey() ? 2 : 1; passes > 0; passes--) {
+      if (census.hasRetiredKey()) {
+        Thread.sleep(CopyWriter.STORED_WITHIN.toMillis());
+      }
+      current = CurrentBrokers.only(current);
+      try (var reader = new KafkaConsumer<>(current, bytes, bytes)) {
+        List<TopicPartition> copies = copiesOf(reader, topic);
+        if (copies.isEmpty()) {
+          break;
+        }
+        count(census, reader, current, copies, reached);
+      }
     }
     return census;
   }
@@ -97,13 +109,20 @@ public final class TopicCensus {
         .toList();
   }
 
+  /** Goes on from the offsets that have been reached, and moves them. */
   private static void count(
       KeyCensus census,
       Consumer<byte[], byte[]> reader,
       Map<String, Object> settings,
-      List<TopicPartition> partitions)
+      List<TopicPartition> partitions,
+      Map<TopicPartition, Long> reached)
       throws InterruptedException, ExecutionException {
     reader.assign(partitions);
+    for (TopicPartition partition : partitions) {
+      if (reached.containsKey(partition)) {
+        reader.seek(partition, reached.get(partition));
+      }
+    }
     Map<TopicPartition, Long> ends = LogEnds.of(settings, partitions);
     while (ends.entrySet().stream()
         .anyMatch(end -> reader.position(end.getKey()) < end.getValue())) {
@@ -114,6 +133,7 @@ public final class TopicCensus {
         var unused = reader.endOffsets(partitions);
       }
     }
+    partitions.forEach(partition -> reached.put(partition, reader.position(partition)));
   }
 
   private static void count(KeyCensus census, ConsumerRecord<byte[], byte[]> record) {

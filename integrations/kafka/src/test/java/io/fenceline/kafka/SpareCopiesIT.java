@@ -407,7 +407,6 @@ class SpareCopiesIT {
   }
 
   @Test
-  @KnownBug(name = "late-copy-escapes-census", failsWith = "the copies that the census missed")
   void noCopyComesAfterACensusThatMissedItsJob(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("ring");
     KeyRing old;
@@ -442,6 +441,50 @@ class SpareCopiesIT {
       }
     }
     assertThat(isCounted ? 0 : copies("ann")).as("the copies that the census missed").isZero();
+  }
+
+  /** The copier has been at work for longer than such a job's read stays fresh. */
+  @Test
+  void aJobWithARetiredKeyStillGetsItsCopyAndIsCountedOnce(@TempDir Path directory)
+      throws Exception {
+    Path file = directory.resolve("ring");
+    Map<String, Object> settings = new HashMap<>(config);
+    try (var operator = Gate.exempt()) {
+      KeyRingFile.create(file, cluster::grantKey);
+      settings.put(EncryptedRecords.KEY_RING_CONFIG, KeyRing.of(KeyRingFile.read(file)));
+      KeyRingFile.addKey(file, cluster::grantKey);
+    }
+    var text = new StringSerializer();
+    try (var sender = new GuardedProducer<>(guard, settings, text, text)) {
+      for (String patient : List.of("ann", "bob")) {
+        var record = new ProducerRecord<>(topic, patient, patient + "0");
+        var job = Ticketed.of(cluster.grant(patient, topic), record);
+        await()
+            .atMost(MINUTE)
+            .ignoreException(Refused.class)
+            .until(() -> sender.send(job).hasOffset());
+      }
+    }
+    List<Long> holds = List.of(hold("ann"), hold("bob"));
+    String retired = cluster.retireOldestKey(file);
+    settings.put(EncryptedRecords.KEY_RING_CONFIG, file.toString());
+    var copier = new StalledCopier();
+    try (var consumer = consumer(copier.asGuard(), settings)) {
+      try (copier) {
+        pollUntil(consumer, () -> copier.hasJob);
+        pollFor(consumer, CopyWriter.FRESH.plusSeconds(1));
+      }
+      pollUntil(consumer, () -> copies("ann") > 0 && copies("bob") > 0);
+    }
+    expireBefore(-1);
+    assertThat(TopicCensus.of(guard, settings, topic).text())
+        .contains("\n" + retired + " " + allCopies().size() + "\n");
+    for (long hold : holds) {
+      lift(hold);
+    }
+    try (var consumer = consumer(settings)) {
+      pollUntil(consumer, () -> ran.containsAll(List.of("ann0", "bob0")));
+    }
   }
 
   @Test

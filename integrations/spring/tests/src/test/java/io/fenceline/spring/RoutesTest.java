@@ -66,6 +66,25 @@ class RoutesTest {
   }
 
   @Test
+  void soMayASubclassThatChoosesItsAddressOrItsConnections() {
+    routes.follow(
+        new DriverManagerDataSource() {
+          @Override
+          public String getUrl() {
+            return "jdbc:postgresql:" + Thread.currentThread().getName();
+          }
+        });
+    routes.follow(
+        new HikariDataSource() {
+          @Override
+          public Connection getConnection() throws SQLException {
+            return other.getConnection();
+          }
+        });
+    assertThat(routes.unlisted).hasSize(2);
+  }
+
+  @Test
   void soMayADataSourceWithNoAddress() {
     routes.follow(
         new AbstractDataSource() {
@@ -80,5 +99,18 @@ class RoutesTest {
           }
         });
     assertThat(routes.unlisted).hasSize(1);
+  }
+
+  @Test
+  void aPoolThatOnlyFetchesItsPasswordHasOneDatabase() {
+    routes.follow(
+        new HikariDataSource() {
+          @Override
+          public String getPassword() {
+            return "a new token";
+          }
+        });
+    assertThat(routes.targets).hasSize(1);
+    assertThat(routes.unlisted).isEmpty();
   }
 }

@@ -9,6 +9,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +26,12 @@ public record BulkConfirm(
    *
    * @param contradicted grants that were confirmed earlier, with the time at which this export
    *     shows a break. There is a map for each gap, which holds for grants carried over that gap.
+   * @param doubtedEnds grants that keep a later end than this export's, with the export's
    */
-  public record Result(BulkSummary summary, List<Map<Target, Instant>> contradicted) {}
+  public record Result(
+      BulkSummary summary,
+      List<Map<Target, Instant>> contradicted,
+      Map<Target, Instant> doubtedEnds) {}
 
   /**
    * A grant that has stood only since one of these times had a break that the log may have lost.
@@ -36,6 +41,7 @@ public record BulkConfirm(
   public Result run(List<Range<Instant>> doubtful) throws IOException {
     List<Map<Target, Instant>> contradicted =
         doubtful.stream().<Map<Target, Instant>>map(_ -> new LinkedHashMap<>()).toList();
+    Map<Target, Instant> doubtedEnds = new LinkedHashMap<>();
     RepeatedGrants repeated = new RepeatedGrants(file);
     BatchPipeline.run(
         file,
@@ -52,7 +58,13 @@ public record BulkConfirm(
           for (int i = 0; i < rows.size(); i++) {
             Row row = rows.get(i);
             report.add(row, status(outcomes.get(i)), "");
-            boolean earlier = outcomes.get(i) == Recovered.Outcome.CONFIRMED_EARLIER;
+            boolean inDoubt = outcomes.get(i) == Recovered.Outcome.END_IN_DOUBT;
+            if (inDoubt) {
+              doubtedEnds.put(
+                  row.canonicalTarget(),
+                  Objects.requireNonNullElse(repeated.grant(row).ends(), exported));
+            }
+            boolean earlier = inDoubt || outcomes.get(i) == Recovered.Outcome.CONFIRMED_EARLIER;
             for (int gap = 0; earlier && gap < doubtful.size(); gap++) {
               Instant breaks =
                   breakOf(row, repeated.grant(row).ends(), doubtful.subList(gap, doubtful.size()));
@@ -67,7 +79,7 @@ public record BulkConfirm(
         forEachStanding(doubtful.get(gap).lowerEndpoint(), contradicted.get(gap)::remove);
       }
     }
-    return new Result(report.outcome(dryRun, null, null), contradicted);
+    return new Result(report.outcome(dryRun, null, null), contradicted, doubtedEnds);
   }
 
   /** An end before the gap may be an earlier period's, so it is a doubt and must end nothing. */
@@ -112,6 +124,7 @@ public record BulkConfirm(
     return switch (outcome) {
       case CONFIRMED -> dryRun ? RowStatus.WOULD_CONFIRM : RowStatus.CONFIRMED;
       case CONFIRMED_EARLIER -> RowStatus.CONFIRMED_EARLIER;
+      case END_IN_DOUBT -> RowStatus.END_IN_DOUBT;
       case NOT_RECOVERED -> RowStatus.NOT_RECOVERED;
       case TOO_RECENT -> RowStatus.TOO_RECENT;
       case END_PASSED -> RowStatus.OVER;

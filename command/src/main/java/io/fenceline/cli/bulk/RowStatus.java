@@ -17,6 +17,7 @@ public enum RowStatus {
   CONFIRMED("confirmed", false),
   WOULD_CONFIRM("would be confirmed", false),
   CONFIRMED_EARLIER("confirmed by an earlier run or row", false),
+  END_IN_DOUBT("confirmed before an upgrade, and keeping a LATER END than the row gives", true),
   NOT_RECOVERED("not among the recovered grants, so not confirmed", true),
   TOO_RECENT("not shown to have stood since before the gap, so still held", true),
   OVER("past their end, so still held", true),

@@ -164,6 +164,17 @@ public final class RecoverCommands {
         "Their old tickets work again. If it is interrupted, run it again."
       })
   static final class Confirm extends Step {
+    /** What an export shows against a grant that is confirmed. */
+    private record Doubt(String evidence, String shows, String remedy) {}
+
+    private static final Doubt BREAK =
+        new Doubt("since-", "a break", "there was none, and otherwise revoke it");
+    private static final Doubt EARLIER_END =
+        new Doubt(
+            "ends-",
+            "an earlier end",
+            "it has been extended, and otherwise revoke it, or lift the hold and grant it with that end");
+
     @Parameters(
         paramLabel = "FILE",
         arity = "1..*",
@@ -238,7 +249,8 @@ public final class RecoverCommands {
         result = new BulkConfirm(client(), rows, rowReport, exported, dryRun).run(doubtful);
       }
       Map<Target, Instant> contradicted = grants.eachByItsGeneration(result.contradicted());
-      boolean held = !contradicted.isEmpty() && holdAgain(grants, contradicted);
+      boolean held = holdAgain(grants, contradicted, BREAK);
+      held |= holdAgain(grants, result.doubtedEnds(), EARLIER_END);
       BulkSummary summary = result.summary();
       int left = state().unconfirmed();
       print(
@@ -248,26 +260,34 @@ public final class RecoverCommands {
     }
 
     /** Returns whether any is held. A hold that the operator has lifted is not placed again. */
-    private boolean holdAgain(RecoveredGrants grants, Map<Target, Instant> starts)
+    private boolean holdAgain(RecoveredGrants grants, Map<Target, Instant> times, Doubt doubt)
         throws IOException {
+      if (times.isEmpty()) {
+        return false;
+      }
       List<Shown> shown =
-          starts.entrySet().stream()
-              .map(each -> new Shown(each.getKey(), "since-" + each.getValue().toEpochMilli()))
+          times.entrySet().stream()
+              .map(each ->
+                  new Shown(each.getKey(), doubt.evidence() + each.getValue().toEpochMilli()))
               .toList();
       List<Shown> held =
-          dryRun ? shown : grants.hold(shown, "a later export shows a break", grants.earlierRuns());
+          dryRun
+              ? shown
+              : grants.hold(shown, "a later export shows " + doubt.shows(), grants.earlierRuns());
       for (Shown one : held) {
         Target target = one.target();
         note(
             Printable.of(
-                "patient '%s', app '%s', scope '%s' was confirmed, but this export shows a break at %s, so it %s HELD in case %s; lift that hold if there was none, and otherwise revoke it"
+                "patient '%s', app '%s', scope '%s' was confirmed, but this export shows %s at %s, so it %s HELD in case %s; lift that hold if %s"
                     .formatted(
                         target.patient(),
                         target.app(),
                         target.scope(),
-                        starts.get(target),
+                        doubt.shows(),
+                        times.get(target),
                         dryRun ? "would be" : "is",
-                        grants.caseReference())));
+                        grants.caseReference(),
+                        doubt.remedy())));
       }
       return !held.isEmpty();
     }

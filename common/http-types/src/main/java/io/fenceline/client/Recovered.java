@@ -49,7 +49,9 @@ public record Recovered(
     CONFIRMED_EARLIER,
     NOT_RECOVERED,
     TOO_RECENT,
-    END_PASSED;
+    END_PASSED,
+    /** It keeps a later end, which may come from an extension. Hold it until that is known. */
+    END_IN_DOUBT;
 
     @JsonValue
     @Override

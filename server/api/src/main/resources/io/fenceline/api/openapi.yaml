@@ -1150,7 +1150,8 @@ paths:
                 properties:
                   outcomes:
                     type: array
-                    items: { enum: [confirmed, confirmed_earlier, not_recovered, too_recent, end_passed] }
+                    description: "`end_in_doubt` occurs only in a recovery that an earlier release opened. The grant keeps its later end, which may come from an extension. Hold it until you know which end is right."
+                    items: { enum: [confirmed, confirmed_earlier, not_recovered, too_recent, end_passed, end_in_doubt] }
         default: { $ref: "#/components/responses/Problem" }
   /v1/recovery/grants:
     post:

@@ -124,7 +124,6 @@ class RecoveryTest {
   }
 
   @Test
-  @KnownBug(name = "confirm-after-upgrade-undoes-extension", failsWith = "the end after the repeat")
   void norDoesARepeatAfterAnUpgrade() throws IOException {
     long offMicros = node.wallMicros();
     recover();
@@ -144,11 +143,17 @@ class RecoveryTest {
     node.pass(2_000);
     assertThat(node.grant(LABS, 0).getEndsMicros()).isEqualTo(end + 5);
 
-    confirmUntil(end);
+    node.ask(OPEN);
+    Request.Builder preview = confirming(end).toBuilder();
+    preview.getConfirmBuilder().setPreview(true);
+    ConfirmOutcome foreseen = node.ask(preview.build()).getConfirmed(0);
+    ConfirmOutcome repeat = confirmUntil(end);
 
     assertThat(node.grant(LABS, 0).getEndsMicros())
         .as("the end after the repeat")
         .isEqualTo(end + 5);
+    assertThat(List.of(foreseen, repeat)).containsOnly(ConfirmOutcome.CONFIRM_OUTCOME_END_IN_DOUBT);
+    assertThat(confirmUntil(end + 5)).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED_EARLIER);
   }
 
   @Test

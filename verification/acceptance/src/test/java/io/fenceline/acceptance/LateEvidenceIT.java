@@ -76,6 +76,35 @@ class LateEvidenceIT extends OnSite {
     assertThat(held()).as("after a new grant").isEmpty();
   }
 
+  /** Only a recovery that an earlier release opened gives that outcome, so it is written in. */
+  @Test
+  void aGrantWhoseEndIsInDoubtIsHeldUntilThatHoldIsLifted() throws Exception {
+    grant("ann");
+    recover(new Recovery(site).backUp());
+    site.ok("recover apply --no-table");
+    String rows = "patient,app,scope,since,ends\nann,sleep,labs,%s,2999-01-01T00:00:00Z\n";
+    Files.writeString(site.file("export.csv"), rows.formatted(LONG_AGO));
+    String confirm = "recover confirm export.csv --exported " + Instant.now();
+    site.run(0, confirm);
+    Rewriter upgraded =
+        site.own(
+            new Rewriter(
+                site,
+                Site.leader(client),
+                "/v1/recovery/confirmations",
+                answer -> answer.replace("confirmed_earlier", "end_in_doubt")));
+    site.edit(".fenceline/client.json", profile -> profile.putArray("nodes").add(upgraded.address));
+
+    assertThat(site.run(4, confirm + " --dry-run")).contains("would be HELD");
+    assertThat(held()).isEmpty();
+    assertThat(site.run(4, confirm)).contains("an earlier end at 2999-01-01T00:00:00Z");
+    assertThat(held()).containsExactly(labs("ann"));
+
+    client.lift(client.holds(0, null).get().holds().getFirst().id(), "extended").get();
+    assertThat(site.run(4, confirm)).contains("LATER END");
+    assertThat(held()).isEmpty();
+  }
+
   @Test
   void aBackupIsRecoveredAlthoughTheClustersDirectoryIsLost() throws Exception {
     String ticket = grant("ann").toString();

@@ -62,7 +62,8 @@ record Confirmations(
     int confirmed = 0;
     for (int i = 0; i < request.getItemsCount(); i++) {
       ConfirmItem item = request.getItems(i);
-      ConfirmOutcome outcome = judge(item, patients.of(i), ordered.getLatestMicros());
+      ConfirmOutcome outcome =
+          judge(item, patients.of(i), request.getExportedMicros(), ordered.getLatestMicros());
       answer.addConfirmed(outcome);
       if (outcome == ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED) {
         confirmed += free(item, patients.of(i), ordered.getEarliestMicros());
@@ -80,8 +81,9 @@ record Confirmations(
   List<ConfirmOutcome> preview(ConfirmRequest request, ReadAhead ahead) throws Rejected {
     requireNewExport(request);
     Patients patients = patientsOf(request, ahead);
+    long exportedMicros = request.getExportedMicros();
     return IntStream.range(0, request.getItemsCount())
-        .mapToObj(i -> judge(request.getItems(i), patients.of(i), request.getExportedMicros()))
+        .mapToObj(i -> judge(request.getItems(i), patients.of(i), exportedMicros, exportedMicros))
         .toList();
   }
 
@@ -106,12 +108,15 @@ record Confirmations(
             .mapToLong(place -> patient.get(place).getEndsMicros()));
   }
 
-  private ConfirmOutcome judge(ConfirmItem item, Patient patient, long nowMicros) {
+  private ConfirmOutcome judge(
+      ConfirmItem item, Patient patient, long exportedMicros, long nowMicros) {
     List<Integer> places = carried(patient, item.getTarget());
     if (places.isEmpty()) {
       return ConfirmOutcome.CONFIRM_OUTCOME_NOT_RECOVERED;
     } else if (!recoveries.isUnconfirmed(patient.get(places.getFirst()))) {
-      return ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED_EARLIER;
+      return isInDoubt(item, patient, exportedMicros)
+          ? ConfirmOutcome.CONFIRM_OUTCOME_END_IN_DOUBT
+          : ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED_EARLIER;
     }
     long sinceMicros = item.getSinceMicros();
     if (sinceMicros == 0 || sinceMicros > gapMicros(patient.get(places.getFirst()))) {
@@ -164,19 +169,39 @@ record Confirmations(
    * the export, which may be that of an earlier period.
    */
   private void correctEnd(ConfirmItem item, Patient patient, long exportedMicros, long nowMicros) {
-    long asked = item.getEndsMicros();
-    if (!correctsEnds() || asked == 0 || asked < exportedMicros) {
-      return;
-    }
-    for (int place : carried(patient, item.getTarget())) {
-      GrantRow grant = patient.get(place);
-      if (!EndDates.hasPassed(grant.getEndsMicros(), asked)) {
-        byte[] given = rows.get(Rows.key(Rows.CONFIRMED_END, grant.getNumber()));
-        if (given == null || asked < Rows.parse(ConfirmItem.parser(), given).getEndsMicros()) {
-          end(item, patient, place, nowMicros);
-        }
+    for (int place : outlasting(item, patient, exportedMicros)) {
+      long given = givenMicros(patient.get(place));
+      if (given == 0 || item.getEndsMicros() < given) {
+        end(item, patient, place, nowMicros);
       }
     }
+  }
+
+  /**
+   * Whether nothing tells a corrected export from a repeat that would undo an extension. Only a
+   * hold is safe in both cases, so the end stays and the caller is told.
+   */
+  private boolean isInDoubt(ConfirmItem item, Patient patient, long exportedMicros) {
+    return recoveries.mayLackEnds()
+        && outlasting(item, patient, exportedMicros).stream()
+            .anyMatch(place -> givenMicros(patient.get(place)) == 0);
+  }
+
+  /** The grant's rows that would last beyond the item's end, if that end counts. */
+  private List<Integer> outlasting(ConfirmItem item, Patient patient, long exportedMicros) {
+    long asked = item.getEndsMicros();
+    if (!correctsEnds() || asked == 0 || asked < exportedMicros) {
+      return List.of();
+    }
+    return carried(patient, item.getTarget()).stream()
+        .filter(place -> !EndDates.hasPassed(patient.get(place).getEndsMicros(), asked))
+        .toList();
+  }
+
+  /** The earliest end that an export is known to have given the grant, or 0. */
+  private long givenMicros(GrantRow grant) {
+    byte[] given = rows.get(Rows.key(Rows.CONFIRMED_END, grant.getNumber()));
+    return given == null ? 0 : Rows.parse(ConfirmItem.parser(), given).getEndsMicros();
   }
 
   private void end(ConfirmItem item, Patient patient, int place, long nowMicros) {

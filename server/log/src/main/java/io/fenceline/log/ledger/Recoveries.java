@@ -51,6 +51,7 @@ public final class Recoveries {
   private static final int FIRST_ENTRY_VERSION = 4;
 
   private static final int FIRST_VERSION_OF_RESTORES_DEBTS = 6;
+  private static final int FIRST_VERSION_OF_DOUBTED_ENDS = 7;
   private static final int PATIENTS_AT_ONCE = 20_000;
 
   private final Rows rows;
@@ -294,8 +295,19 @@ public final class Recoveries {
   /** Opens the recovery, if there is one and it owes nothing. */
   void open() {
     if (head.hasRecovery() && head.getRecovery().getPaid() == head.getRecovery().getOwed()) {
-      head.getRecoveryBuilder().setOpen(true);
+      boolean keepsEnds =
+          head.getRecovery().getKeepsEnds() || (!head.getRecovery().getOpen() && doubtsEnds());
+      head.getRecoveryBuilder().setOpen(true).setKeepsEnds(keepsEnds);
     }
+  }
+
+  /** Whether an earlier release may have confirmed a grant with an end that it did not keep. */
+  boolean mayLackEnds() {
+    return doubtsEnds() && !head.getRecoveryOrBuilder().getKeepsEnds();
+  }
+
+  private boolean doubtsEnds() {
+    return RowsVersion.entries(head) >= FIRST_VERSION_OF_DOUBTED_ENDS;
   }
 
   /** Lets {@link GrantNumbers} use the recovered numbers again. */

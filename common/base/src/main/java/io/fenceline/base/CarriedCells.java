@@ -70,6 +70,16 @@ public final class CarriedCells {
         && generation(unconfirmed(value, present), present + 1) == generation(value, present);
   }
 
+  /**
+   * A cell of the present generation that has outrun its band, put back at that band's start. Any
+   * other stays as it is. This lowers the cell, so it is only for a state that no host follows yet.
+   */
+  public static int backInBand(int value, int present) {
+    return CellValues.turns(value) == 0 || isCarried(value, present) || canBeCarried(value, present)
+        ? value
+        : CellValues.withTurns(value, BAND * present + (CellValues.isHeld(value) ? 1 : 2));
+  }
+
   /** A live grant's cell after that recovery. Only if it {@link #canBeCarried}. */
   public static int unconfirmed(int value, int present) {
     return CellValues.turns(value) == 0 ? held(value, present) : advanced(value, UNCONFIRMED);

@@ -105,6 +105,35 @@ class RecoveryTest {
     assertThat(node.ledger.position()).isLessThan(1L << 48);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"ada", ""})
+  void aHoldBetweenARecoveryAndARestoreCostsNoTicketInTheNextRecovery(String patient)
+      throws IOException {
+    recover();
+    node.revoke(LABS);
+    Target held = OneNode.target(patient, "diary", "");
+    node.revoke(held);
+    node.grant(LABS, node.grant(LABS, 0).getEpoch());
+    Request hold = Request.newBuilder().setHold(HoldRequest.newBuilder().addTargets(held)).build();
+    long id = node.ask(hold).getFirstPosition();
+    node.ask(Request.newBuilder().setLift(LiftRequest.newBuilder().addHolds(id)).build());
+    foundAgain(false);
+    int epoch = node.grant(LABS, 0).getEpoch();
+    String anew = node.grant(LABS, epoch).getTicket();
+    assertThat(anew).isNotEmpty();
+
+    for (int i = 0; i < 2; i++) {
+      recover();
+      Path stored = directory.resolve("stored-" + i);
+      node.checkpoint(stored);
+      try (OneNode reopened = new OneNode(stored)) {
+        assertThat(reopened.ledger.cells().get(0)).isEqualTo(node.ledger.cells().get(0));
+      }
+      assertThat(confirm()).isEqualTo(ConfirmOutcome.CONFIRM_OUTCOME_CONFIRMED);
+      assertThat(node.grant(LABS, epoch).getTicket()).isEqualTo(anew);
+    }
+  }
+
   @Test
   void aSecondExportShortensAConfirmedGrantButNoRepeatUndoesARenewal() throws IOException {
     recover();

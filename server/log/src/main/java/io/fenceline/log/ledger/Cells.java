@@ -32,6 +32,13 @@ public final class Cells {
     }
   }
 
+  /** May lower a cell that is not 0. Nothing that was stored about it before may be read back. */
+  void replace(int grant, int cell) {
+    if (cell != get(grant)) {
+      pages[grant / PAGE_CELLS].set(grant % PAGE_CELLS, cell);
+    }
+  }
+
   /** The first page from {@code page} on that holds a revoke, or -1. */
   public int nextPage(int page) {
     for (int i = page; i < pages.length; i++) {

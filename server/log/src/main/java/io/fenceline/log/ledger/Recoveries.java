@@ -97,6 +97,12 @@ public final class Recoveries {
   public void prepare(long offMicros, List<Request> unsettled) {
     requireRecoverable(offMicros);
     int present = head.getEarlierKeysCount();
+    if (head.getRecoveries() > present) {
+      // A restore has begun the generations anew, and has left the cells in their old bands.
+      epochs
+          .cells()
+          .lowerAll(head.getGrantCount(), cell -> CarriedCells.backInBand(cell, present), commit);
+    }
     List<Target> unfit = new ArrayList<>();
     BitSet carried = findLive(unfit);
     epochs
@@ -235,6 +241,7 @@ public final class Recoveries {
     for (int number = 0; number < epochs.apps().count(); number++) {
       App app = epochs.apps().get(number);
       epochs.apps().noteRecovered(app);
+      epochs.apps().setCell(app, CarriedCells.backInBand(app.cell, present));
       if (CellValues.turns(app.cell) == 0 && CellValues.canBeHeld(app.cell)) {
         epochs.apps().setCell(app, CellValues.freed(CarriedCells.held(app.cell, present)));
       }

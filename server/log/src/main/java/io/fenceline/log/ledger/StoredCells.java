@@ -13,6 +13,7 @@ import io.fenceline.protocol.pb.TablePart;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -118,6 +119,19 @@ final class StoredCells {
         commit.run();
       }
     }
+  }
+
+  /**
+   * As {@link #raiseAll}, but may lower cells that are not 0. The rows of changes would raise those
+   * again, so they are dropped once the pages hold all that they did.
+   */
+  void lowerAll(int grants, IntUnaryOperator lowered, Runnable commit) {
+    for (int grant = 0; grant < grants; grant++) {
+      cells.replace(grant, lowered.applyAsInt(get(grant)));
+    }
+    raiseAll(grants, (_, cell) -> cell, commit);
+    rows.deleteRange(new byte[] {Rows.CHANGED_CELLS}, new byte[] {Rows.CHANGED_CELLS + 1});
+    commit.run();
   }
 
   void store(int grant) {

@@ -13,7 +13,7 @@ The map removes a key by an entry processor, and every processor counted as a fi
 The processor of that one method passes.
 
 ## Test
-`LibraryCachesIT.cache2kWithNoLoaderIsReadUnderATicket`.
+`LibraryCachesIT.cache2kWithNoLoaderIsReadUnderATicket`. The tester's script passes too.
 
 ## Cost
 A processor under a ticket reads a few more frames of the stack, which was not timed.

@@ -34,6 +34,8 @@ of that. It costs two objects for each such stage of a listener's, which was not
 
 The code of a handler, as of `whenCompleteAsync`, is called even if it is refused. To run its task for it would call that
 code on a thread that its executor did not choose, which could race with state that is confined there. That was not built.
+To fail its future without the handler was not built either. Nothing says that this task is the refused one, and the JDK
+skips a handler whose future is done, so one that was still queued would never release what it holds.
 
 ## Test
 

@@ -1,10 +1,21 @@
 package io.fenceline.guard.spi;
 
 import io.fenceline.guard.Permit;
+import io.fenceline.guard.internal.core.GiverLink;
 import org.jspecify.annotations.Nullable;
 
 /** The work that has handed one task off. The task's thread calls it. */
 public interface TaskGiver {
+  /** That of this thread's task, if the task is no work of its own. */
+  static @Nullable TaskGiver ofThisThread() {
+    return GiverLink.hearer();
+  }
+
+  /** Keeps that one from hearing of this thread, until the scope is closed. */
+  static Permit.Scope leave() {
+    return GiverLink.leave();
+  }
+
   /** An effect has begun in a task that is no work of its own, and whose result it may use. */
   void effectBegan(Permit effect);
 

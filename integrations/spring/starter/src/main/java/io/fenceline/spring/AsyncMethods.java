@@ -36,9 +36,9 @@ record AsyncMethods(Supplier<Guard> guard) {
   }
 
   private static @Nullable Object leave(MethodInvocation call) throws Throwable {
-    Work work = Work.orNull();
+    Work work = Submitter.ofThisThread();
     if (work != null) {
-      var caller = new Caller(work, Permit.current(), work.holdings().readableNow());
+      var caller = new Caller(work, Permit.current(), Submitter.limitOnThisThread());
       ((ProxyMethodInvocation) call).setUserAttribute(CALLER, caller);
     }
     return call.proceed();

@@ -49,6 +49,9 @@ final class Holdings {
 
   private final Map<Set<Ticket>, Set<Set<Ticket>>> updated = new ConcurrentHashMap<>();
 
+  /** The unit of a task that is no work, and that may use the result of this one. */
+  private volatile @Nullable UnitOfWork waiter;
+
   private volatile Principal principal;
   private volatile boolean namedReader;
 
@@ -105,6 +108,11 @@ final class Holdings {
   void takeAfter(Holdings submitter) {
     readable = reportsBack ? submitter.readable : null;
     actFor(submitter.principal);
+  }
+
+  /** Has that unit's outputs checked under all that it goes on to read. */
+  void showIn(UnitOfWork other) {
+    waiter = other;
   }
 
   void addReader(List<Ticket> reader) {
@@ -342,7 +350,7 @@ final class Holdings {
     }
   }
 
-  private static Set<Ticket> narrowed(@Nullable Set<Ticket> allowed, Collection<Ticket> limit) {
+  static Set<Ticket> narrowed(@Nullable Set<Ticket> allowed, Collection<Ticket> limit) {
     Set<Ticket> both = new HashSet<>(limit);
     if (allowed != null) {
       both.retainAll(allowed);
@@ -358,6 +366,10 @@ final class Holdings {
   private void show(List<Ticket> tickets) {
     if (unit != null) {
       unit.add(tickets);
+    }
+    UnitOfWork other = waiter;
+    if (other != null) {
+      other.add(tickets);
     }
   }
 

@@ -1,9 +1,11 @@
 package io.fenceline.spring;
 
 import io.fenceline.base.Ticket;
+import io.fenceline.data.Tickets;
 import io.fenceline.guard.Guard;
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.spi.TaskGiver;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,24 @@ import org.jspecify.annotations.Nullable;
 record Submitter(Guard guard, Work whole, Work work, @Nullable Set<Ticket> limit)
     implements TaskGiver {
   private static final ThreadLocal<Boolean> SHARED = ThreadLocal.withInitial(() -> false);
+
+  /**
+   * The work that this thread's tasks become part of: its own, or else the one whose task or stream
+   * it runs.
+   */
+  static @Nullable Work ofThisThread() {
+    Work here = Work.orNull();
+    return here == null && TaskGiver.ofThisThread() instanceof Submitter giver ? giver.work : here;
+  }
+
+  /** All that those may read, or null. An effect with no work has no tickets but its own. */
+  static @Nullable Set<Ticket> limitOnThisThread() {
+    Work submitter = ofThisThread();
+    Set<Ticket> limit = submitter == null ? null : submitter.holdings().readableNow();
+    return Work.orNull() == null && Work.isInEffect()
+        ? Holdings.narrowed(limit, Tickets.withCurrent(List.of()))
+        : limit;
+  }
 
   /** For a task that runs everyone's tasks, each of which then brings its own work. */
   static Runnable forEveryone(Runnable worker) {

@@ -111,7 +111,7 @@ final class TaskWork implements BeanPostProcessor {
   }
 
   private Runnable carry(Runnable task, boolean isFuture) {
-    Work current = Work.orNull();
+    Work current = Submitter.ofThisThread();
     // Spring schedules a trigger's next run from inside the last.
     boolean isTimer = current != null && current.isTimer();
     Work submitter = isTimer ? null : current;
@@ -119,7 +119,7 @@ final class TaskWork implements BeanPostProcessor {
     // The guard has dealt with the code inside a future, which a refusal must complete.
     Runnable held = Work.isInEffect() && !isFuture ? HandOff.runnable(task) : task;
     Runnable atEnd = submitter == null ? TaskOwner.UNAWAITED : submitter.taskGiven();
-    var limit = submitter == null ? null : submitter.holdings().readableNow();
+    var limit = submitter == null ? null : Submitter.limitOnThisThread();
     Runnable once =
         () -> {
           try (Permit.Scope work =

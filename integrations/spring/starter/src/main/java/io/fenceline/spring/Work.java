@@ -326,6 +326,7 @@ public final class Work {
   /** Advice that makes a call with no work and no permit, for an object that serves everyone. */
   static @Nullable Object proceedOutside(MethodInvocation call) throws Throwable {
     try (Permit.Scope noWork = unheard();
+        Permit.Scope noGiver = TaskGiver.leave();
         Permit.Scope noPermit = Permit.outside()) {
       return call.proceed();
     }
@@ -370,6 +371,9 @@ public final class Work {
       work.unit.setOwner(new Owner(giver, null, recurs));
     }
     work.role = reportsBack ? Role.OTHER : Role.RECURRING;
+    if (reportsBack && giver != null && permit instanceof UnitOfWork bare && bare.owner() == null) {
+      work.holdings.showIn(bare);
+    }
     if (permit != null) {
       work.holdings.depend(permit.tickets());
       if (!(permit instanceof UnitOfWork)) {

@@ -22,9 +22,8 @@ public final class GiverLink {
     this.bare = bare;
     TaskOwner owner = TaskOwner.of(Permit.current());
     if (owner == null) {
-      GiverLink outer = REPORTING.get();
       giver = null;
-      hearer = outer == null ? null : outer.hearer;
+      hearer = hearer();
     } else {
       giver = owner.giver();
       hearer = bare == null ? null : giver;
@@ -34,13 +33,26 @@ public final class GiverLink {
   /** Tells the work that this thread is in, or whose task it runs, of a call to another service. */
   public static void callingService() {
     TaskOwner owner = TaskOwner.of(Permit.current());
-    GiverLink task = REPORTING.get();
+    TaskGiver giver = hearer();
     if (owner != null) {
       owner.callingService();
     }
-    if (task != null && task.hearer != null) {
-      task.hearer.callingService();
+    if (giver != null) {
+      giver.callingService();
     }
+  }
+
+  /** As {@link TaskGiver#ofThisThread}. */
+  public static @Nullable TaskGiver hearer() {
+    GiverLink task = REPORTING.get();
+    return task == null ? null : task.hearer;
+  }
+
+  /** As {@link TaskGiver#leave}. */
+  public static Permit.Scope leave() {
+    GiverLink before = REPORTING.get();
+    REPORTING.set(null);
+    return () -> REPORTING.set(before);
   }
 
   /** Stands for the work that gave the task, if there is one. */

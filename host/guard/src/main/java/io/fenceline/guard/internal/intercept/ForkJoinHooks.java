@@ -29,7 +29,7 @@ final class ForkJoinHooks {
             "the guard cannot follow a direct subclass of ForkJoinTask; extend RecursiveTask");
       }
       WAITING.put(task, new TaskWrapper()::get);
-    } else if (task != null && task.getClass().getName().startsWith("java.util.stream.")) {
+    } else if (task != null && isPartOfStream(task)) {
       // Nothing says whose code a stream's part runs, so it gets no tickets, but its result is
       // used.
       var link = new GiverLink(Permit.current());
@@ -37,6 +37,10 @@ final class ForkJoinHooks {
         WAITING.put(task, body -> link.<@Nullable Object, RuntimeException>report(body::get));
       }
     }
+  }
+
+  static boolean isPartOfStream(Object task) {
+    return task.getClass().getName().startsWith("java.util.stream.");
   }
 
   /** Runs the task's body as an effect. A refusal completes the task exceptionally. */

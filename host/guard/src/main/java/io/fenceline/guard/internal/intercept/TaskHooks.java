@@ -2,6 +2,7 @@ package io.fenceline.guard.internal.intercept;
 
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UnitOfWork;
+import io.fenceline.guard.internal.core.GiverLink;
 import io.fenceline.guard.internal.core.OpenEffect;
 import io.fenceline.guard.internal.gate.Callers;
 import io.fenceline.guard.sink.HandOff;
@@ -86,7 +87,34 @@ final class TaskHooks {
     if (task != null && isOwnFunction(task)) {
       return TaskWrapper.awaited(task, null);
     }
-    return task != null && isHandedOff(task) ? TaskWrapper.of(task) : task;
+    if (task != null && (isHandedOff(task) || isFromStream(task))) {
+      return TaskWrapper.of(task);
+    }
+    return task instanceof Callable<?> part && ForkJoinHooks.isPartOfStream(part)
+        ? heard(part)
+        : task;
+  }
+
+  /** A part of a work's parallel stream has no tickets to pass on, but its tasks are heard too. */
+  private static boolean isFromStream(Object task) {
+    return Permit.current() == null
+        && GiverLink.hearer() != null
+        && isApplications(classOf(task, true));
+  }
+
+  private static boolean isApplications(Class<?> code) {
+    return ApplicationCode.mayContain(code) && !isSharedStart() && ApplicationCode.ownsTask(code);
+  }
+
+  private static boolean isSharedStart() {
+    return STACK.walk(all -> all.anyMatch(frame -> SHARED_START.contains(frame.getMethodName())));
+  }
+
+  /** For {@code Gatherers.mapConcurrent}, whose calls count as parts of a stream. */
+  private static Callable<?> heard(Callable<?> part) {
+    var link = new GiverLink(Permit.current());
+    Callable<@Nullable Object> told = () -> link.<@Nullable Object, Exception>report(part::call);
+    return link.isHeard() ? told : part;
   }
 
   static @Nullable Object makingFuture(@Nullable Object unused, @Nullable Object task) {
@@ -128,7 +156,9 @@ final class TaskHooks {
 
   /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
   static @Nullable Object queueing(@Nullable Object pool, @Nullable Object task) {
-    if (task == null || NamedTasks.isResubmitted(task) || !isHandedOff(task)) {
+    if (task == null
+        || NamedTasks.isResubmitted(task)
+        || !(isHandedOff(task) || isFromStream(task))) {
       return task;
     }
     if (isNameless(task.getClass())) {
@@ -200,10 +230,7 @@ final class TaskHooks {
     Class<?> type = classOf(task);
     boolean isAnsweredFor =
         isWrapper(type) && unit.owner() instanceof TaskOwner owner && owner.answersForEveryTask();
-    Class<?> code = classOf(task, true);
-    return (isAnsweredFor || ApplicationCode.mayContain(code))
-        && STACK.walk(all -> all.noneMatch(frame -> SHARED_START.contains(frame.getMethodName())))
-        && (isAnsweredFor || ApplicationCode.ownsTask(code));
+    return isAnsweredFor ? !isSharedStart() : isApplications(classOf(task, true));
   }
 
   /** One of the JDK's adapters, or another Java agent such as a tracer, may have wrapped it. */

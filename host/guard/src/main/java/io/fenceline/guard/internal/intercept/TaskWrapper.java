@@ -61,10 +61,13 @@ final class TaskWrapper {
     UnitOfWork unit = currentUnit();
     TaskOwner owner = unit == null ? null : answerableFor(unit);
     link = new GiverLink(owner == null ? unit : null);
-    handOff =
-        unit == null
-            ? HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get)
-            : task -> TaskWrapper.<RuntimeException>runIn(unit, owner, task::get);
+    if (unit != null) {
+      handOff = task -> TaskWrapper.<RuntimeException>runIn(unit, owner, task::get);
+    } else if (Permit.current() != null) {
+      handOff = HandOff.<Supplier<@Nullable Object>, @Nullable Object>function(Supplier::get);
+    } else {
+      handOff = Supplier::get;
+    }
   }
 
   private static @Nullable TaskOwner answerableFor(UnitOfWork unit) {
@@ -88,7 +91,10 @@ final class TaskWrapper {
     UnitOfWork unit = currentUnit();
     TaskOwner owner = unit == null ? null : answerableFor(unit);
     var link = new GiverLink(owner == null ? unit : null);
-    Callable<?> carried = unit == null ? HandOff.callable(task) : inUnit(unit, owner, task);
+    Callable<?> carried =
+        unit != null
+            ? inUnit(unit, owner, task)
+            : Permit.current() != null ? HandOff.callable(task) : task;
     return () -> link.<@Nullable Object, Exception>run(false, carried::call);
   }
 

@@ -532,8 +532,38 @@ class WardIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"callable", "nested", "stream"})
+  @ValueSource(
+      strings = {
+        "callable",
+        "nested",
+        "stream",
+        "task-spring",
+        "task-async",
+        "stream-spring",
+        "stream-async",
+        "stream-plain"
+      })
   void soDoesWhatWasFetchedOnAnyOtherThread(String way) throws Exception {
+    assertStopsWithItsTicket(way);
+  }
+
+  @Test
+  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "secret")
+  void orOnAnExecutorThatTheGuardDoesNotFollow() throws Exception {
+    assertStopsWithItsTicket("tomcat");
+  }
+
+  @Test
+  void aTaskThatWaitsForARowFromOneOfSpringsComesUnderItsTickets() throws Exception {
+    Patient ann = person();
+    String path = "/find-further-away?id=" + ann.id();
+    String body = site.app(Boot.BOOT4).get(path, site.reader(ann, "viewer")).body();
+    assertThat(body.lines())
+        .hasSize(2)
+        .allSatisfy(tickets -> assertThat(tickets).contains(ann.ticket().toString()));
+  }
+
+  private static void assertStopsWithItsTicket(String way) throws Exception {
     App app = site.app(Boot.BOOT3);
     Patient ann = site.patient();
     String query = "?way=" + way + "&ticket=" + ann.ticket() + "&gate=" + ann.id();

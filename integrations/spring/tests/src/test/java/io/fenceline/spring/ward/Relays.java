@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import io.fenceline.base.Ticket;
 import io.fenceline.guard.EffectOptions;
 import io.fenceline.guard.Guard;
+import io.fenceline.guard.Permit;
 import io.fenceline.guard.Refused;
 import io.fenceline.spring.Work;
 import io.fenceline.spring.ward.Rows.Person;
@@ -17,13 +18,18 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.apache.tomcat.util.threads.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.factory.annotation.Autowired;
 import org.springframework.beans.factory.annotation.Qualifier;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.stereotype.Component;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PostMapping;
@@ -32,6 +38,15 @@ import org.springframework.web.bind.annotation.RestController;
 /** Requests whose tasks follow each other, or fetch data for them. */
 @RestController
 class Relays {
+  @Component
+  static class Errands {
+    @Async
+    public CompletableFuture<String> run(Supplier<String> errand) {
+      return CompletableFuture.completedFuture(errand.get());
+    }
+  }
+
+  @Autowired private Errands errands;
   @Autowired private Guard guard;
   @Autowired private EntityManager context;
   @Autowired private TransactionTemplate transactions;
@@ -152,21 +167,47 @@ class Relays {
   @GetMapping("/fetch-further-away")
   String fetchFurtherAway(String way, String ticket, String gate) throws Exception {
     Supplier<String> fetch = () -> fetch(Ticket.parse(ticket));
+    Supplier<String> handedOn =
+        switch (way.substring(way.indexOf('-') + 1)) {
+          case "spring" -> () -> CompletableFuture.supplyAsync(fetch, executor).join();
+          case "async" -> () -> errands.run(fetch).join();
+          case "plain" -> () -> CompletableFuture.supplyAsync(fetch, plain).join();
+          default -> fetch;
+        };
     String text;
-    if (way.equals("stream")) {
-      text = inStream(fetch);
+    if (way.startsWith("stream")) {
+      text = inStream(handedOn);
+    } else if (way.equals("tomcat")) {
+      var result = new CompletableFuture<String>();
+      var pool = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
+      pool.execute(() -> result.complete(fetch.get()));
+      text = result.join();
+      pool.shutdown();
     } else {
       var task =
           new FutureTask<String>(() ->
               way.equals("nested")
                   ? CompletableFuture.supplyAsync(fetch, plain).join()
-                  : fetch.get());
+                  : handedOn.get());
       new Thread(task).start();
       text = task.get();
     }
     Ward.say("fetched " + text + " " + gate);
     Ward.awaitTest(gate);
     return text;
+  }
+
+  /** Gives the tickets of the task between, and those of the request. */
+  @GetMapping("/find-further-away")
+  String findFurtherAway(String id) {
+    Supplier<String> find =
+        () -> transactions.execute(status -> context.find(Person.class, id).name);
+    Supplier<List<Ticket>> between =
+        () -> {
+          var unused = errands.run(find).join();
+          return requireNonNull(Permit.current()).tickets();
+        };
+    return CompletableFuture.supplyAsync(between, plain).join() + "\n" + Work.current().tickets();
   }
 
   /** The request's own thread fetches nothing, and waits until another has taken a part. */

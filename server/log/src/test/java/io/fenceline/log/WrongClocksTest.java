@@ -344,6 +344,38 @@ class WrongClocksTest extends OnOneNode {
     assertThat(node.ledger.revokeCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStepBackHidesNoLaterStepAheadFromARebootedLeader(boolean heard) throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(105, 0);
+    step(-2);
+    reboot(110);
+    node.earliestOfAll = () -> heard ? OptionalLong.of(98 * HOUR_MICROS) : OptionalLong.empty();
+    lead();
+
+    assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
+    assertThat(isHeld()).isTrue();
+  }
+
+  @Test
+  void aLongSilenceHidesNoStepBackAndDoesNotProlongItsDay() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(111, 0);
+    step(-2);
+    reboot(110);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+    assertThat(isHeld()).isTrue();
+
+    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
+    node.pass(1_000);
+    assertThat(isHeld()).isTrue();
+    assertThat(node.ledger.doubtedEnds().jumpMicros()).isEqualTo(-2 * HOUR_MICROS);
+    node.skip(Duration.ofHours(13));
+    assertThat(node.ledger.doubtedEnds().jumpMicros()).isZero();
+  }
+
   @Test
   void aMemberThatRestartsDoesNotVouchForASilence() throws IOException {
     grant(90, 0);

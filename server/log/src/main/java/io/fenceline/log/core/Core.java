@@ -189,7 +189,7 @@ public final class Core {
     if (ledger.founded() && ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON) {
       jumps.doubtSilence(
           ledger.lastOrderedMicros(),
-          Math.max(now.likelyMicros(), clock.wallMicros()),
+          Math.max(setting.endTime().get().likelyMicros(), clock.wallMicros()),
           clock.bootNanos());
     }
   }

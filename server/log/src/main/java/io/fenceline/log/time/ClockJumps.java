@@ -55,6 +55,9 @@ public final class ClockJumps {
   /** The part of the jump that nobody is known to have seen, and an unheard member may have. */
   private long silenceMicros;
 
+  /** When the rest of the jump came, as of the start of this node's lead. */
+  private long knownSinceNanos;
+
   private @Nullable Stamp last;
   private boolean witnessed;
   private long jumpMicros;
@@ -91,10 +94,12 @@ public final class ClockJumps {
     if (witnessed || (watched && silenceMicros == 0)) {
       return;
     }
-    inquiry =
-        new Inquiry(lastRequestMicros - (jumpMicros - silenceMicros), Math.min(0, jumpMicros));
+    long knownMicros = jumpMicros - silenceMicros;
+    inquiry = new Inquiry(lastRequestMicros - knownMicros, Math.min(0, knownMicros));
+    knownSinceNanos = changedNanos;
     long silentMicros = significant(wallMicros - lastRequestMicros);
-    if (!watched && jumpMicros >= 0 && silentMicros > 0) {
+    // A silence that is no longer than a step back could only have mended that.
+    if (!watched && silentMicros > 0 && significant(jumpMicros + silentMicros) > 0) {
       silenceMicros += silentMicros;
       set(jumpMicros + silentMicros, nowNanos);
     }
@@ -123,7 +128,13 @@ public final class ClockJumps {
     }
     if (earliestOfAllMicros.isPresent() && isNarrow(wall)) {
       long ahead = significant(wall.time().latestMicros() - earliestOfAllMicros.getAsLong());
-      jumpMicros -= silenceMicros - Math.clamp(ahead, 0, silenceMicros);
+      long knownMicros = jumpMicros - silenceMicros;
+      jumpMicros = knownMicros + Math.clamp(ahead, 0, silenceMicros);
+      // One member's clock must not cancel a step back, nor a silence prolong its day.
+      if (silenceMicros > 0 && knownMicros < 0 && significant(jumpMicros) <= 0) {
+        jumpMicros = knownMicros;
+        changedNanos = knownSinceNanos;
+      }
       silenceMicros = 0;
       inquiry = null;
     }

@@ -26,12 +26,14 @@ public record EndTime(
    * either: a node allows for its old reading until it restarts, and hosts may not have jumped.
    */
   EndTime afterJump(long micros, long silenceMicros, long wallMicros) {
+    // A guess that outweighs a step back does not undo it.
+    long backMicros = Math.max(0, silenceMicros - micros);
     return micros > 0
         ? new EndTime(
-            Math.max(passedMicros, wallMicros),
-            likelyMicros,
+            Math.max(passedMicros, wallMicros) + backMicros,
+            likelyMicros + backMicros,
             micros,
-            Math.min(passedMicros, wallMicros - micros),
+            Math.min(passedMicros, wallMicros - micros - backMicros),
             silenceMicros)
         : new EndTime(passedMicros - micros, likelyMicros - micros, micros, passedMicros, 0);
   }

@@ -124,7 +124,8 @@ class Purger:
             try:
                 if table not in due:
                     swept = connection.execute(_WAS_SWEPT, (table, self._pause))
-                    due[table] = not swept.fetchall()[0][0]
+                    # A policy may have hidden rows from that sweep.
+                    due[table] = not swept.fetchall()[0][0] or has_policies
                 if due[table]:
                     self._sweep(connection, table, name, query)
                     # A policy may show the next role other rows.

@@ -306,6 +306,34 @@ class PythonIT {
   }
 
   @Test
+  void aSweepThatAPolicyMayHaveNarrowedKeepsNoOtherFromItsTurn() throws Exception {
+    postgres.execute(
+        """
+        CREATE ROLE overseer LOGIN; ALTER ROLE overseer SET fenceline.purge = '';
+        CREATE TABLE claims (id int PRIMARY KEY, tickets text[] NOT NULL);
+        INSERT INTO claims VALUES (1, '{%s}'), (2, '{%s}');
+        ALTER TABLE claims ENABLE ROW LEVEL SECURITY; CREATE POLICY every ON claims TO overseer USING (true);
+        GRANT SELECT, DELETE ON claims TO overseer
+        """
+            .formatted(cluster.grant("gone", "claims"), cluster.grant("staying", "claims")));
+    postgres.protect("overseer", "claims");
+    cluster.revoke("gone", "claims");
+    String tenantsSweep = "SELECT fenceline_guard.note_sweep('claims_stored'::regclass, '0')";
+    postgres.execute(tenantsSweep);
+    String login = "DATABASE=" + database.replace("user=worker", "user=overseer");
+    try (Child worker = python(List.of(login, "QUERY=SELECT 1"), "purging.py", apiPort)) {
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> {
+            postgres.execute(tenantsSweep);
+            return postgres.number("SELECT count(*) FROM claims_stored") < 2;
+          });
+      assertThat(worker.output()).doesNotContain("failed");
+    }
+    assertThat(postgres.number("SELECT sum(id) FROM claims_stored")).isEqualTo(2);
+  }
+
+  @Test
   void aTimeoutAnywhereInAWriteLeavesNoPermit(@TempDir Path files) throws Exception {
     Ticket ticket = cluster.grant("timeouts", "idle");
     try (Child worker =

@@ -25,7 +25,7 @@ The test now waits until no node has known a leader for a second. It also takes 
 the mark's own holders, and so does its neighbour with three nodes. Their assertions are unchanged. The test of an old
 image no longer takes a stalled disk's warning for a shut gate.
 
-All other expected failures were read for races of that kind. None was found.
+About 50 other expected failures were read for races of that kind. None was found.
 
 ## Wrong turns
 

@@ -17,22 +17,21 @@ that of a later one about the grant. The holds for a withdrawal, a draft, a deni
 same mistake. A server's writes settle a hold as before.
 
 ## What failed
-The first form of the fix failed `ConsentModelIT` twice, each time with a grant that stayed held.
+The first form of the fix failed `ConsentModelIT` twice, each time with a grant that stayed held. A third fault
+showed in the code.
 
 - Files that withdrew a held grant, and could not settle its hold, did not name the remedy. They now do. I also found
   there that a denial which had since been closed could no longer settle its own hold.
 - A hold could name a Consent of which the pages had only an old version, so that all pages did not settle it. It now
   names one whose newest version the run has read.
-
-## What is left
-A hold for a missing page that an earlier release placed names no Consent. Nor does one whose pages had only old versions
-of its causes. The newest version of any Consent about that grant settles it, so an older export still does if it has a
-former, withdrawn Consent for the same grant. This is from the code.
+- A hold that an earlier release placed names no Consent, so an older export with a former, withdrawn Consent still
+  settled it. Such a hold now counts as being for the last Consent on record to take the grant away. If several of those
+  lack `meta.lastUpdated`, nothing shows which that is, and the choice can be wrong.
 
 ## Test
 In `IncompleteKnowledgeIT`, `aDeletedConsentsGrantOutlastsAnExportThatStillHasThatConsent` was the expected failure.
-`anOlderExportSettlesNoHold`, `aLaterWithdrawalSettlesTheHoldForAnEarlierOne` and
-`aHoldForADenialThatIsClosedLaterGivesWayToAWithdrawal` are new.
+`anOlderExportSettlesNoHold`, `anOlderExportSettlesNoHoldOfAnEarlierRelease`,
+`aLaterWithdrawalSettlesTheHoldForAnEarlierOne` and `aHoldForADenialThatIsClosedLaterGivesWayToAWithdrawal` are new.
 
 ## Cost
 If either Consent lacks `meta.lastUpdated`, another Consent's withdrawal no longer settles the hold by itself. Nothing was

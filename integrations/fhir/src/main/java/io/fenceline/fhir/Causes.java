@@ -17,20 +17,18 @@ record Causes(Plan plan, Target grant) {
    * newest version the run has, so that the same export with all its pages settles the hold.
    */
   String newest() {
-    return takingAnew()
-        .filter(this::hasNewestOf)
-        .max(Comparator.comparing(Causes::writtenBy))
-        .map(Consent::id)
-        .orElse("");
+    return lastOf(takingAnew().filter(this::hasNewestOf));
   }
 
   /**
    * Whether this run has the newest version of a Consent about the grant, and is not from before
-   * the one that the grant is held for. A server's writes never are.
+   * the one that the grant is held for. A server's writes never are. If the pause names none, it is
+   * for the last one on record to take the grant away.
    */
   boolean areAtHand(Pause pause) {
-    List<Consent> cause =
-        plan.inEffect.stream().filter(one -> one.id().equals(pause.id())).toList();
+    String id =
+        pause.id().isEmpty() ? lastOf(plan.inEffect.stream().filter(this::takesIt)) : pause.id();
+    List<Consent> cause = plan.inEffect.stream().filter(one -> one.id().equals(id)).toList();
     boolean isCurrent = !plan.isOfFiles() || cause.stream().anyMatch(this::hasNewestOf);
     return plan.inEffect.stream().anyMatch(plan::overrules)
         || plan.inEffect.stream()
@@ -54,10 +52,16 @@ record Causes(Plan plan, Target grant) {
                 || plan.deniesAnew(one, grant));
   }
 
+  private static String lastOf(Stream<Consent> consents) {
+    return consents.max(Comparator.comparing(Causes::writtenBy)).map(Consent::id).orElse("");
+  }
+
+  private boolean takesIt(Consent consent) {
+    return plan.decisions.withdrawsByAnyName(consent, grant) || consent.denies(grant);
+  }
+
   private boolean isAboutIt(Consent consent) {
-    return plan.decisions.withdrawsByAnyName(consent, grant)
-        || consent.denies(grant)
-        || consent.permit(grant).isPresent();
+    return takesIt(consent) || consent.permit(grant).isPresent();
   }
 
   /** One that still gives what is withdrawn is not the newest, even if nothing else orders them. */

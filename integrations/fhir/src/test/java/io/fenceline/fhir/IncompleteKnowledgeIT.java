@@ -398,6 +398,37 @@ class IncompleteKnowledgeIT extends OnePatient {
     assertThat(state()).isEqualTo(new GrantState(1, null));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"withdrawal", "draft", "denial"})
+  void anOlderExportSettlesNoHoldOfAnEarlierRelease(String how) {
+    JsonNode[] older = {consent("former", V1, INACTIVE), consent("a", V1)};
+    load(older);
+    JsonNode taking = takingAway(how);
+    loadPart(firstOfTwoPages(taking));
+    forgetWhatTheHoldsAreFor();
+    load(older);
+    assertThat(state().epoch()).isZero();
+    assertThat(usable()).isEmpty();
+    load(older[0], older[1], taking);
+    assertThat(state()).isEqualTo(new GrantState(1, null));
+  }
+
+  /** Leaves the patient's record as release 0.5.0 writes it. */
+  private void forgetWhatTheHoldsAreFor() {
+    var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);
+    var stored = records.read(List.of(patient)).get(0);
+    Doubts doubts = stored.value().doubts();
+    List<Pause> nameless =
+        doubts.pauses().stream()
+            .map(one ->
+                new Pause(
+                    one.kind(), one.grant(), one.epoch(), "", one.dated(), one.key(), one.stage()))
+            .toList();
+    assertThat(nameless).hasSize(1);
+    records.write(
+        List.of(RecordStore.update(stored, stored.value().with(doubts.withPauses(nameless)))));
+  }
+
   private JsonNode takingAway(String how) {
     return switch (how) {
       case "draft" -> consent("a", written(2), "/status='draft'");

@@ -21,3 +21,7 @@ no such proof yet. `aDeletedConsentsGrantOutlastsAnExportFromBeforeThatConsent` 
 
 ## Cost
 None.
+
+## A second look
+The test's export is the same as one from before the deleted Consent was made, which must settle nothing. So only more
+input could tell them apart, such as the time of an export. Nothing was built.

@@ -676,6 +676,26 @@ class KeycloakGrantsIT {
     assertThat(live()).isEmpty();
   }
 
+  @Test
+  @KnownBug(
+      name = "renamed-successors-deletion-revokes-nothing",
+      failsWith = "a deleted user's grants")
+  void deletingAUserWhoCameBackAndWasRenamedEndsTheirLostGrant() throws Exception {
+    login(LABS).accessToken();
+    String successor = "/users/" + overwriteUnderANewId();
+    keycloak.admin("PUT", "", "{\"editUsernameAllowed\":true}");
+    try {
+      keycloak.admin(
+          "PUT",
+          successor,
+          "{\"username\":\"new-%s\",\"attributes\":{\"patient\":[\"%<s\"]}}".formatted(patient));
+    } finally {
+      keycloak.admin("PUT", "", "{\"editUsernameAllowed\":false}");
+    }
+    keycloak.admin("DELETE", successor, "");
+    assertThat(live()).as("a deleted user's grants").isEmpty();
+  }
+
   private String overwriteUnderANewId() throws Exception {
     String id = UUID.randomUUID().toString();
     keycloak.admin(

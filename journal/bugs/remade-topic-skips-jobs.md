@@ -30,5 +30,4 @@ Each update of the metadata, which by default comes every five minutes, costs a 
 was not timed. A poll waits up to 0.5 s for the answer. If that is late, or Kafka has reset the position first, some jobs
 run twice, and the first runs may be out of order.
 
-An offset is committed under the topic's name. So a consumer that commits and stops before it has seen the new id still
-leaves its old offset to the next owner, as any Kafka consumer does. That was not tested.
+An offset is committed under the topic's name, which [caused a further loss](remade-topic-rebalance-skips-jobs.md).

@@ -16,8 +16,10 @@ rightly gets none, so no record is left.
 
 ## Why it is open
 
-No fix is possible for a job that no consumer has read. For a kept one, the copier could store the tickets alone. That needs a
-new format of copy, and was not tried.
+No fix is possible for a job that no consumer has read. For a kept one, the copier could store the tickets alone. But a replay
+picks its jobs by their keys, and a key may be a patient's data, so it must not be copied after the receipt. Keeping each job's
+tickets in memory would serve only the present owner, and memory is now spent for each key and not for each job. Both were
+weighed on paper, and neither was built.
 
 ## Test
 

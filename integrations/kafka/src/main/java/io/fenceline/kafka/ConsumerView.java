@@ -46,6 +46,7 @@ record ConsumerView(Consumer<?, ?> consumer, KeptJobs<?, ?> kept) implements Inv
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
       try {
         owner.onPartitionsRevoked(partitions);
+        kept.resetStaleOffsets(partitions);
       } finally {
         kept.giveUp(partitions);
       }

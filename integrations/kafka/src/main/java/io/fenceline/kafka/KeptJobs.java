@@ -26,9 +26,12 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.RecordDeserializationException;
+import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +80,10 @@ public final class KeptJobs<K, V> {
   private final Consumer<K, V> consumer;
   private final Places places;
   private final RemadeTopics remade;
+
+  /** Where the group's offset may still be one of an earlier topic. */
+  private final Set<TopicPartition> staleOffsets = new HashSet<>();
+
   private final Copier copier;
   private final CopyFinder finder;
   private final RemovedJobs<K, V> removed;
@@ -356,7 +363,32 @@ public final class KeptJobs<K, V> {
     remade.follow(partition);
     leftUnfinished.add(partition);
     withoutOffset.add(partition);
+    staleOffsets.add(partition);
     backlogOf(partition).startAt(0);
+  }
+
+  /**
+   * The broker stores an offset under its topic's name, so the next owner would take an earlier
+   * topic's for its own. Call it after the last commit of partitions that are leaving.
+   */
+  void resetStaleOffsets(Collection<TopicPartition> partitions) {
+    Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+    staleOffsets.addAll(partitions.isEmpty() ? Set.of() : remade.findNow());
+    partitions.stream()
+        .filter(staleOffsets::contains)
+        .forEach(partition -> starts.put(partition, new OffsetAndMetadata(0)));
+    if (starts.isEmpty()) {
+      return;
+    }
+    String news = "the topic of " + starts.keySet() + " was made again, ";
+    try {
+      consumer.commitSync(starts, PATIENCE);
+      LOG.log(Level.WARNING, news + "so its next owner reads it from its start");
+    } catch (WakeupException | InterruptException stopping) {
+      throw stopping;
+    } catch (KafkaException failure) {
+      LOG.log(Level.ERROR, news + "and jobs may be skipped until you reset its offset", failure);
+    }
   }
 
   /** Kafka resets a position that retention has passed, and no record need follow to show it. */
@@ -468,6 +500,7 @@ public final class KeptJobs<K, V> {
         allowed.put(partition, commitOf(partition, backlog));
       }
     });
+    staleOffsets.removeAll(allowed.keySet());
     return allowed;
   }
 
@@ -550,6 +583,7 @@ public final class KeptJobs<K, V> {
       Backlog backlog = backlogs.remove(partition);
       places.forget(partition);
       remade.forget(partition);
+      staleOffsets.remove(partition);
       finder.forget(partition);
       withoutOffset.remove(partition);
       markers.forget(partition);

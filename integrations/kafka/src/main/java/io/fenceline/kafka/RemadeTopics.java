@@ -74,6 +74,16 @@ final class RemadeTopics implements AutoCloseable {
     return Set.copyOf(remade);
   }
 
+  /** The same from a new question, since a rebalance may come before any new metadata. */
+  Set<TopicPartition> findNow() {
+    takeAnswers(0);
+    if (!ids.isEmpty() && metadataVersion.getAsLong() != 0) {
+      ask();
+      takeAnswers(KeptJobs.PATIENCE.toNanos());
+    }
+    return Set.copyOf(remade);
+  }
+
   private void ask() {
     nextAskNanos = System.nanoTime();
     List<String> topics = ids.keySet().stream().map(TopicPartition::topic).distinct().toList();

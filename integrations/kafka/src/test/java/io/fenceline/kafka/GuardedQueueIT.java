@@ -683,6 +683,51 @@ class GuardedQueueIT {
     assertThat(events).endsWith(values.toArray(String[]::new));
   }
 
+  /** The job's commit reaches the new topic, and its partition leaves before the next fetch. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatIsMadeAgainDuringAJob(boolean restarts) throws Exception {
+    Ticket ticket = cluster.grant("free", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
+    List<String> values = IntStream.range(0, 8).mapToObj(i -> "new" + i).toList();
+    Callable<?> remake =
+        () -> {
+          admin.deleteTopics(List.of(topic)).all().get();
+          await().until(() -> !admin.listTopics().names().get().contains(topic));
+          var again = new NewTopic(topic, 2, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+          admin.createTopics(List.of(again)).all().get();
+          return producer.sendAll(
+              values.stream()
+                  .map(value -> new ProducerRecord<>(topic, 0, "key", value))
+                  .map(record -> Ticketed.of(ticket, record))
+                  .toList());
+        };
+    var isRemade = new AtomicBoolean();
+    try (var consumer = consumer(guard, Map.of("max.poll.interval.ms", 300_000))) {
+      pollUntil(consumer, guard, false, () -> events.contains("c"));
+      producer.send(job(ticket, "slow"));
+      for (int i = 0; i < 600 && !isRemade.get(); i++) {
+        consumer.pollBatch(
+            Duration.ofMillis(100),
+            jobs -> {
+              if (!isRemade.getAndSet(true)) {
+                Threads.submit(remake).get();
+              }
+              return new BitSet();
+            });
+      }
+      if (!restarts) {
+        pollUntil(consumer, guard, false, () -> events.contains("new7"));
+      }
+    }
+    if (restarts) {
+      try (var consumer = consumer(guard)) {
+        pollUntil(consumer, guard, false, () -> events.contains("new7"));
+      }
+    }
+    assertThat(events).containsAll(values);
+  }
+
   /** A guard to which every ticket is another cluster's. */
   private static Guard misled() {
     return (Guard)

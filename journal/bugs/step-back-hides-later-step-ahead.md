@@ -20,6 +20,7 @@ time before the step back, and revokes them only by the time without the silence
 ahead, the step back stays in doubt for the rest of its day.
 
 A step ahead that is no larger than the step back counts as its mending, as it does on running nodes.
+[A later fix](one-slow-clock-cancels-step-back.md) keeps both steps in doubt if a member shows one ahead.
 
 ## Test
 

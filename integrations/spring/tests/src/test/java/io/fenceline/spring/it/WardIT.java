@@ -574,6 +574,48 @@ class WardIT {
     assertThat(bodyOf(late)).doesNotContain("secret");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"async", "nested", "siblings", "request", "transaction"})
+  void aPlainTasksRowDoesNotGainTheTicketOfAnEarlierPatient(String way) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    List<String> results = summarize(way, ann, bob);
+    assertThat(site.carries("person", "sum" + ann.id(), ann.ticket())).isTrue();
+    assertThat(results.get(1)).contains("cannot tell which grants");
+    assertThat(site.postgres.number("SELECT count(*) FROM person WHERE id = 'sum" + bob.id() + "'"))
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stated", "parts", "unread", "reader"})
+  void aPlainTaskSavesEachRowWhoseTicketsAreKnown(String way) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    assertThat(summarize(way, ann, bob)).containsExactly("saved", "saved");
+    for (Patient each : List.of(ann, bob)) {
+      assertThat(site.carries("person", "sum" + each.id(), each.ticket())).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entity", "statement"})
+  void aRowThatAPlainTaskChangesDoesNotGainTheTicketOfAnothers(String way) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    String query = "?way=" + way + "&from=" + ann.id() + "&to=" + bob.id();
+    String path = "/summaries/rename" + query + "&ticket=" + bob.ticket();
+    assertThat(site.app(Boot.BOOT3).post(path).body()).startsWith("failed");
+    assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
+  }
+
+  private static List<String> summarize(String way, Patient ann, Patient bob) throws Exception {
+    String path =
+        "/summaries?way=%s&ids=%s,%s&tickets=%s,%s&reader=%s"
+            .formatted(
+                way, ann.id(), bob.id(), ann.ticket(), bob.ticket(), site.reader(ann, "viewer"));
+    return site.app(Boot.BOOT4).post(path).body().lines().toList();
+  }
+
   @Test
   void aKeptAnswerOfTheApplicationsOwnClientEndsWithItsFirstReader() throws Exception {
     App app = site.app(Boot.BOOT4);

@@ -1,4 +1,4 @@
-# Open: a recovery readmits a withdrawn log node
+# A recovery readmits a withdrawn log node
 
 ## Who found it
 
@@ -8,21 +8,25 @@ A model tester, on the running programs.
 
 A node's credential was withdrawn, and the log was later recovered. That node was a member again, and its directory had
 new keys and the data. The command exited with 0, and told the operator to copy each node's directory to its machine.
+The manual said that it leaves out those that were withdrawn.
 
 ## Cause
 
-`ClusterFiles.refound` takes every directory in `nodes/`. Only hosts and feeders are compared with the withdrawn
+`ClusterFiles.refound` takes every directory in `nodes/`. Only hosts and feeders were compared with the withdrawn
 credentials.
 
 ## Fix
 
-None was tried, since it was found too late to be tested. `Recover.run` knows the withdrawn credentials before it
-changes anything. It could refuse there if a node's certificate is among them, and say to move that directory away.
+`Recover.run` refuses before it changes anything, and names the directory to move. Leaving the node out unasked would
+have made a log of two, which survives no loss.
+
+A node that was only removed is still made a member, and so is a withdrawn one in a restore. A restore does not open a
+backup's state, and keeps no withdrawal. The manual says of both commands that the directories decide.
 
 ## Test
 
-There is none yet. The tester's script showed it twice in two runs, and passed with the directory moved away.
+`RecoveredMembersIT`.
 
 ## Cost
 
-None.
+One more step in a recovery that follows a node's withdrawal.

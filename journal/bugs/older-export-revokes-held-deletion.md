@@ -32,6 +32,7 @@ showed in the code.
 In `IncompleteKnowledgeIT`, `aDeletedConsentsGrantOutlastsAnExportThatStillHasThatConsent` was the expected failure.
 `anOlderExportSettlesNoHold`, `anOlderExportSettlesNoHoldOfAnEarlierRelease`,
 `aLaterWithdrawalSettlesTheHoldForAnEarlierOne` and `aHoldForADenialThatIsClosedLaterGivesWayToAWithdrawal` are new.
+`norDoesOneWhoseConsentsHaveNoTimeOfWriting` is the expected failure for what is left.
 
 ## Cost
 If either Consent lacks `meta.lastUpdated`, another Consent's withdrawal no longer settles the hold by itself. Nothing was

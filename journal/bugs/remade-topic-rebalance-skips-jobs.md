@@ -29,5 +29,5 @@ rebalance would have served only if the partition came back to the same consumer
 Each revoke of partitions costs a request, and waits about 2 s if the brokers do not answer. That was not timed.
 
 The old offset stays if the consumer dies or loses its place in the group just after that commit, or if the brokers do not
-answer at the revoke. That has no test. Closing it would take the topic's id in every commit's metadata, which is an
-application's own to use.
+answer at the revoke. `norDoesOneWhoseConsumerDiesJustAfterItsCommit` is the expected failure. Closing it would take the
+topic's id in every commit's metadata, which is an application's own to use. That was not tried.

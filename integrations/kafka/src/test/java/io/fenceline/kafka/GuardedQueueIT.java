@@ -690,18 +690,7 @@ class GuardedQueueIT {
     Ticket ticket = cluster.grant("free", topic);
     producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
     List<String> values = IntStream.range(0, 8).mapToObj(i -> "new" + i).toList();
-    Callable<?> remake =
-        () -> {
-          admin.deleteTopics(List.of(topic)).all().get();
-          await().until(() -> !admin.listTopics().names().get().contains(topic));
-          var again = new NewTopic(topic, 2, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
-          admin.createTopics(List.of(again)).all().get();
-          return producer.sendAll(
-              values.stream()
-                  .map(value -> new ProducerRecord<>(topic, 0, "key", value))
-                  .map(record -> Ticketed.of(ticket, record))
-                  .toList());
-        };
+    Callable<?> remake = () -> remakeWith(ticket, values);
     var isRemade = new AtomicBoolean();
     try (var consumer = consumer(guard, Map.of("max.poll.interval.ms", 300_000))) {
       pollUntil(consumer, guard, false, () -> events.contains("c"));
@@ -726,6 +715,43 @@ class GuardedQueueIT {
       }
     }
     assertThat(events).containsAll(values);
+  }
+
+  /** The old topic's last commit reaches the new one, and its consumer does nothing more. */
+  @Test
+  @KnownBug(name = "remade-topic-rebalance-skips-jobs", failsWith = "the next owner's jobs")
+  void norDoesOneWhoseConsumerDiesJustAfterItsCommit() throws Exception {
+    Ticket ticket = cluster.grant("free", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("c"));
+    }
+    var last = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    List<String> values = IntStream.range(0, 8).mapToObj(i -> "new" + i).toList();
+    var unused = remakeWith(ticket, values);
+    // The group forgets a deleted topic's offsets a moment later.
+    await()
+        .until(() ->
+            admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get().isEmpty());
+    admin.alterConsumerGroupOffsets(topic, last).all().get();
+
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("new7"));
+    }
+
+    assertThat(events).as("the next owner's jobs").containsAll(values);
+  }
+
+  private Object remakeWith(Ticket ticket, List<String> values) throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    await().until(() -> !admin.listTopics().names().get().contains(topic));
+    var again = new NewTopic(topic, 2, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+    admin.createTopics(List.of(again)).all().get();
+    return producer.sendAll(
+        values.stream()
+            .map(value -> new ProducerRecord<>(topic, 0, "key", value))
+            .map(record -> Ticketed.of(ticket, record))
+            .toList());
   }
 
   /** A guard to which every ticket is another cluster's. */

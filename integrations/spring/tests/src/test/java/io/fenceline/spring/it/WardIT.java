@@ -548,7 +548,7 @@ class WardIT {
   }
 
   @Test
-  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "secret")
+  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the late response")
   void orOnAnExecutorThatTheGuardDoesNotFollow() throws Exception {
     assertStopsWithItsTicket("tomcat");
   }
@@ -571,7 +571,7 @@ class WardIT {
     app.awaitSaid("fetched secret " + ann.id());
     site.revoke(ann);
     site.open(ann.id());
-    assertThat(bodyOf(late)).doesNotContain("secret");
+    assertThat(bodyOf(late)).as("the late response").doesNotContain("secret");
   }
 
   @ParameterizedTest

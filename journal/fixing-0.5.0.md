@@ -84,6 +84,21 @@ Of the first testers' scripts, 96 held on 5f0d401b and 92 others on the first fi
 `keycloak-rename-survives-refresh` takes a held grant for a live one, and a copy that tells them apart holds. The other
 is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 
+## A fourth pass
+
+| code | part | finds |
+| --- | --- | --- |
+| 8a05c25f | The core, and upgrades under load | 1 loss, and [a regression that split the nodes' ledgers](bugs/revoke-under-older-hold-splits-ledgers.md) after an upgrade. Four records had 174,992 requests and no wrong answer, but their checker passed the run in which every host lost its lease for good |
+| 8a05c25f | Clients and connectors | 1 loss and 3 leaks |
+| 8a05c25f | The operator's tools | 2 losses and 1 other |
+| a734c9eb | The next fixes of clocks and recovery | 2 losses and 1 leak, all regressions |
+| a734c9eb | Those of Kafka and the census | 1 loss, and 1 small regression |
+| a734c9eb | Those of Spring, Consents and the Python purger | 2 losses and 1 leak, of which 1 was a regression |
+
+All five of the last regressions were first found by reading, while the CI had the machine. Two fixes of the third pass
+had made a promise weaker. The key of spare copies in a group's offset was taken out again, and the exception for ends
+that are only held became two known issues. A reviewer read every change to a test in this pass, and found none laxer.
+
 ## Full runs of the CI
 
 | commit | time | passed | failed |
@@ -98,6 +113,7 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 | d0f17fe9 | 3 min | None ran | The check of formatting, for one comment that was too long |
 | 8a05c25f | 33.9 min | 5,883 | None |
 | 8a05c25f, on another machine | 34.3 min | 5,882 | `RestartMarkTest`, from [a race in one expected failure](bugs/expected-failure-passes-after-hand-over.md) |
+| a734c9eb | 32.4 min | 5,941 | None |
 
 - The black box's judge [did not know format 5](bugs/lifts-receipt-says-work-stopped.md).
 - The acceptance test `LimitsIT` compared a full receipt with a compact one, which has gained a field. It now compares
@@ -130,6 +146,22 @@ are the times until a receipt was complete.
 | --- | --- | --- |
 | c3e92095 | 7.4, 7.0, 7.4 | 26.8, 23.6, 23.8 |
 | 5f0d401b | 7.0, 7.6, 7.4 | 29.4, 32.2, 32.8 |
+| c3e92095, on another such machine | 7.4, 7.4, 6.6 | 23.7, 21.5, 19.9 |
+| a734c9eb, in turn with those | 7.1, 6.8, 6.8 | 28.8, 21.9, 25.7 |
+
+The median is unchanged, and the p99 was worse in all six pairs. Its cause was not looked for.
+
+`EffectsBench` and `InterceptionBench` ran in the same way. The last three rows give the range of nine JVMs.
+
+| | c3e92095 | a734c9eb |
+| --- | --- | --- |
+| A direct effect, µs | 3.16, 3.53, 2.91 | 3.11, 3.55, 2.81 |
+| A logged line in a unit of work, µs | 0.21 to 0.23 | 3.1 to 3.6 |
+| The memory that an intercepting guard adds, MB | 61 to 63 | 89 to 93 |
+| Its time to open, ms | 695 to 931 | 795 to 1,028 |
+
+A line now takes a permit, [so that it cannot land after a receipt](bugs/log-line-lands-after-receipt.md). No benchmark
+has a future's stage, which also does more.
 
 `RatesBench` and `TableBench` ran on c3e92095 and 221a5559 in the same way, on 32 cores with PostgreSQL 15. Each figure
 is one run's share of the rate without Fenceline, in percent. A limit of 245 s cut the first benchmark's runs short, so
@@ -148,4 +180,5 @@ its ward cases ran apart.
 | 100,000 rows, at once | 46, 51, 48 | 51, 49, 35 |
 
 Only the listener's cost is beyond the spread between runs. Its service used 848 to 987 µs of processor time for a job,
-and then 1,007 to 1,247 µs. The guard, the sidecar, FHIR, Keycloak, Python and `grant --file` were not timed.
+and then 1,007 to 1,247 µs. In a later pair, the listener's share was 44 to 48% on c3e92095 and 44 to 49% on a734c9eb, so
+even that may have been noise. The sidecar, FHIR, Keycloak, Python and `grant --file` were not timed.

@@ -1,4 +1,4 @@
-# Open: deleting a user who came back and was renamed leaves their lost grant
+# Deleting a user who came back and was renamed left their lost grant
 
 ## Who found it
 A model tester.
@@ -9,15 +9,31 @@ their account was then deleted. The lost grant was not revoked. It stayed held, 
 
 ## Cause
 [An earlier fix](carers-deletion-revokes-imported-consent.md) keeps an overwritten user's lost grants under their
-username. Nothing passes them to the user who comes back, and a deletion looks them up by the name that the user has by
-then. By the code, a later user who takes the old username for the same patient would revoke them.
+username. Nothing passed them to the user who came back, and a deletion looked them up by the name that the user had by
+then. Two more faults had the same cause. Taking the patient's id out of that user's attribute revoked nothing, and
+deleting a later user with the old username and the same patient revoked the grant.
 
 ## Fix
-None was tried, since the find came too late for a run of Keycloak's tests. The rows could pass to the user's id when a
-user of that name is added, as `LostGrants.passTo` does for clients.
+Before a user's username or patient is first written in a transaction, the provider looks for lost grants under that
+name and patient. At the commit they pass to the user's id, under the user's lock. A deletion finds them by the same rule.
+No stored format changes.
+
+Passing them on when a user is added was weighed and not built. The new user has no patient yet at that point, so a
+namesake of another patient would take them. It would also miss the users who have come back already.
 
 ## Test
-`KeycloakGrantsIT.deletingAUserWhoCameBackAndWasRenamedEndsTheirLostGrant` is the expected failure.
+These tests of `KeycloakGrantsIT` failed without the fix:
+
+- `deletingAUserWhoCameBackAndWasRenamedEndsTheirLostGrant`
+- `unlinkingAUserWhoCameBackEndsTheirLostGrant`
+- `whoeverTakesTheOldNameOfAUserWhoCameBackEndsNoGrantOfTheirs`
+
+`aNamesakeOfAnotherPatientTakesOverNoLostGrant` checks that nobody else takes them.
+
+## What is left
+Both points are from the code, and were not run. A user who was renamed before this fix is not recognised, though a
+withdrawal still revokes the grant. Removing all of a directory's imported users leaves a returned user's lost grant held,
+unless their username or patient has been written since they came back.
 
 ## Cost
-None.
+A write of a username or a patient's id takes one more indexed query, which was not timed.

@@ -541,7 +541,13 @@ class WardIT {
         "task-async",
         "stream-spring",
         "stream-async",
-        "stream-plain"
+        "stream-plain",
+        "stream-exceptionally",
+        "stream-handle",
+        "stream-any",
+        "stream-recursive",
+        "stream-timer",
+        "stream-subclass"
       })
   void soDoesWhatWasFetchedOnAnyOtherThread(String way) throws Exception {
     assertStopsWithItsTicket(way);

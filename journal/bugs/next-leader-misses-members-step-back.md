@@ -2,12 +2,13 @@
 
 ## Who found it
 
-A model tester.
+A model tester, by reading the code.
 
 ## How it showed
 
-An idle log was stopped, the clocks stepped ten minutes back, and two nodes rebooted. The lead moved before the third
-returned with its readings. A grant outlived its end by the time for which the log had been silent.
+In a unit test, the clocks stepped back while an idle log was stopped, and its leader rebooted. The lead moved before a
+member returned with its readings, and a grant outlived its end. It has not been shown on the running programs, since the
+runs that failed there also failed without a move of the lead.
 
 ## Cause
 

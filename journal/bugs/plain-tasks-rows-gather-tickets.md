@@ -26,6 +26,11 @@ so no row takes that ticket for its data's.
 To mark only what the unit had gained was not enough, and was not built. The next task of the same request starts with
 those tickets.
 
+A second model tester tried 34 shapes, and found one difference left, which the fix did not change. If a request with a
+reader has read just Ann's row, and its plain task saves a new row inside Bob's `guard.run`, the row gets both tickets, as a
+job's would. The request's own thread refuses that save. `ofNewRow` asks only the thread's own work whether it has read,
+so that a task which saves under the very ticket that was read keeps working. There was no time to tell the two apart.
+
 ## Test
 In `WardIT`: `aPlainTasksRowDoesNotGainTheTicketOfAnEarlierPatient`, `aRowThatAPlainTaskChangesDoesNotGainTheTicketOfAnothers`
 and `aPlainTaskSavesEachRowWhoseTicketsAreKnown`. Eight of their eleven cases failed without the fix, and the other three

@@ -92,7 +92,7 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 | 8a05c25f | Clients and connectors | 1 loss and 3 leaks |
 | 8a05c25f | The operator's tools | 2 losses and 1 other |
 | a734c9eb | The next fixes of clocks and recovery | 2 losses and 1 leak, all regressions |
-| a734c9eb | Those of Kafka and the census | 1 loss, and 1 small regression |
+| a734c9eb | Those of Kafka and the census | 3 losses, and 1 small regression |
 | a734c9eb | Those of Spring, Consents and the Python purger | 2 losses and 1 leak, of which 1 was a regression |
 
 All five of the last regressions were first found by reading, while the CI had the machine. Two fixes of the third pass

@@ -23,6 +23,10 @@ have made a log of two, which survives no loss.
 A node that was only removed is still made a member, and so is a withdrawn one in a restore. A restore does not open a
 backup's state, and keeps no withdrawal. The manual says of both commands that the directories decide.
 
+A second tester found that the first form of the fix let the node in if its private key had been deleted, since it
+loaded the whole credential. Only the certificate is read now, for hosts and feeders too. A backup from before the
+withdrawal cannot know of it.
+
 ## Test
 
 `RecoveredMembersIT`.

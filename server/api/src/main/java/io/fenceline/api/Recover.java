@@ -59,7 +59,7 @@ public record Recover(
   /** Whether the directory has a credential with one of those ids. */
   public static boolean holdsOneOf(Path directory, Set<String> ids) {
     try {
-      return ids.contains(Credential.load(directory).id());
+      return ids.contains(Credential.idIn(directory));
     } catch (IOException halfWrittenOrMovedAway) {
       return false;
     }

@@ -31,6 +31,9 @@ class RecoveredMembersIT extends OnOwnNodes {
     assertThat(cluster.files.authorityFile()).hasContent(authority);
     assertThat(Credential.load(stolen.keys()).id()).isEqualTo(id);
     assertThat(stolen.data()).doesNotExist();
+    Files.delete(stolen.keys().resolve(Credential.KEY_FILE));
+    assertThatThrownBy(() -> Recover.run(cluster.files, backup, Instant.now()))
+        .hasMessageContaining("withdrawn");
     Files.move(home, directory.resolve("away"));
     assertThat(Recover.run(cluster.files, backup, Instant.now()).restore().nodes())
         .containsExactly("n1", "n2");

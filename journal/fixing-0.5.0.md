@@ -91,13 +91,47 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 | 8a05c25f | The core, and upgrades under load | 1 loss, and [a regression that split the nodes' ledgers](bugs/revoke-under-older-hold-splits-ledgers.md) after an upgrade. Four records had 174,992 requests and no wrong answer, but their checker passed the run in which every host lost its lease for good |
 | 8a05c25f | Clients and connectors | 1 loss and 3 leaks |
 | 8a05c25f | The operator's tools | 2 losses and 1 other |
-| a734c9eb | The next fixes of clocks and recovery | 2 losses and 1 leak, all regressions |
+| a734c9eb | The next fixes of clocks and recovery | 2 losses, 1 leak and 1 stop, all regressions |
 | a734c9eb | Those of Kafka and the census | 3 losses, and 1 small regression |
 | a734c9eb | Those of Spring, Consents and the Python purger | 2 losses and 1 leak, of which 1 was a regression |
+| The mends of those | Spring, the census, recovery, Keycloak and Consents | 2 losses that were older, 1 small gap, and 1 stop that was a regression |
 
-All five of the last regressions were first found by reading, while the CI had the machine. Two fixes of the third pass
+Five of those regressions were first found by reading, while the CI had the machine. Two fixes of the third pass
 had made a promise weaker. The key of spare copies in a group's offset was taken out again, and the exception for ends
 that are only held became two known issues. A reviewer read every change to a test in this pass, and found none laxer.
+
+## The record's last check
+
+A tester ran each of these once on a734c9eb, at a load of 50 to 120. The mends after that commit had no such run.
+
+| run | requests | faults | planted violations caught |
+| --- | --- | --- | --- |
+| An upgrade from 5f0d401b, with holds | 60,082 | 5 | 20 of 20 |
+| An upgrade from 0.5.0, with holds | 55,660 | 5 | 20 of 20 |
+| An upgrade from 0.4.0 by way of 0.5.0, and a restore | 119,604 | 5 | 14 of 14 |
+| Kafka, tables, Consents and keys | 20,269 | 55 | 28 of 28 |
+| The same, with more faults of Kafka | 23,033 | 80 | 28 of 28 |
+| A recovery from a backup | 72,098 | 52 | 27 of 27 |
+| Every kind of request, and a restore | 62,524 | 37 | None was planted |
+
+No run broke a promise, and no upgrade refused valid work. The checker first reported five late spare copies in the
+fifth run. It had confused two partitions' records of the same offset and millisecond. It now tells them apart, and
+catches a planted late copy. A second model read that change. As a control, an upgrade to a build without the fix of
+[the split ledgers](bugs/revoke-under-older-hold-splits-ledgers.md) gave 14,940 violations.
+
+Under random faults the check of refusals is weak, since any fault excuses one. The runs had no five nodes, sites, full
+disks, Spring, Keycloak or HAPI, and no Kafka or tables across an upgrade or a recovery.
+
+These leads were not followed up:
+
+- `recover confirm` once stopped with an error at a patient's limit of holds, and left that patient's other doubted
+  grants live.
+- By the code, a guess about the clocks in a backup outlasts a recovery for its whole day, and a member that returns
+  under a guess may count one step twice.
+- An unconfirmed grant that its app's revoke had ended was twice still refused by the recovery's hold when it was
+  granted anew.
+- `hold revoke` of a bar once lifted that bar, and said only that nothing had ended.
+- By the code, each hole in a compacted Kafka topic now needs the controller, so its loss may stop such partitions.
 
 ## Full runs of the CI
 

@@ -30,6 +30,7 @@ A second model tester tried 34 shapes, and found one difference left, which the 
 reader has read just Ann's row, and its plain task saves a new row inside Bob's `guard.run`, the row gets both tickets, as a
 job's would. The request's own thread refuses that save. `ofNewRow` asks only the thread's own work whether it has read,
 so that a task which saves under the very ticket that was read keeps working. There was no time to tell the two apart.
+`norDoesANewRowIfItsRequestHasReadJustOneOtherPatient` is the expected failure.
 
 ## Test
 In `WardIT`: `aPlainTasksRowDoesNotGainTheTicketOfAnEarlierPatient`, `aRowThatAPlainTaskChangesDoesNotGainTheTicketOfAnothers`

@@ -3,6 +3,7 @@ package io.fenceline.fhir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.fenceline.client.GrantState;
 import io.fenceline.harness.KnownBug;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,37 @@ class SecondWithdrawalIT extends OnePatient {
     load(withdrawal(1), permit(2));
     load(withdrawal(1), withdrawal(2), permit(3));
     assertThat(state()).as("a grant that was given at all times").isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(
+      name = "second-withdrawal-falls-to-older-export",
+      failsWith = "a grant that was given at all times")
+  void norOneThatIsHeldForTwoUnstampedWithdrawalsOnOnePage() {
+    load(unstamped(permit(1)));
+    GrantState before = state();
+    var page = Samples.page("Consent", 3, unstamped(withdrawal(1)));
+    page.withArrayProperty("entry").addObject().set("resource", unstamped(withdrawal(2)));
+    page.withArrayProperty("link").addObject().put("relation", "next").put("url", "?page=2");
+    loadPart(page);
+    assertThat(usable()).isEmpty();
+    load(unstamped(withdrawal(1)), unstamped(permit(2)));
+    load(unstamped(withdrawal(1)), unstamped(withdrawal(2)), unstamped(permit(3)));
+    assertThat(state()).as("a grant that was given at all times").isEqualTo(before);
+  }
+
+  @Test
+  @KnownBug(
+      name = "deletion-on-incomplete-page-stays-held",
+      failsWith = "a grant that nothing gives")
+  void aWholeExportRevokesIfTheSecondHasBeenDeletedSince() {
+    holdForBothWithdrawals();
+    load(withdrawal(1));
+    assertThat(state()).as("a grant that nothing gives").isEqualTo(new GrantState(1, null));
+  }
+
+  private static JsonNode unstamped(JsonNode consent) {
+    return ((ObjectNode) consent).without("meta");
   }
 
   private GrantState holdForBothWithdrawals() {

@@ -614,6 +614,17 @@ class WardIT {
     assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
   }
 
+  @Test
+  @KnownBug(name = "plain-tasks-rows-gather-tickets", failsWith = "a save under another's ticket")
+  void norDoesANewRowIfItsRequestHasReadJustOneOtherPatient() throws Exception {
+    String path =
+        "/summaries?way=request&reader=&ids=%s&tickets=%s"
+            .formatted(person().id(), person().ticket());
+    String result = site.app(Boot.BOOT4).post(path).body();
+    assertThat(result).containsAnyOf("saved", "cannot tell which grants");
+    assertThat(result).as("a save under another's ticket").isNotEqualTo("saved");
+  }
+
   private static List<String> summarize(String way, Patient ann, Patient bob) throws Exception {
     String path =
         "/summaries?way=%s&ids=%s,%s&tickets=%s,%s&reader=%s"

@@ -94,7 +94,7 @@ is [explained in its file](bugs/later-part-posts-revoked-parent.md).
 | a734c9eb | The next fixes of clocks and recovery | 2 losses, 1 leak and 1 stop, all regressions |
 | a734c9eb | Those of Kafka and the census | 3 losses, and 1 small regression |
 | a734c9eb | Those of Spring, Consents and the Python purger | 2 losses and 1 leak, of which 1 was a regression |
-| The mends of those | Spring, the census, recovery, Keycloak and Consents | 2 losses that were older, 1 small gap, and 1 stop that was a regression |
+| The mends of those | Spring, the census, recovery, Keycloak, Consents and clocks | 2 losses and 1 leak that were older, 1 small gap, and 1 stop that was a regression |
 
 Five of those regressions were first found by reading, while the CI had the machine. Two fixes of the third pass
 had made a promise weaker. The key of spare copies in a group's offset was taken out again, and the exception for ends

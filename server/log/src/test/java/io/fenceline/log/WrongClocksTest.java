@@ -171,6 +171,24 @@ class WrongClocksTest extends OnOneNode {
   }
 
   @Test
+  @KnownBug(name = "mended-step-back-revives-ended-grants", failsWith = "stopped after its end")
+  void anEndedGrantStaysStoppedIfTheClocksAreMendedAfterARestart() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(101, 0);
+    step(-2);
+    node.skip(Duration.ofMinutes(90));
+    restart(0, -2);
+    assertThat(isHeld()).isTrue();
+
+    node.errorAtStartMicros = node.wallErrorMicros;
+    node.straddles = true;
+    step(0);
+    node.pass(5_000);
+
+    assertThat(isHeld() || node.ledger.revokeCount() == 1).as("stopped after its end").isTrue();
+  }
+
+  @Test
   void aRebootNeitherEndsNorProlongsTheDayOfAStepBack() throws IOException {
     node.skip(Duration.ofHours(100));
     grant(110, 0);

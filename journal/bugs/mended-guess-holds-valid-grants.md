@@ -26,3 +26,8 @@ its agreement alone may only mean that it has rebooted too.
 ## Cost
 
 None.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

@@ -37,3 +37,8 @@ In `IncompleteKnowledgeIT`, `aDeletedConsentsGrantOutlastsAnExportThatStillHasTh
 ## Cost
 If either Consent lacks `meta.lastUpdated`, another Consent's withdrawal no longer settles the hold by itself. Nothing was
 timed.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

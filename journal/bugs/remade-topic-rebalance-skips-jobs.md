@@ -31,3 +31,8 @@ Each revoke of partitions costs a request, and waits about 2 s if the brokers do
 The old offset stays if the consumer dies or loses its place in the group just after that commit, or if the brokers do not
 answer at the revoke. `norDoesOneWhoseConsumerDiesJustAfterItsCommit` is the expected failure. Closing it would take the
 topic's id in every commit's metadata, which is an application's own to use. That was not tried.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

@@ -37,3 +37,8 @@ unless their username or patient has been written since they came back.
 
 ## Cost
 A write of a username or a patient's id takes one more indexed query, which was not timed.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

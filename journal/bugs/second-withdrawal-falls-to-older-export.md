@@ -34,3 +34,8 @@ In `SecondWithdrawalIT`, `anOlderExportSettlesNoHoldThatHasGainedALaterCause` fa
 A grant can have several holds for missing pages, one for each such load. If the later cause is a deletion, the grant
 [can stay held](deletion-on-incomplete-page-stays-held.md) until that history is loaded with all its pages. Nothing was
 timed.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

@@ -27,3 +27,8 @@ None was tried, for lack of time. Entries must carry both sides of the doubt, wh
 ## Cost
 
 None.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

@@ -25,3 +25,8 @@ None was tried, since it was found too late to be tested. A hold for each tied c
 ## Cost
 
 None.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

@@ -26,3 +26,8 @@ random histories, that fix made 10 better and none worse. The README lists this 
 ## Cost
 
 An operator must load the history, or use `--overrule`.
+
+## What the release has
+
+The code and tests that this page gained after a734c9eb [were taken out](../fixing-0.5.0.md#the-mends-that-were-taken-out).
+They are in 37e5870b.

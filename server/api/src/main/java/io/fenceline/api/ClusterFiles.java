@@ -374,7 +374,7 @@ public record ClusterFiles(Path directory) {
     return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
-  Path nodeDirectory(String node) {
+  private Path nodeDirectory(String node) {
     return directory.resolve("nodes").resolve(Identity.checkName(node));
   }
 

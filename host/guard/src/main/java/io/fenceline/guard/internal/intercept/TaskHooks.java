@@ -87,7 +87,7 @@ final class TaskHooks {
     if (task != null && isOwnFunction(task)) {
       return TaskWrapper.awaited(task, null);
     }
-    if (task != null && isFollowed(task)) {
+    if (task != null && (isHandedOff(task) || isFromStream(task))) {
       return TaskWrapper.of(task);
     }
     return task instanceof Callable<?> part && ForkJoinHooks.isPartOfStream(part)
@@ -95,16 +95,8 @@ final class TaskHooks {
         : task;
   }
 
-  static boolean isFollowed(Object task) {
-    return isHandedOff(task) || isFromStream(task);
-  }
-
-  private static boolean mayFollowTasks() {
-    return Permit.current() != null || GiverLink.hearer() != null;
-  }
-
   /** A part of a work's parallel stream has no tickets to pass on, but its tasks are heard too. */
-  static boolean isFromStream(Object task) {
+  private static boolean isFromStream(Object task) {
     return Permit.current() == null
         && GiverLink.hearer() != null
         && isApplications(classOf(task, true));
@@ -164,7 +156,9 @@ final class TaskHooks {
 
   /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
   static @Nullable Object queueing(@Nullable Object pool, @Nullable Object task) {
-    if (task == null || NamedTasks.isResubmitted(task) || !isFollowed(task)) {
+    if (task == null
+        || NamedTasks.isResubmitted(task)
+        || !(isHandedOff(task) || isFromStream(task))) {
       return task;
     }
     if (isNameless(task.getClass())) {
@@ -177,7 +171,7 @@ final class TaskHooks {
   /** A library's executor may put the task in a future of its own, and may cast it too. */
   static @Nullable Object submitting(@Nullable Object pool, @Nullable Object task) {
     return task != null
-            && mayFollowTasks()
+            && Permit.current() != null
             && isNameless(task.getClass())
             && Stream.of(task.getClass().getInterfaces()).allMatch(Callers::isJdk)
         ? handingOff(pool, task)
@@ -191,13 +185,13 @@ final class TaskHooks {
   }
 
   static @Nullable Object invoking(@Nullable Object pool, @Nullable Object tasks) {
-    return tasks instanceof Collection<?> all && mayFollowTasks()
+    return tasks instanceof Collection<?> all && Permit.current() != null
         ? all.stream().map(task -> handingOff(pool, task)).toList()
         : tasks;
   }
 
   static @Nullable Object scheduling(@Nullable Object timer, @Nullable Object task) {
-    if (task instanceof Runnable runnable && isFollowed(task)) {
+    if (task instanceof Runnable runnable && isHandedOff(task)) {
       NamedTasks.carry(runnable);
     }
     return task;
@@ -220,7 +214,7 @@ final class TaskHooks {
     if (handler != null && isOwnFunction(handler)) {
       return TaskWrapper.awaited(handler, source);
     }
-    return handler != null && isFollowed(handler)
+    return handler != null && isHandedOff(handler)
         ? TaskWrapper.ofHandler(handler, source)
         : handler;
   }

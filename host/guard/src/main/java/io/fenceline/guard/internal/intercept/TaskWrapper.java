@@ -1,5 +1,7 @@
 package io.fenceline.guard.internal.intercept;
 
+import static java.util.Objects.requireNonNull;
+
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
@@ -210,7 +212,7 @@ final class TaskWrapper {
   }
 
   private static Object carryHandler(Object handler, TaskWrapper carried) {
-    Permit origin = Permit.current();
+    Permit origin = requireNonNull(Permit.current());
     return around(
         handler,
         own ->
@@ -225,7 +227,7 @@ final class TaskWrapper {
                       return own.call(result, failure);
                     });
               } catch (UncheckedRefused refused) {
-                if (started.get() || origin == null) {
+                if (started.get()) {
                   throw refused;
                 }
                 Object recovered;

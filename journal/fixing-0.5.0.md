@@ -140,8 +140,8 @@ those of a734c9eb, which had passed. Only the README's known issues, the page on
 
 That took out tested mends of Spring's plain tasks and streams, the clocks, the census, recovery, Keycloak, Consents and
 key files, and the expected failures of the last finds. Five of the bugs that they mend are regressions in a734c9eb, and
-three of those lose data. To bring them back, restore every path but this journal from 37e5870b, list the gate's fault in
-that README, and run the CI.
+three of those lose data. To bring them back, restore every path but this journal from 37e5870b, mend `ClientsIT`,
+and run the CI.
 
 ## Full runs of the CI
 
@@ -158,7 +158,7 @@ that README, and run the CI.
 | 8a05c25f | 33.9 min | 5,883 | None |
 | 8a05c25f, on another machine | 34.3 min | 5,882 | `RestartMarkTest`, from [a race in one expected failure](bugs/expected-failure-passes-after-hand-over.md) |
 | a734c9eb | 32.4 min | 5,941 | None |
-| 37e5870b | 30.8 min | 5,996 | `ClientsIT`, from [a send that the gate let through](bugs/async-request-once-passed-the-gate.md) |
+| 37e5870b | 30.8 min | 5,996 | `ClientsIT`, from [a port that the test reused](bugs/declared-port-is-reused-in-test.md) |
 
 - The black box's judge [did not know format 5](bugs/lifts-receipt-says-work-stopped.md).
 - The acceptance test `LimitsIT` compared a full receipt with a compact one, which has gained a field. It now compares

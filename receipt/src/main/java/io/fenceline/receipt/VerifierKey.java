@@ -55,7 +55,7 @@ public final class VerifierKey {
   }
 
   private static VerifierKey parse(String text, byte type) {
-    String[] parts = text.strip().split("\\+", 3);
+    String[] parts = text.replaceFirst("^\ufeff", "").strip().split("\\+", 3);
     if (parts.length != 3 || parts[0].equals("PRIVATE")) {
       throw new IllegalArgumentException("not a public key: expected name+id+key");
     }

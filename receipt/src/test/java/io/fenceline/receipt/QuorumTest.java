@@ -49,6 +49,12 @@ class QuorumTest {
   }
 
   @Test
+  void aKeyFileMayBeSavedAsOnWindows() throws Exception {
+    keyFile = "\ufeff" + cluster.publicKey() + "\r\n";
+    assertVerified(by(n1).with(by(n2)), "n1, n2 (2 needed)");
+  }
+
+  @Test
   void aMajorityMakesAProofAcrossARotation() throws Exception {
     assertVerified(by(n1).with(by(n2)), "n1, n2 (2 needed)");
     assertVerified(by(n2).with(by(cluster.newSigner("n3", 2))), "n2, n3 (2 needed)");

@@ -4,7 +4,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Sets;
 import io.fenceline.api.ClusterFiles;
-import io.fenceline.protocol.Credential;
+import io.fenceline.api.Recover;
 import io.fenceline.protocol.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,15 +70,7 @@ public final class FleetCredentials {
 
   private static boolean isAmong(
       Set<String> ids, List<ClusterFiles> formers, Function<ClusterFiles, Path> home) {
-    return formers.stream()
-        .map(home)
-        .anyMatch(directory -> {
-          try {
-            return ids.contains(Credential.load(directory).id());
-          } catch (IOException halfWrittenOrMovedAway) {
-            return false;
-          }
-        });
+    return formers.stream().map(home).anyMatch(directory -> Recover.holdsOneOf(directory, ids));
   }
 
   private static boolean copyFirst(

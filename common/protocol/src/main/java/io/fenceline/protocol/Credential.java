@@ -74,6 +74,11 @@ public final class Credential {
         : first;
   }
 
+  /** The id of the credential in a directory, which need not have its key. */
+  public static String idIn(Path directory) throws IOException {
+    return Identity.of(Pem.ofCertificates(directory.resolve(CERTIFICATE_FILE)).certificate()).id();
+  }
+
   private static Credential read(
       X509Certificate authority, Path directory, Pem certificates, Pem keyFile) throws IOException {
     List<X509Certificate> chain = certificates.certificates();

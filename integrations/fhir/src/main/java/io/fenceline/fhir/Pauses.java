@@ -141,17 +141,19 @@ final class Pauses {
         && !permit.decided().first().isAfter(withdrawal.dated());
   }
 
+  /** Each cause has a pause of its own, since an export may be from between two of them. */
   private void ofMissingPage(Target revoke) {
-    held.liveGrants().stream()
-        .filter(grant -> RevokeHistory.covers(revoke, grant))
-        .forEach(grant -> {
-          String id =
-              onRecord(Kind.LACKS_PAGE, grant)
-                  .map(Pause::id)
-                  .findFirst()
-                  .orElseGet(new Causes(plan, grant)::newest);
-          ask(Kind.LACKS_PAGE, grant, id, Instant.EPOCH, Optional.of(plan.change.firstPlace()));
-        });
+    Optional<String> place = Optional.of(plan.change.firstPlace());
+    for (Target grant : held.liveGrants()) {
+      if (RevokeHistory.covers(revoke, grant)) {
+        List<String> known = onRecord(Kind.LACKS_PAGE, grant).map(Pause::id).toList();
+        known.forEach(id -> ask(Kind.LACKS_PAGE, grant, id, Instant.EPOCH, place));
+        String newest = new Causes(plan, grant).newest();
+        if (known.isEmpty() || !newest.isEmpty()) {
+          ask(Kind.LACKS_PAGE, grant, newest, Instant.EPOCH, place);
+        }
+      }
+    }
   }
 
   /**

@@ -413,6 +413,18 @@ class IncompleteKnowledgeIT extends OnePatient {
     assertThat(state()).isEqualTo(new GrantState(1, null));
   }
 
+  @Test
+  @KnownBug(name = "older-export-revokes-held-deletion", failsWith = "the held grant's epoch")
+  void norDoesOneWhoseConsentsHaveNoTimeOfWriting() {
+    String first = "/meta={'versionId':'1'}";
+    JsonNode[] older = {consent("0-former", first, INACTIVE), consent("a", first)};
+    load(older);
+    loadPart(firstOfTwoPages(consent("a", "/meta={'versionId':'2'}", INACTIVE)));
+    forgetWhatTheHoldsAreFor();
+    load(older);
+    assertThat(state().epoch()).as("the held grant's epoch").isZero();
+  }
+
   /** Leaves the patient's record as release 0.5.0 writes it. */
   private void forgetWhatTheHoldsAreFor() {
     var records = new RecordStore<>(client, "Patient/", PatientRecord.class, PatientRecord.EMPTY);

@@ -17,15 +17,19 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 /** How a producer or a consumer asks about its topics, and about the empty ones that are marks. */
 final class Admins {
   /** After this long an attempt ends, and the next asks another broker. */
-  private static final int REQUEST_MILLIS = 2_000;
+  static final int REQUEST_MILLIS = 2_000;
 
   private Admins() {}
 
   static Admin beside(Map<String, Object> clientSettings) {
+    return beside(clientSettings, REQUEST_MILLIS);
+  }
+
+  static Admin beside(Map<String, Object> clientSettings, int requestMillis) {
     Map<String, Object> settings = new HashMap<>(clientSettings);
-    settings.put(REQUEST_TIMEOUT_MS_CONFIG, REQUEST_MILLIS);
+    settings.put(REQUEST_TIMEOUT_MS_CONFIG, requestMillis);
     // An idle admin client wakes only for a call's deadline, and not for a request's.
-    settings.put(DEFAULT_API_TIMEOUT_MS_CONFIG, REQUEST_MILLIS);
+    settings.put(DEFAULT_API_TIMEOUT_MS_CONFIG, requestMillis);
     return Admin.create(settings);
   }
 

@@ -6,9 +6,10 @@ import static org.apache.kafka.clients.CommonClientConfigs.BOOTSTRAP_SERVERS_CON
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
@@ -32,6 +33,10 @@ final class CurrentBrokers {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static final Duration STEP = Duration.ofMillis(100);
 
+  /** Short waits soon leave a silent broker. A new client far from its brokers needs a long one. */
+  private static final List<Integer> WAITS_MILLIS =
+      List.of(Admins.REQUEST_MILLIS, Admins.REQUEST_MILLIS, 10_000);
+
   private CurrentBrokers() {}
 
   /**
@@ -41,15 +46,15 @@ final class CurrentBrokers {
    * @throws KafkaException if that is not certain within a minute
    */
   static Map<String, Object> only(Map<String, Object> settings) throws InterruptedException {
-    return only(settings, () -> Admins.beside(settings));
+    return only(settings, millis -> Admins.beside(settings, millis));
   }
 
-  static Map<String, Object> only(Map<String, Object> settings, Supplier<Admin> admins)
+  static Map<String, Object> only(Map<String, Object> settings, IntFunction<Admin> admins)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (true) {
+    for (int attempt = 0; ; attempt++) {
       // Each new client may ask through another broker.
-      Admin admin = admins.get();
+      Admin admin = admins.apply(WAITS_MILLIS.get(attempt % WAITS_MILLIS.size()));
       try {
         Map<String, Object> current = new HashMap<>(settings);
         current.put(BOOTSTRAP_SERVERS_CONFIG, awaitAddresses(admin, deadlineNanos));

@@ -68,6 +68,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -690,18 +691,7 @@ class GuardedQueueIT {
     Ticket ticket = cluster.grant("free", topic);
     producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
     List<String> values = IntStream.range(0, 8).mapToObj(i -> "new" + i).toList();
-    Callable<?> remake =
-        () -> {
-          admin.deleteTopics(List.of(topic)).all().get();
-          await().until(() -> !admin.listTopics().names().get().contains(topic));
-          var again = new NewTopic(topic, 2, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
-          admin.createTopics(List.of(again)).all().get();
-          return producer.sendAll(
-              values.stream()
-                  .map(value -> new ProducerRecord<>(topic, 0, "key", value))
-                  .map(record -> Ticketed.of(ticket, record))
-                  .toList());
-        };
+    Callable<?> remake = () -> remakeWith(ticket, values);
     var isRemade = new AtomicBoolean();
     try (var consumer = consumer(guard, Map.of("max.poll.interval.ms", 300_000))) {
       pollUntil(consumer, guard, false, () -> events.contains("c"));
@@ -726,6 +716,96 @@ class GuardedQueueIT {
       }
     }
     assertThat(events).containsAll(values);
+  }
+
+  /** The old topic's last commit reaches the new one, and its consumer does nothing more. */
+  @Test
+  @KnownBug(name = "remade-topic-rebalance-skips-jobs", failsWith = "the next owner's jobs")
+  void norDoesOneWhoseConsumerDiesJustAfterItsCommit() throws Exception {
+    Ticket ticket = cluster.grant("free", topic);
+    producer.sendAll(List.of(job(ticket, "a"), job(ticket, "b"), job(ticket, "c")));
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("c"));
+    }
+    var last = admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get();
+    List<String> values = IntStream.range(0, 8).mapToObj(i -> "new" + i).toList();
+    var unused = remakeWith(ticket, values);
+    // The group forgets a deleted topic's offsets a moment later.
+    await()
+        .until(() ->
+            admin.listConsumerGroupOffsets(topic).partitionsToOffsetAndMetadata().get().isEmpty());
+    admin.alterConsumerGroupOffsets(topic, last).all().get();
+
+    try (var consumer = consumer(guard)) {
+      pollUntil(consumer, guard, false, () -> events.contains("new7"));
+    }
+
+    assertThat(events).as("the next owner's jobs").containsAll(values);
+  }
+
+  @Test
+  @KnownBug(name = "remade-topic-skips-jobs-at-latest", failsWith = "the new topic's jobs")
+  void norDoesOneThatRebalancesWhileItsTopicIsMissingAndResetsToTheLatest() throws Exception {
+    Ticket ticket = cluster.grant("free", topic);
+    List<String> values = List.of("new0", "new1");
+    Map<String, ?> settings =
+        Map.of(
+            "auto.offset.reset",
+            "latest",
+            "allow.auto.create.topics",
+            false,
+            "metadata.max.age.ms",
+            500,
+            "max.poll.interval.ms",
+            300_000);
+    try (var consumer = consumer(guard, settings)) {
+      sendUntilItRuns(consumer, ticket, "old");
+      admin.deleteTopics(List.of(topic)).all().get();
+      pollUntil(consumer, guard, false, this::hasAnIdleMember);
+      var unused = createWith(ticket, values);
+      sendUntilItRuns(consumer, ticket, "later");
+    }
+    assertThat(events).as("the new topic's jobs").containsAll(values);
+  }
+
+  /** A producer that stayed open could have the broker create the topic. */
+  private void sendUntilItRuns(GuardedConsumer<String, String> consumer, Ticket ticket, String job)
+      throws Exception {
+    var record = Ticketed.of(ticket, new ProducerRecord<>(topic, 0, "key", job));
+    Map<String, Object> config = Map.of("bootstrap.servers", kafka.address());
+    var strings = new StringSerializer();
+    try (var own = new GuardedProducer<>(guard, config, strings, strings)) {
+      pollUntil(
+          consumer,
+          guard,
+          false,
+          () -> {
+            own.send(record);
+            return events.contains(job);
+          });
+    }
+  }
+
+  private boolean hasAnIdleMember() throws Exception {
+    var group = admin.describeConsumerGroups(List.of(topic)).all().get().get(topic);
+    return group.groupState() == GroupState.STABLE
+        && group.members().stream().allMatch(each -> each.assignment().topicPartitions().isEmpty());
+  }
+
+  private Object remakeWith(Ticket ticket, List<String> values) throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    return createWith(ticket, values);
+  }
+
+  private Object createWith(Ticket ticket, List<String> values) throws Exception {
+    await().until(() -> !admin.listTopics().names().get().contains(topic));
+    var again = new NewTopic(topic, 2, (short) 1).configs(GuardedProducer.TOPIC_CONFIG);
+    admin.createTopics(List.of(again)).all().get();
+    return producer.sendAll(
+        values.stream()
+            .map(value -> new ProducerRecord<>(topic, 0, "key", value))
+            .map(record -> Ticketed.of(ticket, record))
+            .toList());
   }
 
   /** A guard to which every ticket is another cluster's. */

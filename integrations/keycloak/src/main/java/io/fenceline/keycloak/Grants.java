@@ -494,20 +494,26 @@ final class Grants {
 
   /** For a user who is deleted, and may have no consent left to the apps concerned. */
   void withdrawLost(RealmModel realm, UserModel user) {
-    List<String> patients =
-        realm
-            .getClientScopesStream()
-            .map(scope -> TicketMapper.provenPatientOf(session, user, scope))
-            .filter(Objects::nonNull)
-            .distinct()
-            .toList();
-    lost.withdraw(
-            user.getId(),
-            patients,
-            row ->
-                row.userId.equals(user.getId())
-                    || row.userId.equals(LostGrants.standIn(realm, user.getUsername())))
-        .forEach(this::withdraw);
+    lost.passTo(user, predecessorsRows(realm, user));
+    lost.withdraw(user.getId(), List.of(), row -> true).forEach(this::withdraw);
+  }
+
+  /** The ids of the lost grants of an earlier user who had this one's username and patient. */
+  List<String> predecessorsRows(RealmModel realm, UserModel user) {
+    return lost.keptFor(
+        realm,
+        user,
+        patient ->
+            realm
+                .getClientScopesStream()
+                .map(scope -> TicketMapper.provenPatientOf(session, user, scope))
+                .anyMatch(patient::equals));
+  }
+
+  /** Makes those rows the user's own, whatever the user's name and patient are from now on. */
+  void inherit(RealmModel realm, UserModel user, List<String> rowIds) {
+    lockUser(realm, user.getId());
+    lost.passTo(user, rowIds);
   }
 
   /**

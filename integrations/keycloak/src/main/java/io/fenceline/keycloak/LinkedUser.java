@@ -12,16 +12,26 @@ import org.keycloak.models.jpa.entities.UserEntity;
 /**
  * A stored user whose grants end when they stop standing for their patient, whoever changes the
  * attribute. The values are compared at the commit, since an update may remove one and put it back.
+ *
+ * <p>A user who has come back is known by their username and patient. So they take over their lost
+ * grants when either is written.
  */
 final class LinkedUser extends UserAdapter {
   private final KeycloakSession session;
   private final Grants grants;
   private final Set<String> watched = new HashSet<>();
+  private boolean identified;
 
   LinkedUser(KeycloakSession session, RealmModel realm, Grants grants, UserEntity user) {
     super(session, realm, grants.entities, user);
     this.session = session;
     this.grants = grants;
+  }
+
+  @Override
+  public void setUsername(String username) {
+    identify();
+    super.setUsername(username);
   }
 
   @Override
@@ -47,16 +57,35 @@ final class LinkedUser extends UserAdapter {
         || realm.getClientScopesStream().noneMatch(scope -> TicketMapper.reads(scope, name))) {
       return;
     }
+    identify();
     List<String> before = getAttributeStream(name).toList();
+    beforeCommit(() -> {
+      if (!getAttributeStream(name).toList().containsAll(before)) {
+        grants.relinked(realm, this, name, before);
+      }
+    });
+  }
+
+  /** Only before the first write, since half of an update may look like another user. */
+  private void identify() {
+    if (!identified) {
+      identified = true;
+      List<String> rows = grants.predecessorsRows(realm, this);
+      if (!rows.isEmpty()) {
+        beforeCommit(() -> grants.inherit(realm, this, rows));
+      }
+    }
+  }
+
+  /** The steps run in the order of these calls. */
+  private void beforeCommit(Runnable step) {
     session
         .getTransactionManager()
         .enlistPrepare(
             new AbstractKeycloakTransaction() {
               @Override
               protected void commitImpl() {
-                if (!getAttributeStream(name).toList().containsAll(before)) {
-                  grants.relinked(realm, LinkedUser.this, name, before);
-                }
+                step.run();
               }
 
               @Override

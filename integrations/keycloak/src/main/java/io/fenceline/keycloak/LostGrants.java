@@ -60,12 +60,35 @@ record LostGrants(EntityManager entities) {
     move("clientId", standIn(imported), imported.getId());
   }
 
+  /** The ids of the rows that are kept under the user's name, for some patients. */
+  List<String> keptFor(RealmModel realm, UserModel user, Predicate<String> patients) {
+    return entities
+        .createQuery(
+            "SELECT g.id, g.patient FROM LostEntity g WHERE g.userId = :key", Object[].class)
+        .setParameter("key", standIn(realm, user.getUsername()))
+        .getResultList()
+        .stream()
+        .filter(row -> patients.test((String) row[1]))
+        .map(row -> (String) row[0])
+        .toList();
+  }
+
+  void passTo(UserModel successor, List<String> rowIds) {
+    for (String id : rowIds) {
+      entities
+          .createQuery("UPDATE LostEntity g SET g.userId = :next WHERE g.id = :id")
+          .setParameter("id", id)
+          .setParameter("next", successor.getId())
+          .executeUpdate();
+    }
+  }
+
   private static String standIn(ClientModel client) {
     return standIn(client.getRealm(), client.getClientId());
   }
 
   /** In place of the id of a client or a user that is gone, and may come back under that name. */
-  static String standIn(RealmModel realm, String name) {
+  private static String standIn(RealmModel realm, String name) {
     return UUID.nameUUIDFromBytes((realm.getId() + " " + name).getBytes(UTF_8)).toString();
   }
 

@@ -374,7 +374,7 @@ public record ClusterFiles(Path directory) {
     return Files.exists(file) ? Files.readAllLines(file) : List.of();
   }
 
-  private Path nodeDirectory(String node) {
+  Path nodeDirectory(String node) {
     return directory.resolve("nodes").resolve(Identity.checkName(node));
   }
 

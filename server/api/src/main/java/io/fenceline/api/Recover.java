@@ -2,6 +2,7 @@ package io.fenceline.api;
 
 import io.fenceline.log.ArchiveList;
 import io.fenceline.log.LostLog;
+import io.fenceline.protocol.Credential;
 import io.fenceline.protocol.pb.RecoveryState;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ public record Recover(
   public static Recover run(ClusterFiles files, Path source, Instant off) throws IOException {
     try (Remains remains = Remains.check(files, source);
         LostLog lost = remains.open()) {
+      refuseWithdrawnNodes(files, lost.withdrawn());
       RecoveryState state;
       try {
         state = lost.prepareRecovery(ChronoUnit.MICROS.between(Instant.EPOCH, off));
@@ -39,6 +41,27 @@ public record Recover(
       lost.signRecovery(files.authority().signRecovery(state.getStatement(), lost.firstCluster()));
       Restore restore = Restore.install(files, lost.save(), replaced, archive, List.of());
       return new Recover(restore, state, lost.hosts(), lost.withdrawn());
+    }
+  }
+
+  /** To leave one out unasked would change the log's majority. */
+  private static void refuseWithdrawnNodes(ClusterFiles files, Set<String> withdrawn)
+      throws IOException {
+    for (ServerConfig node : files.configs()) {
+      if (holdsOneOf(node.keys(), withdrawn)) {
+        throw new IllegalArgumentException(
+            "the credential of %s was withdrawn. Move %s away, and add a node in its place after the recovery"
+                .formatted(node.name(), files.nodeDirectory(node.name())));
+      }
+    }
+  }
+
+  /** Whether the directory has a credential with one of those ids. */
+  public static boolean holdsOneOf(Path directory, Set<String> ids) {
+    try {
+      return ids.contains(Credential.idIn(directory));
+    } catch (IOException halfWrittenOrMovedAway) {
+      return false;
     }
   }
 }

@@ -74,6 +74,8 @@ final class OneNode implements ReplicatedLog, Clock {
   /** As on a real node until it restarts: the time covers both readings of a clock that stepped. */
   boolean straddles;
 
+  long errorAtStartMicros;
+
   /** How far the clock moves while a revoke is applied. */
   long nanosPerRevoke;
 
@@ -346,7 +348,7 @@ final class OneNode implements ReplicatedLog, Clock {
 
   @Override
   public Stamp now() {
-    long otherMicros = wallMicros() - (straddles ? wallErrorMicros : 0);
+    long otherMicros = wallMicros() - (straddles ? wallErrorMicros - errorAtStartMicros : 0);
     return new Stamp(bootNanos(), Interval.between(wallMicros(), otherMicros));
   }
 

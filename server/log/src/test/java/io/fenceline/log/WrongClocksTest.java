@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fenceline.base.CellValues;
 import io.fenceline.harness.KnownBug;
 import io.fenceline.log.ledger.Ledger;
+import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.HostClockSamples;
 import io.fenceline.protocol.pb.GrantState;
 import io.fenceline.protocol.pb.Request;
+import io.fenceline.raft.time.Interval;
+import io.fenceline.raft.time.Stamp;
 import io.fenceline.receipt.HoldStep;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -164,6 +168,24 @@ class WrongClocksTest extends OnOneNode {
     lead();
 
     assertThat(isHeld()).as("held under right clocks").isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "mended-step-back-revives-ended-grants", failsWith = "stopped after its end")
+  void anEndedGrantStaysStoppedIfTheClocksAreMendedAfterARestart() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(101, 0);
+    step(-2);
+    node.skip(Duration.ofMinutes(90));
+    restart(0, -2);
+    assertThat(isHeld()).isTrue();
+
+    node.errorAtStartMicros = node.wallErrorMicros;
+    node.straddles = true;
+    step(0);
+    node.pass(5_000);
+
+    assertThat(isHeld() || node.ledger.revokeCount() == 1).as("stopped after its end").isTrue();
   }
 
   @Test
@@ -465,6 +487,145 @@ class WrongClocksTest extends OnOneNode {
 
     assertThat(node.ledger.revokeCount()).isOne();
     assertThat(node.ledger.doubtedEnds().jumpMicros()).isZero();
+  }
+
+  /** The right time is 0 throughout, and the clocks stay ahead of it. */
+  @ParameterizedTest
+  @CsvSource({"9, true", "9, false", "3, true", "3, false"})
+  void aStepBackLeavesTheRestOfASilenceInDoubt(int hoursAhead, boolean reboots) throws IOException {
+    grant(2, 0);
+    rebootWithAMemberAway(10);
+    if (reboots) {
+      rebootWithAMemberAway(hoursAhead);
+    } else {
+      step(hoursAhead);
+    }
+    assertThat(node.ledger.revokeCount()).as("while the member is away").isZero();
+
+    node.earliestOfAll = () -> OptionalLong.of(node.bootNanos() / 1_000);
+    node.pass(1_000);
+    assertThat(node.ledger.revokeCount()).as("once it is back").isZero();
+    reboot(hoursAhead);
+    lead();
+    assertThat(node.ledger.revokeCount()).as("once it has rebooted too").isZero();
+    assertThat(isHeld()).isTrue();
+  }
+
+  /** The silence was an outage, so the time was right until the step. */
+  @ParameterizedTest
+  @CsvSource({"9, true", "9, false", "-5, true", "-5, false"})
+  void aSilenceHidesNoLaterStepBack(int wallHours, boolean reboots) throws IOException {
+    grant(11, 0);
+    rebootWithAMemberAway(10);
+    if (reboots) {
+      rebootWithAMemberAway(wallHours);
+    } else {
+      step(wallHours);
+    }
+    assertThat(isHeld()).isFalse();
+    node.skip(Duration.ofHours(1));
+    assertThat(isHeld()).as("stopped after its end").isTrue();
+
+    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
+    node.pass(1_000);
+    assertThat(isHeld()).isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+    node.skip(Duration.ofHours(11 - wallHours));
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  @Test
+  void oneSlowClockCancelsNoStepBack() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(111, 0);
+    step(-2);
+    reboot(110);
+    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros() - 5 * HOUR_MICROS);
+    lead();
+    assertThat(isHeld()).as("stopped after its end").isTrue();
+
+    restart(0, 110);
+    assertThat(isHeld()).as("under the next leader").isTrue();
+    node.skip(Duration.ofHours(3));
+    assertThat(node.ledger.revokeCount()).isZero();
+    node.skip(Duration.ofHours(4));
+    assertThat(node.ledger.revokeCount()).isOne();
+  }
+
+  @Test
+  void aMemberThatRestartsStillVouchesForAStepThatALeaderOnlyGuessed() throws IOException {
+    grant(2, 0);
+    rebootWithAMemberAway(10);
+    HostClockSamples kept = new HostClockSamples();
+    var wall = new Interval(10 * HOUR_MICROS, 10 * HOUR_MICROS);
+    kept.keepOfNodes(new ClockJumps.Seen(new Stamp(0, wall), 9 * HOUR_MICROS));
+    takeOver(10, kept);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
+
+    restart(0, 10);
+    restart(0, 10);
+
+    assertThat(node.hostClocks.unjumpedOffsetMicros()).isEqualTo(HOUR_MICROS);
+    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
+    node.pass(1_000);
+    assertThat(node.ledger.revokeCount()).as("revoked before its end").isZero();
+  }
+
+  /** The log's last request shows five hours of the step, and only the member knows of ten more. */
+  @Test
+  void theNextLeaderAlsoAsksTheMembersAboutAStepBack() throws IOException {
+    node.skip(Duration.ofHours(100));
+    grant(112, 0);
+    node.skip(Duration.ofHours(10));
+    LongSupplier member = asAMember();
+    rebootWithAMemberAway(95);
+    restart(0, 95);
+
+    node.latestUnjumped = member;
+    node.skip(Duration.ofHours(1));
+    assertThat(isHeld()).isFalse();
+    node.skip(Duration.ofHours(1));
+
+    assertThat(isHeld()).as("stopped after its end").isTrue();
+    assertThat(node.ledger.revokeCount()).isZero();
+  }
+
+  /** To the leader, this is the same as an outage of ten hours and then a step back. */
+  @Test
+  @KnownBug(name = "mended-guess-holds-valid-grants", failsWith = "held under right clocks")
+  void aSilenceThatARebootTakesBackHoldsNoGrant() throws IOException {
+    grant(5, 0);
+    LongSupplier member = asAMember();
+    rebootWithAMemberAway(10);
+
+    reboot(0);
+    node.latestUnjumped = member;
+    lead();
+
+    assertThat(isHeld()).as("held under right clocks").isFalse();
+  }
+
+  @Test
+  @KnownBug(name = "two-doubts-shorten-withdrawals-day", failsWith = "revoked within its day")
+  void aStepBackBesideASilenceShortensNoWithdrawalsDay() throws IOException {
+    node.skip(Duration.ofHours(100));
+    step(-10);
+    rebootWithAMemberAway(102);
+    withdraw();
+    node.earliestOfAll = () -> OptionalLong.of(node.wallMicros());
+    node.pass(1_000);
+
+    step(112);
+    node.skip(Duration.ofHours(15));
+
+    assertThat(node.ledger.revokeCount()).as("revoked within its day").isZero();
+  }
+
+  private void rebootWithAMemberAway(int wallHours) throws IOException {
+    reboot(wallHours);
+    node.earliestOfAll = OptionalLong::empty;
+    lead();
   }
 
   private void assertHeldUntilTheClocksAreRightAndRevokedAfter(int hours) {

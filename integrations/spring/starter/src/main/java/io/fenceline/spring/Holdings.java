@@ -49,8 +49,22 @@ final class Holdings {
 
   private final Map<Set<Ticket>, Set<Set<Ticket>>> updated = new ConcurrentHashMap<>();
 
-  /** The unit of a task that is no work, and that may use the result of this one. */
-  private volatile @Nullable UnitOfWork waiter;
+  /**
+   * A task that is no work, and that may use the result of this one.
+   *
+   * @param giver those of its giver, if this work does not report to them
+   */
+  private record Waiter(UnitOfWork unit, @Nullable Holdings giver) {
+    /** Its rows would take a ticket for their own if its giver knew no source of that. */
+    void add(List<Ticket> tickets) {
+      if (giver != null && !unit.hasAll(tickets)) {
+        giver.mayBeGiven(tickets);
+      }
+      unit.add(tickets);
+    }
+  }
+
+  private volatile @Nullable Waiter waiter;
 
   private volatile Principal principal;
   private volatile boolean namedReader;
@@ -97,6 +111,10 @@ final class Holdings {
 
   /** The earlier principal's tickets stay. */
   void actFor(Principal next) {
+    Waiter other = waiter;
+    if (other != null) {
+      other.unit().addReaders(next.readers());
+    }
     depend(next.tickets());
     if (unit != null && !next.readers().isEmpty()) {
       unit.addReaders(next.readers());
@@ -111,8 +129,8 @@ final class Holdings {
   }
 
   /** Has that unit's outputs checked under all that it goes on to read. */
-  void showIn(UnitOfWork other) {
-    waiter = other;
+  void showIn(UnitOfWork other, @Nullable Holdings itsGiver) {
+    waiter = new Waiter(other, itsGiver);
   }
 
   void addReader(List<Ticket> reader) {
@@ -324,9 +342,9 @@ final class Holdings {
     return found != null || outer == null ? found : outer.findSource(wanted);
   }
 
-  /** Whether it holds a value that may have come under other tickets than these. */
-  boolean hasGuessBeyond(Set<Ticket> known) {
-    return sources.hasGuessBeyond(known) || (outer != null && outer.hasGuessBeyond(known));
+  /** Whether it holds a value that may have come under any of some such tickets. */
+  boolean hasGuess(Predicate<Set<Ticket>> wanted) {
+    return sources.hasGuess(wanted) || (outer != null && outer.hasGuess(wanted));
   }
 
   /**
@@ -367,7 +385,7 @@ final class Holdings {
     if (unit != null) {
       unit.add(tickets);
     }
-    UnitOfWork other = waiter;
+    Waiter other = waiter;
     if (other != null) {
       other.add(tickets);
     }

@@ -9,7 +9,9 @@ import io.fenceline.guard.Permit;
 import io.fenceline.guard.spi.Observing;
 import io.fenceline.jdbc.TicketScope.Addition;
 import io.fenceline.spring.Principal.Kind;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -33,6 +35,11 @@ final class Inheritance {
   private final Principal principal;
 
   private final @Nullable Work work = Work.orNull();
+
+  /** A task that is no work has only tickets. Its giver knows which data they came with. */
+  private final @Nullable Work giver = Submitter.behindThisThread();
+
+  private @Nullable Set<Ticket> ofPermit;
 
   /** Looks at this thread's work as it is now. */
   Inheritance() {
@@ -119,7 +126,7 @@ final class Inheritance {
     if (principal.input().containsAll(data)) {
       return principal.input();
     }
-    boolean hasRead = findSource(withoutReaders(principal.input()), any -> true) != null;
+    boolean hasRead = findOwnSource(withoutReaders(principal.input()), any -> true) != null;
     return !hasRead && Work.isInEffect() ? data : null;
   }
 
@@ -168,10 +175,28 @@ final class Inheritance {
       known = union(known, source);
     }
     Set<Ticket> all = Set.copyOf(union(known, own));
-    if (work != null && work.holdings().hasGuessBeyond(all)) {
+    if (hasGuess(guess -> !all.containsAll(guess))) {
       return null;
     }
-    return union(known, withoutReaders(Tickets.withCurrent(List.of())));
+    return union(known, withoutReaders(ofPermit()));
+  }
+
+  /** They are taken once and before the giver is asked, since its tasks may still add to both. */
+  private Set<Ticket> ofPermit() {
+    if (ofPermit == null) {
+      ofPermit = new LinkedHashSet<>(Tickets.withCurrent(List.of()));
+    }
+    return ofPermit;
+  }
+
+  private Predicate<Set<Ticket>> ifOnThisThread(Predicate<Set<Ticket>> wanted) {
+    Set<Ticket> here = ofPermit();
+    return each -> here.containsAll(each) && wanted.test(each);
+  }
+
+  private boolean hasGuess(Predicate<Set<Ticket>> wanted) {
+    return (work != null && work.holdings().hasGuess(wanted))
+        || (giver != null && giver.holdings().hasGuess(ifOnThisThread(wanted)));
   }
 
   private Set<Ticket> withJobs(Set<Ticket> source) {
@@ -185,12 +210,21 @@ final class Inheritance {
 
   /** The tickets of a row or an effect that the data may come from, besides these. */
   private @Nullable Set<Ticket> findSource(List<Ticket> own, Predicate<Set<Ticket>> wanted) {
+    Set<Ticket> found = findOwnSource(own, wanted);
+    return found != null || giver == null
+        ? found
+        : giver
+            .holdings()
+            .findSource(ifOnThisThread(each -> !own.containsAll(each) && wanted.test(each)));
+  }
+
+  private @Nullable Set<Ticket> findOwnSource(List<Ticket> own, Predicate<Set<Ticket>> wanted) {
     return work == null
         ? null
         : work.holdings().findSource(each -> !own.containsAll(each) && wanted.test(each));
   }
 
-  private List<Ticket> withoutReaders(List<Ticket> tickets) {
+  private List<Ticket> withoutReaders(Collection<Ticket> tickets) {
     return tickets.stream().filter(ticket -> !principal.readers().contains(ticket)).toList();
   }
 

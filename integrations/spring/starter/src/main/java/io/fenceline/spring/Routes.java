@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.Advised;
 import org.springframework.aop.framework.AopProxyUtils;
 import org.springframework.aop.support.AopUtils;
 import org.springframework.jdbc.datasource.DelegatingDataSource;
@@ -38,7 +40,9 @@ final class Routes {
   final Set<String> unlisted = new LinkedHashSet<>();
 
   void follow(DataSource source) {
-    if (source instanceof DelegatingDataSource proxy) {
+    if (changesItsTarget(source)) {
+      noteUnlisted(source);
+    } else if (source instanceof DelegatingDataSource proxy) {
       DataSource target =
           overrides(proxy, "getTargetDataSource", "obtainTargetDataSource")
               ? null
@@ -63,6 +67,13 @@ final class Routes {
 
   private void noteUnlisted(DataSource source) {
     unlisted.add(AopUtils.getTargetClass(source).getName());
+  }
+
+  /** As the proxy of a scoped bean does, which may stand for another pool on each thread. */
+  private static boolean changesItsTarget(@Nullable Object bean) {
+    return bean instanceof Advised proxy
+        && (!proxy.getTargetSource().isStatic()
+            || changesItsTarget(AopProxyUtils.getSingletonTarget(bean)));
   }
 
   private static boolean hasAddress(DataSource source) {

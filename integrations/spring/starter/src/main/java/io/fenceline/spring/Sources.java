@@ -153,8 +153,8 @@ final class Sources {
         .orElse(null);
   }
 
-  synchronized boolean hasGuessBeyond(Set<Ticket> known) {
-    return !guesses.keySet().stream().allMatch(known::containsAll);
+  synchronized boolean hasGuess(Predicate<Set<Ticket>> wanted) {
+    return guesses.keySet().stream().anyMatch(wanted);
   }
 
   private static <T> Stream<T> since(Map<T, Long> met, long miss) {

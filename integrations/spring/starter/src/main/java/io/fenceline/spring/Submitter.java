@@ -27,7 +27,12 @@ record Submitter(Guard guard, Work whole, Work work, @Nullable Set<Ticket> limit
    */
   static @Nullable Work ofThisThread() {
     Work here = Work.orNull();
-    return here == null && TaskGiver.ofThisThread() instanceof Submitter giver ? giver.work : here;
+    return here == null ? behindThisThread() : here;
+  }
+
+  /** The work whose task or stream this thread runs, if that is no work of its own. */
+  static @Nullable Work behindThisThread() {
+    return TaskGiver.ofThisThread() instanceof Submitter giver ? giver.work : null;
   }
 
   /** All that those may read, or null. An effect with no work has no tickets but its own. */

@@ -86,6 +86,9 @@ public final class Work {
   private volatile @Nullable Consumer<Refused> onSpoiled;
   private volatile @Nullable Response response;
 
+  /** For a transaction in a task that is no work, the work that gave that task. */
+  private volatile @Nullable Work behind;
+
   private enum Role {
     /** Begun by the application. */
     PART,
@@ -372,7 +375,12 @@ public final class Work {
     }
     work.role = reportsBack ? Role.OTHER : Role.RECURRING;
     if (reportsBack && giver != null && permit instanceof UnitOfWork bare && bare.owner() == null) {
-      work.holdings.showIn(bare);
+      Work behind = giver.outermost().behind;
+      if (!giver.isStandaloneTransaction()) {
+        work.holdings.showIn(bare, null);
+      } else if (behind != null) {
+        work.holdings.showIn(bare, behind.holdings);
+      }
     }
     if (permit != null) {
       work.holdings.depend(permit.tickets());
@@ -393,7 +401,12 @@ public final class Work {
    */
   static Work ofTransaction(Guard guard, boolean mayRead) {
     Kind kind = mayRead ? Kind.JOB : Kind.UNKNOWN_THREAD;
-    return new Work(guard, CURRENT.get(), true, false, Principal.carried(kind, Permit.current()));
+    var work =
+        new Work(guard, CURRENT.get(), true, false, Principal.carried(kind, Permit.current()));
+    if (work.outer == null) {
+      work.behind = Submitter.behindThisThread();
+    }
+    return work;
   }
 
   /** Makes it this thread's work for a while. */

@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.util.Map;
 import javax.sql.DataSource;
 import org.junit.jupiter.api.Test;
+import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.target.HotSwappableTargetSource;
 import org.springframework.jdbc.datasource.AbstractDataSource;
 import org.springframework.jdbc.datasource.DriverManagerDataSource;
 import org.springframework.jdbc.datasource.LazyConnectionDataSourceProxy;
@@ -82,6 +84,27 @@ class RoutesTest {
           }
         });
     assertThat(routes.unlisted).hasSize(2);
+  }
+
+  @Test
+  void soMayAProxyWhoseTargetCanChangeEvenBehindAnother() {
+    var scoped = new ProxyFactory();
+    scoped.setTargetSource(new HotSwappableTargetSource(pool));
+    routes.follow(proxyOf(new ProxyFactory(proxyOf(scoped))));
+    assertThat(routes.unlisted).hasSize(1);
+    assertThat(routes.targets).isEmpty();
+  }
+
+  @Test
+  void aProxyOfOnePoolHasOneDatabase() {
+    routes.follow(proxyOf(new ProxyFactory(pool)));
+    assertThat(routes.targets).hasSize(1);
+    assertThat(routes.unlisted).isEmpty();
+  }
+
+  private static DataSource proxyOf(ProxyFactory factory) {
+    factory.setProxyTargetClass(true);
+    return (DataSource) factory.getProxy();
   }
 
   @Test

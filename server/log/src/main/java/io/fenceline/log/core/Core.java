@@ -15,6 +15,7 @@ import io.fenceline.log.seal.Sealer;
 import io.fenceline.log.time.ClockJumps;
 import io.fenceline.log.time.EndTime;
 import io.fenceline.log.time.HostClockSamples;
+import io.fenceline.log.time.Jump;
 import io.fenceline.log.time.JumpAhead;
 import io.fenceline.log.time.StepBack;
 import io.fenceline.protocol.pb.Answer;
@@ -201,9 +202,8 @@ public final class Core {
     if (jumps.awaitsMembers()) {
       jumps.heard(log.earliestOfAllMicros(), log.latestUnjumpedMicros(), wall);
     }
-    long loggedMicros = ledger.doubtedEnds().jumpMicros();
-    jumps.inherit(JumpAhead.silenceOf(loggedMicros, ledger.settings()));
-    EndTime adjusted = jumps.adjust(plain, wall, loggedMicros);
+    Jump logged = JumpAhead.logged(ledger.doubtedEnds().jumpMicros(), ledger.settings());
+    EndTime adjusted = jumps.adjust(plain, wall, logged);
     jumps.seen().ifPresent(setting.hostClocks()::keepOfNodes);
     return ledger.holds().stage() == HoldsStage.HOLDS_STAGE_ON
         ? adjusted

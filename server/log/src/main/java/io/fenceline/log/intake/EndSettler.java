@@ -54,12 +54,13 @@ public final class EndSettler {
       propose.accept(
           Expiry.newBuilder().setJumpMicros(now.jumpMicros()).setSettling(settling),
           () -> inFlight = false);
+    } else if (!JumpAhead.of(now).equals(JumpAhead.in(ledger.settings()))) {
+      // First, since it may take over a step back from the other setting.
+      inFlight = true;
+      ask.accept(JumpAhead.of(now).asRequest(), _ -> inFlight = false);
     } else if (StepBack.of(now).jumpMicros() != StepBack.in(ledger.settings()).jumpMicros()) {
       inFlight = true;
       ask.accept(StepBack.of(now).asRequest(), _ -> inFlight = false);
-    } else if (!JumpAhead.of(now).equals(JumpAhead.in(ledger.settings()))) {
-      inFlight = true;
-      ask.accept(JumpAhead.of(now).asRequest(), _ -> inFlight = false);
     }
   }
 }

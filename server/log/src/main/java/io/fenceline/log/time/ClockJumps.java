@@ -1,5 +1,7 @@
 package io.fenceline.log.time;
 
+import static io.fenceline.log.time.Jump.significant;
+
 import io.fenceline.raft.time.Interval;
 import io.fenceline.raft.time.Stamp;
 import java.util.Objects;
@@ -14,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * own last reading in this boot. A leader that has neither asks the other members.
  */
 public final class ClockJumps {
-  /** A smaller step is an ordinary correction. */
-  private static final long LEAST_MICROS = TimeUnit.MINUTES.toMicros(1);
-
   /** While the nodes disagree by more, as they do until each has jumped, nothing is concluded. */
   private static final long WIDEST_MICROS = TimeUnit.SECONDS.toMicros(10);
 
@@ -52,16 +51,16 @@ public final class ClockJumps {
 
   private @Nullable Long watchedSinceNanos;
 
-  /** The part of the jump that nobody is known to have seen, and an unheard member may have. */
-  private long silenceMicros;
+  /** What an earlier start in this boot vouched for, and no leader's guess may replace. */
+  private long vouchedMicros;
 
-  /** When the rest of the jump came, as of the start of this node's lead. */
+  /** When the jump last changed by more than a guess. */
   private long knownSinceNanos;
 
   private @Nullable Stamp last;
   private boolean witnessed;
-  private long jumpMicros;
-  private long beforeMicros;
+  private Jump jump = Jump.NONE;
+  private Jump before = Jump.NONE;
   private long changedNanos;
 
   /** Whether the log's time still reaches back to where it was before a jump ahead. */
@@ -70,18 +69,12 @@ public final class ClockJumps {
   /** Call before anything else, with what an earlier start in this boot has {@link #seen}. */
   public void resume(Seen seen) {
     earlier = seen;
+    vouchedMicros = Math.max(0, seen.jumpMicros());
     watchedSinceNanos = seen.wall().bootNanos() - SAME_JUMP_NANOS;
   }
 
   public Optional<Seen> seen() {
-    return Optional.ofNullable(last).map(wall -> new Seen(wall, jumpMicros - silenceMicros));
-  }
-
-  /** Call before {@link #adjust}, with the part of the log's jump that is only a guess. */
-  public void inherit(long loggedSilenceMicros) {
-    if (!witnessed) {
-      silenceMicros = loggedSilenceMicros;
-    }
+    return Optional.ofNullable(last).map(wall -> new Seen(wall, jump.seenMicros()));
   }
 
   /**
@@ -91,23 +84,26 @@ public final class ClockJumps {
    */
   public void doubtSilence(long lastRequestMicros, long wallMicros, long nowNanos) {
     boolean watched = watchedSinceNanos != null && nowNanos - watchedSinceNanos >= SAME_JUMP_NANOS;
-    if (witnessed || (watched && silenceMicros == 0)) {
+    if (witnessed || (watched && jump.silenceMicros() == 0 && jump.leastMicros() >= 0)) {
       return;
     }
-    long knownMicros = jumpMicros - silenceMicros;
-    inquiry = new Inquiry(lastRequestMicros - knownMicros, Math.min(0, knownMicros));
-    knownSinceNanos = changedNanos;
+    long knownMicros = jump.leastMicros();
+    // Of a step back that is known, only a member can show more to a node that has watched.
+    long notBeforeMicros =
+        watched && jump.silenceMicros() == 0 ? 0 : lastRequestMicros - knownMicros;
+    inquiry = new Inquiry(notBeforeMicros, Math.min(0, knownMicros));
+    long sinceNanos = changedNanos;
     long silentMicros = significant(wallMicros - lastRequestMicros);
     // A silence that is no longer than a step back could only have mended that.
-    if (!watched && silentMicros > 0 && significant(jumpMicros + silentMicros) > 0) {
-      silenceMicros += silentMicros;
-      set(jumpMicros + silentMicros, nowNanos);
+    if (!watched && silentMicros > 0 && significant(jump.micros() + silentMicros) > 0) {
+      set(jump.withSilence(silentMicros), nowNanos);
     }
-    witnessed = silenceMicros > 0;
+    knownSinceNanos = sinceNanos;
+    witnessed = jump.silenceMicros() > 0;
   }
 
   public boolean awaitsMembers() {
-    return inquiry != null || (witnessed && silenceMicros > 0);
+    return inquiry != null || (witnessed && jump.silenceMicros() > 0);
   }
 
   /**
@@ -116,33 +112,33 @@ public final class ClockJumps {
    * some member's time.
    */
   public void heard(OptionalLong earliestOfAllMicros, long latestUnjumpedMicros, Stamp wall) {
-    if (inquiry != null && stepTo(wall) == 0) {
+    if (stepTo(wall) != 0) {
+      return;
+    }
+    if (inquiry != null) {
       long back =
           wall.time().latestMicros() - Math.max(inquiry.notBeforeMicros(), latestUnjumpedMicros);
       if (significant(back - inquiry.backMicros()) < 0) {
         inquiry = new Inquiry(inquiry.notBeforeMicros(), back);
         witnessed = true;
-        silenceMicros = 0;
-        set(back, wall.bootNanos());
+        set(jump.withStepBack(-back), wall.bootNanos());
       }
     }
     if (earliestOfAllMicros.isPresent() && isNarrow(wall)) {
       long ahead = significant(wall.time().latestMicros() - earliestOfAllMicros.getAsLong());
-      long knownMicros = jumpMicros - silenceMicros;
-      jumpMicros = knownMicros + Math.clamp(ahead, 0, silenceMicros);
-      // One member's clock must not cancel a step back, nor a silence prolong its day.
-      if (silenceMicros > 0 && knownMicros < 0 && significant(jumpMicros) <= 0) {
-        jumpMicros = knownMicros;
+      Jump confirmed = jump.confirmedUpTo(ahead);
+      // A silence must not prolong the day of a step back.
+      if (jump.micros() > 0 && confirmed.micros() < 0) {
         changedNanos = knownSinceNanos;
       }
-      silenceMicros = 0;
+      jump = confirmed;
       inquiry = null;
     }
   }
 
   /** For a new leader: counts the day of a step back from when the log says that it came. */
   public void date(StepBack step, long wallMicros, long nowNanos) {
-    if (!witnessed && jumpMicros < 0 && jumpMicros == step.jumpMicros()) {
+    if (!witnessed && jump.micros() < 0 && jump.micros() == step.jumpMicros()) {
       changedNanos =
           Math.min(
               changedNanos,
@@ -154,12 +150,12 @@ public final class ClockJumps {
    * The time for end dates, with any jump that is in doubt.
    *
    * @param wall what most nodes' wall clocks read
-   * @param loggedMicros the jump as the log has it
+   * @param logged the jump as the log has it
    */
-  public EndTime adjust(EndTime time, Stamp wall, long loggedMicros) {
-    straddles = jumpMicros > 0 && wall.time().latestMicros() - time.passedMicros() > jumpMicros / 2;
-    long micros = observe(wall, loggedMicros);
-    return time.afterJump(micros, silenceMicros, wall.time().earliestMicros());
+  public EndTime adjust(EndTime time, Stamp wall, Jump logged) {
+    straddles =
+        jump.micros() > 0 && wall.time().latestMicros() - time.passedMicros() > jump.micros() / 2;
+    return time.after(observe(wall, logged), wall.time().earliestMicros());
   }
 
   /**
@@ -169,37 +165,38 @@ public final class ClockJumps {
    * @param loggedMicros the same, as the log has it
    */
   public long observe(Stamp now, long loggedMicros) {
+    return observe(now, new Jump(loggedMicros, 0, 0)).micros();
+  }
+
+  private Jump observe(Stamp now, Jump logged) {
     long nowNanos = now.bootNanos();
+    Jump told = logged.seenAtLeast(vouchedMicros);
     if (earlier != null) {
-      compare(earlier, now);
+      compare(earlier, now, told);
     }
     long step = stepTo(now);
-    if (!witnessed && loggedMicros != jumpMicros) {
-      set(loggedMicros, nowNanos);
-    } else if (jumpMicros != 0
+    if (!witnessed && told.micros() != jump.micros()) {
+      set(told, nowNanos);
+    } else if (jump.micros() != 0
         && step == 0
         && !straddles
         && nowNanos - changedNanos > DOUBT_NANOS) {
       witnessed = true;
-      silenceMicros = 0;
-      set(0, nowNanos);
+      set(Jump.NONE, nowNanos);
+    } else if (!witnessed) {
+      jump = told;
     }
 
-    if (step < 0) {
-      // The time before this step may have been right, so a mere guess must not cancel it.
-      jumpMicros -= silenceMicros;
-      silenceMicros = 0;
-    }
     if (step != 0 && !witnessed) {
       witnessed = true;
       // The log may have told of this very step, which must count once.
       boolean toldSinceLastReading = last != null && changedNanos - last.bootNanos() > 0;
       if ((toldSinceLastReading || nowNanos - changedNanos < SAME_JUMP_NANOS)
-          && significant(jumpMicros - beforeMicros - step) == 0) {
-        jumpMicros = beforeMicros;
+          && significant(jump.micros() - before.after(step).micros()) == 0) {
+        jump = before;
       }
     }
-    long total = significant(jumpMicros + step);
+    Jump total = jump.after(step);
     if (isNarrow(now)) {
       last = now;
       watchedSinceNanos = Objects.requireNonNullElse(watchedSinceNanos, nowNanos);
@@ -212,16 +209,18 @@ public final class ClockJumps {
   }
 
   /** After a step, goes on as if this node had been running and the step had come just now. */
-  private void compare(Seen before, Stamp now) {
-    long step = significant(step(before.wall(), now));
-    long awayNanos = now.bootNanos() - before.wall().bootNanos();
+  private void compare(Seen saved, Stamp now, Jump told) {
+    long step = significant(step(saved.wall(), now));
+    long awayNanos = now.bootNanos() - saved.wall().bootNanos();
     // The others may have come to believe an old step, and doubting one back holds valid grants.
     if (step > 0 || (step < 0 && awayNanos <= DOUBT_NANOS)) {
-      long micros =
-          before.wall().time().earliestMicros() + TimeUnit.NANOSECONDS.toMicros(awayNanos);
+      long micros = saved.wall().time().earliestMicros() + TimeUnit.NANOSECONDS.toMicros(awayNanos);
       last = new Stamp(now.bootNanos(), new Interval(micros, micros));
+      // A saved jump ahead leaves out the step back beside it.
+      long backMicros = saved.jumpMicros() > 0 ? told.backMicros() : 0;
       witnessed = true;
-      set(before.jumpMicros() + silenceMicros, now.bootNanos());
+      Jump known = new Jump(saved.jumpMicros(), 0, backMicros);
+      set(known.withSilence(told.silenceMicros()), now.bootNanos());
     }
     if (step != 0 || isNarrow(now)) {
       earlier = null;
@@ -236,13 +235,14 @@ public final class ClockJumps {
     return wall.time().latestMicros() - wall.time().earliestMicros() <= WIDEST_MICROS;
   }
 
-  private void set(long micros, long nowNanos) {
+  private void set(Jump next, long nowNanos) {
     // While the nodes disagree, a leader keeps refining the size of one jump.
-    if (significant(micros - jumpMicros) != 0) {
-      beforeMicros = jumpMicros;
+    if (significant(next.micros() - jump.micros()) != 0) {
+      before = jump;
     }
-    jumpMicros = micros;
+    jump = next;
     changedNanos = nowNanos;
+    knownSinceNanos = nowNanos;
   }
 
   /**
@@ -257,9 +257,5 @@ public final class ClockJumps {
     long ahead = to.time().earliestMicros() - (from.time().latestMicros() + elapsed);
     long behind = to.time().latestMicros() - (from.time().earliestMicros() + elapsed - drift);
     return Math.max(0, ahead) + Math.min(0, behind);
-  }
-
-  private static long significant(long micros) {
-    return Math.abs(micros) < LEAST_MICROS ? 0 : micros;
   }
 }

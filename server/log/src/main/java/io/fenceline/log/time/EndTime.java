@@ -8,40 +8,39 @@ import java.util.concurrent.TimeUnit;
  *
  * @param passedMicros ends up to here have come, and are revoked
  * @param likelyMicros withholding a lease can be undone, so it goes by this
- * @param jumpMicros as {@link ClockJumps} gives it. Unless it is 0, those ends are only held.
+ * @param jump as {@link ClockJumps} gives it. If there is one, those ends are only held.
  * @param surelyMicros this has passed by the times both before and after the jump
- * @param silenceMicros the part of the jump that is only a guess
  */
-public record EndTime(
-    long passedMicros, long likelyMicros, long jumpMicros, long surelyMicros, long silenceMicros) {
+public record EndTime(long passedMicros, long likelyMicros, Jump jump, long surelyMicros) {
   /** A hold is not lifted for an end that is about to come anyway. */
   private static final long SOON_MICROS = TimeUnit.SECONDS.toMicros(5);
 
   public EndTime(long passedMicros, long likelyMicros) {
-    this(passedMicros, likelyMicros, 0, passedMicros, 0);
+    this(passedMicros, likelyMicros, Jump.NONE, passedMicros);
+  }
+
+  public long jumpMicros() {
+    return jump.micros();
   }
 
   /**
    * Goes by the later of the times before and after the jump. After a jump ahead, this time may be
    * either: a node allows for its old reading until it restarts, and hosts may not have jumped.
    */
-  EndTime afterJump(long micros, long silenceMicros, long wallMicros) {
-    // A guess that outweighs a step back does not undo it.
-    long backMicros = Math.max(0, silenceMicros - micros);
+  EndTime after(Jump doubted, long wallMicros) {
+    long micros = doubted.micros();
     return micros > 0
         ? new EndTime(
-            Math.max(passedMicros, wallMicros) + backMicros,
-            likelyMicros + backMicros,
-            micros,
-            Math.min(passedMicros, wallMicros - micros - backMicros),
-            silenceMicros)
-        : new EndTime(passedMicros - micros, likelyMicros - micros, micros, passedMicros, 0);
+            Math.max(passedMicros, wallMicros) + doubted.backMicros(),
+            likelyMicros + doubted.backMicros(),
+            doubted,
+            Math.min(passedMicros, wallMicros - micros))
+        : new EndTime(passedMicros - micros, likelyMicros - micros, doubted, passedMicros);
   }
 
   /** For a log that cannot hold, and would revoke an end that is in doubt. */
   public EndTime withEndsAsOf(EndTime unadjusted) {
-    return new EndTime(
-        unadjusted.passedMicros, unadjusted.likelyMicros, jumpMicros, surelyMicros, silenceMicros);
+    return new EndTime(unadjusted.passedMicros, unadjusted.likelyMicros, jump, surelyMicros);
   }
 
   public Settling settling() {

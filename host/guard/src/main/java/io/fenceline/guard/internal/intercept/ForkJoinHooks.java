@@ -22,9 +22,7 @@ final class ForkJoinHooks {
 
   static void forking(@Nullable Object task) {
     if (task != null && TaskHooks.isHandedOff(task)) {
-      if (!(task instanceof RecursiveAction
-          || task instanceof RecursiveTask
-          || task instanceof CountedCompleter)) {
+      if (!isHooked(task)) {
         throw new UnsupportedOperationException(
             "the guard cannot follow a direct subclass of ForkJoinTask; extend RecursiveTask");
       }
@@ -36,7 +34,15 @@ final class ForkJoinHooks {
       if (link.isHeard()) {
         WAITING.put(task, body -> link.<@Nullable Object, RuntimeException>report(body::get));
       }
+    } else if (task != null && isHooked(task) && TaskHooks.isFromStream(task)) {
+      WAITING.put(task, new TaskWrapper()::get);
     }
+  }
+
+  private static boolean isHooked(Object task) {
+    return task instanceof RecursiveAction
+        || task instanceof RecursiveTask
+        || task instanceof CountedCompleter;
   }
 
   static boolean isPartOfStream(Object task) {

@@ -87,7 +87,7 @@ final class TaskHooks {
     if (task != null && isOwnFunction(task)) {
       return TaskWrapper.awaited(task, null);
     }
-    if (task != null && (isHandedOff(task) || isFromStream(task))) {
+    if (task != null && isFollowed(task)) {
       return TaskWrapper.of(task);
     }
     return task instanceof Callable<?> part && ForkJoinHooks.isPartOfStream(part)
@@ -95,8 +95,16 @@ final class TaskHooks {
         : task;
   }
 
+  static boolean isFollowed(Object task) {
+    return isHandedOff(task) || isFromStream(task);
+  }
+
+  private static boolean mayFollowTasks() {
+    return Permit.current() != null || GiverLink.hearer() != null;
+  }
+
   /** A part of a work's parallel stream has no tickets to pass on, but its tasks are heard too. */
-  private static boolean isFromStream(Object task) {
+  static boolean isFromStream(Object task) {
     return Permit.current() == null
         && GiverLink.hearer() != null
         && isApplications(classOf(task, true));
@@ -156,9 +164,7 @@ final class TaskHooks {
 
   /** A pool's queue and subclass may cast its tasks, which they cannot do to a nameless class. */
   static @Nullable Object queueing(@Nullable Object pool, @Nullable Object task) {
-    if (task == null
-        || NamedTasks.isResubmitted(task)
-        || !(isHandedOff(task) || isFromStream(task))) {
+    if (task == null || NamedTasks.isResubmitted(task) || !isFollowed(task)) {
       return task;
     }
     if (isNameless(task.getClass())) {
@@ -171,7 +177,7 @@ final class TaskHooks {
   /** A library's executor may put the task in a future of its own, and may cast it too. */
   static @Nullable Object submitting(@Nullable Object pool, @Nullable Object task) {
     return task != null
-            && Permit.current() != null
+            && mayFollowTasks()
             && isNameless(task.getClass())
             && Stream.of(task.getClass().getInterfaces()).allMatch(Callers::isJdk)
         ? handingOff(pool, task)
@@ -185,13 +191,13 @@ final class TaskHooks {
   }
 
   static @Nullable Object invoking(@Nullable Object pool, @Nullable Object tasks) {
-    return tasks instanceof Collection<?> all && Permit.current() != null
+    return tasks instanceof Collection<?> all && mayFollowTasks()
         ? all.stream().map(task -> handingOff(pool, task)).toList()
         : tasks;
   }
 
   static @Nullable Object scheduling(@Nullable Object timer, @Nullable Object task) {
-    if (task instanceof Runnable runnable && isHandedOff(task)) {
+    if (task instanceof Runnable runnable && isFollowed(task)) {
       NamedTasks.carry(runnable);
     }
     return task;
@@ -214,7 +220,7 @@ final class TaskHooks {
     if (handler != null && isOwnFunction(handler)) {
       return TaskWrapper.awaited(handler, source);
     }
-    return handler != null && isHandedOff(handler)
+    return handler != null && isFollowed(handler)
         ? TaskWrapper.ofHandler(handler, source)
         : handler;
   }

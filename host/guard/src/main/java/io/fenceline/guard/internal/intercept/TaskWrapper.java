@@ -1,7 +1,5 @@
 package io.fenceline.guard.internal.intercept;
 
-import static java.util.Objects.requireNonNull;
-
 import io.fenceline.guard.Permit;
 import io.fenceline.guard.UncheckedRefused;
 import io.fenceline.guard.UnitOfWork;
@@ -212,7 +210,7 @@ final class TaskWrapper {
   }
 
   private static Object carryHandler(Object handler, TaskWrapper carried) {
-    Permit origin = requireNonNull(Permit.current());
+    Permit origin = Permit.current();
     return around(
         handler,
         own ->
@@ -227,7 +225,7 @@ final class TaskWrapper {
                       return own.call(result, failure);
                     });
               } catch (UncheckedRefused refused) {
-                if (started.get()) {
+                if (started.get() || origin == null) {
                   throw refused;
                 }
                 Object recovered;

@@ -677,34 +677,68 @@ class KeycloakGrantsIT {
   }
 
   @Test
-  @KnownBug(
-      name = "renamed-successors-deletion-revokes-nothing",
-      failsWith = "a deleted user's grants")
   void deletingAUserWhoCameBackAndWasRenamedEndsTheirLostGrant() throws Exception {
     login(LABS).accessToken();
     String successor = "/users/" + overwriteUnderANewId();
-    keycloak.admin("PUT", "", "{\"editUsernameAllowed\":true}");
-    try {
-      keycloak.admin(
-          "PUT",
-          successor,
-          "{\"username\":\"new-%s\",\"attributes\":{\"patient\":[\"%<s\"]}}".formatted(patient));
-    } finally {
-      keycloak.admin("PUT", "", "{\"editUsernameAllowed\":false}");
-    }
+    change(successor, "new-" + patient, patient);
     keycloak.admin("DELETE", successor, "");
     assertThat(live()).as("a deleted user's grants").isEmpty();
   }
 
+  @Test
+  void unlinkingAUserWhoCameBackEndsTheirLostGrant() throws Exception {
+    login(LABS).accessToken();
+    change("/users/" + overwriteUnderANewId(), patient, "other-" + patient);
+    keycloak.child.await("an empty outbox", () -> !isRevokeOwed(patient));
+    assertThat(live()).isEmpty();
+  }
+
+  @Test
+  void whoeverTakesTheOldNameOfAUserWhoCameBackEndsNoGrantOfTheirs() throws Exception {
+    login(LABS).accessToken();
+    change("/users/" + overwriteUnderANewId(), "new-" + patient, patient);
+    keycloak.importUser(patient, "");
+    keycloak.admin("DELETE", "/users/" + patient, "");
+    assertThat(live()).containsExactly(LABS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNamesakeOfAnotherPatientTakesOverNoLostGrant(boolean becomesACarer) throws Exception {
+    login(LABS).accessToken();
+    String other = "other-" + patient;
+    String namesake = "/users/" + overwriteUnderANewId(other);
+    change(namesake, "new-" + patient, becomesACarer ? patient : other);
+    keycloak.admin("DELETE", namesake, "");
+    assertThat(live()).containsExactly(LABS);
+  }
+
+  private static void change(String user, String username, String itsPatient) throws Exception {
+    keycloak.admin("PUT", "", "{\"editUsernameAllowed\":true}");
+    try {
+      keycloak.admin(
+          "PUT",
+          user,
+          "{\"username\":\"%s\",\"attributes\":{\"patient\":[\"%s\"]}}"
+              .formatted(username, itsPatient));
+    } finally {
+      keycloak.admin("PUT", "", "{\"editUsernameAllowed\":false}");
+    }
+  }
+
   private String overwriteUnderANewId() throws Exception {
+    return overwriteUnderANewId(patient);
+  }
+
+  private String overwriteUnderANewId(String itsPatient) throws Exception {
     String id = UUID.randomUUID().toString();
     keycloak.admin(
         "POST",
         "/partialImport",
         """
-        {"ifResourceExists":"OVERWRITE","users":[{"id":"%s","username":"%s","attributes":{"patient":["%<s"]}}]}
+        {"ifResourceExists":"OVERWRITE","users":[{"id":"%s","username":"%s","attributes":{"patient":["%s"]}}]}
         """
-            .formatted(id, patient));
+            .formatted(id, patient, itsPatient));
     awaitHeld(APP, LABS);
     return id;
   }

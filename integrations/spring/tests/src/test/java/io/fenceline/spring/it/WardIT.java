@@ -541,14 +541,20 @@ class WardIT {
         "task-async",
         "stream-spring",
         "stream-async",
-        "stream-plain"
+        "stream-plain",
+        "stream-exceptionally",
+        "stream-handle",
+        "stream-any",
+        "stream-recursive",
+        "stream-timer",
+        "stream-subclass"
       })
   void soDoesWhatWasFetchedOnAnyOtherThread(String way) throws Exception {
     assertStopsWithItsTicket(way);
   }
 
   @Test
-  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "secret")
+  @KnownBug(name = "nested-task-is-lost-to-its-request", failsWith = "the late response")
   void orOnAnExecutorThatTheGuardDoesNotFollow() throws Exception {
     assertStopsWithItsTicket("tomcat");
   }
@@ -571,7 +577,60 @@ class WardIT {
     app.awaitSaid("fetched secret " + ann.id());
     site.revoke(ann);
     site.open(ann.id());
-    assertThat(bodyOf(late)).doesNotContain("secret");
+    assertThat(bodyOf(late)).as("the late response").doesNotContain("secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"async", "nested", "siblings", "request", "transaction"})
+  void aPlainTasksRowDoesNotGainTheTicketOfAnEarlierPatient(String way) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    List<String> results = summarize(way, ann, bob);
+    assertThat(site.carries("person", "sum" + ann.id(), ann.ticket())).isTrue();
+    assertThat(results.get(1)).contains("cannot tell which grants");
+    assertThat(site.postgres.number("SELECT count(*) FROM person WHERE id = 'sum" + bob.id() + "'"))
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stated", "parts", "unread", "reader"})
+  void aPlainTaskSavesEachRowWhoseTicketsAreKnown(String way) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    assertThat(summarize(way, ann, bob)).containsExactly("saved", "saved");
+    for (Patient each : List.of(ann, bob)) {
+      assertThat(site.carries("person", "sum" + each.id(), each.ticket())).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"entity", "statement"})
+  void aRowThatAPlainTaskChangesDoesNotGainTheTicketOfAnothers(String way) throws Exception {
+    Patient ann = person();
+    Patient bob = person();
+    String query = "?way=" + way + "&from=" + ann.id() + "&to=" + bob.id();
+    String path = "/summaries/rename" + query + "&ticket=" + bob.ticket();
+    assertThat(site.app(Boot.BOOT3).post(path).body()).startsWith("failed");
+    assertThat(site.carries("person", bob.id(), bob.ticket())).isTrue();
+  }
+
+  @Test
+  @KnownBug(name = "plain-tasks-rows-gather-tickets", failsWith = "a save under another's ticket")
+  void norDoesANewRowIfItsRequestHasReadJustOneOtherPatient() throws Exception {
+    String path =
+        "/summaries?way=request&reader=&ids=%s&tickets=%s"
+            .formatted(person().id(), person().ticket());
+    String result = site.app(Boot.BOOT4).post(path).body();
+    assertThat(result).containsAnyOf("saved", "cannot tell which grants");
+    assertThat(result).as("a save under another's ticket").isNotEqualTo("saved");
+  }
+
+  private static List<String> summarize(String way, Patient ann, Patient bob) throws Exception {
+    String path =
+        "/summaries?way=%s&ids=%s,%s&tickets=%s,%s&reader=%s"
+            .formatted(
+                way, ann.id(), bob.id(), ann.ticket(), bob.ticket(), site.reader(ann, "viewer"));
+    return site.app(Boot.BOOT4).post(path).body().lines().toList();
   }
 
   @Test

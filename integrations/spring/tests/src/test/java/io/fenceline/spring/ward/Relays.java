@@ -13,12 +13,18 @@ import io.fenceline.spring.ward.Rows.Person;
 import jakarta.persistence.EntityManager;
 import java.util.List;
 import java.util.Map;
+import java.util.Timer;
+import java.util.TimerTask;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RecursiveAction;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
@@ -172,6 +178,8 @@ class Relays {
           case "spring" -> () -> CompletableFuture.supplyAsync(fetch, executor).join();
           case "async" -> () -> errands.run(fetch).join();
           case "plain" -> () -> CompletableFuture.supplyAsync(fetch, plain).join();
+          case "exceptionally", "handle" -> () -> inHandler(way, fetch);
+          case "any", "recursive", "timer", "subclass" -> () -> inOtherTask(way, fetch);
           default -> fetch;
         };
     String text;
@@ -195,6 +203,57 @@ class Relays {
     Ward.say("fetched " + text + " " + gate);
     Ward.awaitTest(gate);
     return text;
+  }
+
+  private static String inHandler(String way, Supplier<String> fetch) {
+    var source = new CompletableFuture<String>();
+    CompletableFuture<String> result =
+        way.endsWith("handle")
+            ? source.handle((none, failure) -> fetch.get())
+            : source.exceptionally(failure -> fetch.get());
+    var unused = source.orTimeout(1, TimeUnit.MILLISECONDS);
+    return result.join();
+  }
+
+  private static String inOtherTask(String way, Supplier<String> fetch) {
+    var result = new CompletableFuture<String>();
+    var pool = new ForkJoinPool(1);
+    var timer = new Timer();
+    try {
+      switch (way) {
+        case "stream-any" -> result.complete(pool.invokeAny(List.<Callable<String>>of(fetch::get)));
+        case "stream-recursive" ->
+            pool.execute(
+                new RecursiveAction() {
+                  @Override
+                  protected void compute() {
+                    result.complete(fetch.get());
+                  }
+                });
+        case "stream-timer" ->
+            timer.schedule(
+                new TimerTask() {
+                  @Override
+                  public void run() {
+                    result.complete(fetch.get());
+                  }
+                },
+                0);
+        default ->
+            new Thread() {
+              @Override
+              public void run() {
+                result.complete(fetch.get());
+              }
+            }.start();
+      }
+      return result.get();
+    } catch (InterruptedException | ExecutionException e) {
+      throw new IllegalStateException(e);
+    } finally {
+      pool.shutdown();
+      timer.cancel();
+    }
   }
 
   /** Gives the tickets of the task between, and those of the request. */

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.fenceline.guard.Gate;
+import io.fenceline.harness.FreePorts;
 import io.fenceline.harness.Threads;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -24,13 +25,11 @@ import javax.net.ssl.SSLContext;
 /** Mocks of the services that a component sends to, on loopback. They keep all that they get. */
 @SuppressWarnings("FutureReturnValueIgnored") // A thread ends when its socket is closed.
 final class Partner implements AutoCloseable {
-  private static final InetSocketAddress ANY_PORT =
-      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-
   private final List<String> received = new CopyOnWriteArrayList<>();
-  private final HttpServer http = HttpServer.create(ANY_PORT, 0);
-  private final HttpsServer https = HttpsServer.create(ANY_PORT, 0);
-  private final ServerSocket redis = new ServerSocket(0, 50, ANY_PORT.getAddress());
+  private final HttpServer http = HttpServer.create(newAddress(), 0);
+  private final HttpsServer https = HttpsServer.create(newAddress(), 0);
+  private final ServerSocket redis =
+      new ServerSocket(FreePorts.one(), 50, InetAddress.getLoopbackAddress());
 
   Partner(SSLContext tls) throws IOException {
     https.setHttpsConfigurator(new HttpsConfigurator(tls));
@@ -52,6 +51,11 @@ final class Partner implements AutoCloseable {
         Threads.submit(() -> serveRedis(client));
       }
     });
+  }
+
+  /** A declaration lasts as long as the JVM, so no later case may get the same port. */
+  private static InetSocketAddress newAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one());
   }
 
   URI uri(boolean tls) {
